@@ -1,0 +1,1 @@
+"""Self-healing run control for a detector's data acquisition."""

@@ -1,0 +1,1 @@
+"""Verification and HDF5 output, for the archiver and for export."""

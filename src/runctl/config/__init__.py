@@ -1,0 +1,1 @@
+"""The configuration file: schema, validation and conversion to a ClusterSpec."""

@@ -1,0 +1,1 @@
+"""Failure detection, placement, and one reconciler per resource."""

@@ -1,0 +1,1 @@
+"""The etcd client, the key schema and the member lifecycle."""

@@ -1,0 +1,82 @@
+"""The operations that the product needs from etcd. Safety rests on transaction compares alone."""
+
+from collections.abc import AsyncIterator, Mapping, Sequence
+from enum import StrEnum
+from typing import NamedTuple, Protocol
+
+from msgspec import Struct
+
+# The revision of a key that does not exist.
+ABSENT_REVISION = 0
+DEFAULT_TIMEOUT_S = 2.0
+
+
+class StoreUnavailableError(Exception):
+    """No member answered a read before the deadline, or a watch ended and its reader must list again."""
+
+
+class Entry(NamedTuple):
+    key: str
+    # None if the key is absent or, in a watch, was deleted.
+    value: bytes | None
+    # The key's mod_revision. For a deletion in a watch, the revision of the deletion.
+    revision: int
+
+
+class Snapshot(NamedTuple):
+    entries: list[Entry]
+    # The store's revision at the read, or the revision of the last change in a watch batch.
+    revision: int
+
+
+class Transaction(Struct, frozen=True):
+    """`compares` maps keys to their expected revisions.
+
+    It must include a key that the transaction changes, so that a resent transaction applies at most once.
+    """
+
+    compares: Mapping[str, int]
+    puts: Mapping[str, bytes] = {}
+    deletes: Sequence[str] = ()
+
+
+class Outcome(StrEnum):
+    APPLIED = "applied"
+    # A compare failed, and no attempt was or will be applied.
+    REFUSED = "refused"
+    UNKNOWN = "unknown"
+
+
+class TransactionResult(NamedTuple):
+    outcome: Outcome
+    # If APPLIED, the revision of the written keys. Otherwise the revision at which `current` was read, or 0.
+    revision: int
+    # If a compare failed, the entry of every compared key.
+    current: Sequence[Entry] = ()
+
+
+class Store(Protocol):
+    async def get_keys(self, keys: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
+        """Read one entry per key, linearizably and at one revision."""
+
+    async def get_range(
+        self,
+        start_key: str,
+        end_key: str,
+        *,
+        limit: int = 0,
+        descending: bool = False,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> Snapshot:
+        """Read the keys in [start_key, end_key) in key order. A `limit` of 0 means all."""
+
+    async def commit(self, transaction: Transaction, timeout_s: float = DEFAULT_TIMEOUT_S) -> TransactionResult:
+        """Apply `transaction` at most once. An unreachable store gives UNKNOWN, not an exception."""
+
+    def watch_prefix(self, prefix: str, after_revision: int) -> AsyncIterator[Snapshot]:
+        """Yield the changes after `after_revision` in order. A transaction is never split over two batches."""
+
+
+def compute_prefix_end(prefix: str) -> str:
+    """Return the `end_key` of the range that holds every key starting with `prefix`."""
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1)

@@ -1,0 +1,1 @@
+"""The client of the front-end protocol, and the detector clock."""

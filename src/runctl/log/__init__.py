@@ -1,0 +1,1 @@
+"""The fenced, replicated log of one slot: writer, recovery and reader."""

@@ -1,0 +1,1 @@
+"""Identifiers, ticks, specifications and records. No I/O."""

@@ -1,0 +1,49 @@
+"""Gap records: tick ranges of a log that hold no data, each with its reason."""
+
+from collections.abc import Iterable
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.ticks import Tick
+
+
+class GapReason(StrEnum):
+    NOT_REQUESTED = "not_requested"
+    PAUSED = "paused"
+    EXCLUDED = "excluded"
+    # Appears in views only, for a range whose fate is not known yet. It is never stored in a log.
+    PENDING = "pending"
+    RING_OVERRUN = "ring_overrun"
+    NO_CAPACITY = "no_capacity"
+    FRONTEND_DOWN = "frontend_down"
+    ALERT_LATE = "alert_late"
+    STORAGE_FULL = "storage_full"
+    STORAGE_LOST = "storage_lost"
+
+    @property
+    def is_loss(self) -> bool:
+        return self not in (GapReason.NOT_REQUESTED, GapReason.PAUSED, GapReason.EXCLUDED, GapReason.PENDING)
+
+
+class Gap(Struct, frozen=True, array_like=True, order=True, gc=False):
+    start_tick: Tick
+    end_tick: Tick
+    reason: GapReason
+
+
+def merge_gaps(gaps: Iterable[Gap]) -> list[Gap]:
+    """Sort `gaps`, and join consecutive ones that touch or overlap and have the same reason."""
+    merged: list[Gap] = []
+    for gap in sorted(gaps):
+        if merged and merged[-1].reason is gap.reason and gap.start_tick <= merged[-1].end_tick:
+            merged[-1] = Gap(merged[-1].start_tick, max(gap.end_tick, merged[-1].end_tick), gap.reason)
+        else:
+            merged.append(gap)
+    return merged
+
+
+def clip_gaps(gaps: Iterable[Gap], start_tick: Tick, end_tick: Tick) -> list[Gap]:
+    """Return the non-empty parts of `gaps` inside [start_tick, end_tick)."""
+    clipped = (Gap(max(gap.start_tick, start_tick), min(gap.end_tick, end_tick), gap.reason) for gap in gaps)
+    return [gap for gap in clipped if gap.start_tick < gap.end_tick]

@@ -1,0 +1,40 @@
+"""Distinct types for the numbers and names that must not be confused."""
+
+from enum import StrEnum
+from typing import NamedTuple, NewType
+
+SlotId = NewType("SlotId", int)
+Epoch = NewType("Epoch", int)
+RunNumber = NewType("RunNumber", int)
+DumpNumber = NewType("DumpNumber", int)
+# Random for each start of a daemon. A storage node's incarnation is its boot ID.
+Incarnation = NewType("Incarnation", int)
+
+
+class Stream(StrEnum):
+    REDUCED = "reduced"
+    RAW = "raw"
+
+    @property
+    def code(self) -> int:
+        """The number that stands for this stream in binary formats."""
+        return int(self is Stream.RAW)
+
+
+class NodeKind(StrEnum):
+    AGENT = "agent"
+    CONTROLLER = "controller"
+    API = "api"
+    ETCD = "etcd"
+    STORAGE = "storage"
+    ARCHIVER = "archiver"
+    READOUT = "readout"
+    DECLARED = "declared"
+
+
+class Address(NamedTuple):
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"

@@ -1,0 +1,59 @@
+"""What the slots must capture, as windows of detector time. Owners know nothing else about runs and dumps."""
+
+from msgspec import Struct
+
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, merge_ranges, subtract_ranges
+
+
+class Window(Struct, frozen=True, kw_only=True):
+    """One unpaused interval of a run on one stream, or the interval of one alert."""
+
+    stream: Stream
+    start_tick: Tick
+    stop_tick: Tick = MAX_TICK
+    # The present tick when the command or alert was accepted. A look-back starts before it.
+    accepted_tick: Tick
+    # None means every module.
+    modules: tuple[str, ...] | None = None
+    is_dump: bool = False
+
+    def covers_stream(self, slot: SlotSpec, stream: Stream) -> bool:
+        return slot.resolve_stream(self.stream) is stream and (self.modules is None or slot.module in self.modules)
+
+
+class Exclusion(Struct, frozen=True, kw_only=True):
+    slots: frozenset[SlotId]
+    start_tick: Tick
+    stop_tick: Tick = MAX_TICK
+    applies_to_dumps: bool = True
+    operator: str = ""
+    reason: str = ""
+
+
+class Schedule(Struct, frozen=True, kw_only=True):
+    """A window stays listed until every slot that it covers has saved it."""
+
+    version: int = 0
+    windows: tuple[Window, ...] = ()
+    exclusions: tuple[Exclusion, ...] = ()
+    # Daemons remember the highest numbers that they have seen, which exposes a store restored from a backup.
+    last_run_number: int = 0
+    last_dump_number: int = 0
+
+
+def compute_requested_ranges(schedule: Schedule, slot: SlotSpec, stream: Stream) -> list[TickRange]:
+    """Return the ticks of `stream` that some window requests from `slot`."""
+    exclusions = [exclusion for exclusion in schedule.exclusions if slot.slot in exclusion.slots]
+    requested: list[TickRange] = []
+    for window in schedule.windows:
+        if window.covers_stream(slot, stream):
+            excluded = [
+                (exclusion.start_tick, exclusion.stop_tick)
+                for exclusion in exclusions
+                if exclusion.applies_to_dumps or not window.is_dump
+            ]
+            interval = [(window.start_tick, window.stop_tick)]
+            requested += subtract_ranges(interval, excluded) if excluded else interval
+    return merge_ranges(requested)

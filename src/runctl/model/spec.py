@@ -1,0 +1,149 @@
+"""The declared state in resolved form: what `runctl.config` makes of a validated file."""
+
+from collections.abc import Iterator
+from functools import cached_property
+
+from msgspec import Struct
+
+from runctl.model.identifiers import Address, NodeKind, SlotId, Stream
+
+# Offsets from `ServerSpec.base_port`. Readout process N listens at its offset plus N.
+PORT_OFFSETS = {
+    NodeKind.AGENT: 0,
+    NodeKind.CONTROLLER: 1,
+    NodeKind.API: 2,
+    NodeKind.ETCD: 3,
+    NodeKind.STORAGE: 5,
+    NodeKind.ARCHIVER: 6,
+    NodeKind.READOUT: 8,
+}
+ETCD_PEER_PORT_OFFSET = 4
+
+
+class ServerSpec(Struct, frozen=True, kw_only=True):
+    name: str
+    site: str
+    rack: str
+    row: str | None = None
+    host: str
+    base_port: int = 7400
+    # Any of controller, api, etcd, storage and archiver. Readout follows from `slot_capacity`.
+    roles: tuple[NodeKind, ...] = ()
+    slot_capacity: int = 0
+    readout_process_count: int = 1
+    bandwidth_bytes_per_s: float | None = None
+    cpus: float | None = None
+    memory_bytes: int | None = None
+    # The most that the storage node or archiver may use. None means the whole file system.
+    disk_capacity_bytes: int | None = None
+    labels: dict[str, str] = {}
+
+
+class NodeSpec(Struct, frozen=True):
+    """One built-in daemon."""
+
+    name: str
+    kind: NodeKind
+    server: ServerSpec
+    address: Address
+
+
+class SlotSpec(Struct, frozen=True, kw_only=True):
+    slot: SlotId
+    module: str
+    frontend: Address
+    streams: tuple[Stream, ...] = (Stream.REDUCED, Stream.RAW)
+    reduced_bytes_per_s: float = 0.0
+    raw_bytes_per_s: float = 0.0
+
+    @property
+    def dump_bytes_per_s(self) -> float:
+        return self.reduced_bytes_per_s + self.raw_bytes_per_s
+
+    def resolve_stream(self, stream: Stream) -> Stream:
+        """Return the stream that serves requests for `stream`: a front-end with one stream uses it for both."""
+        return stream if stream in self.streams else self.streams[0]
+
+
+class PartitionSpec(Struct, frozen=True):
+    name: str
+    modules: tuple[str, ...]
+
+
+class PlacementSpec(Struct, frozen=True, kw_only=True):
+    site: str | None = None
+    rack: str | None = None
+    server: str | None = None
+    labels: dict[str, str] = {}
+
+
+class CheckSpec(Struct, frozen=True, kw_only=True):
+    """A readiness or liveness check. Exactly one of `command` and `tcp_port` is set."""
+
+    command: tuple[str, ...] = ()
+    tcp_port: int | None = None
+    interval_s: float = 2.0
+    timeout_s: float = 2.0
+    failure_threshold: int = 3
+
+
+class ProcessSpec(Struct, frozen=True, kw_only=True):
+    name: str
+    command: tuple[str, ...]
+    replicas: int = 1
+    partition: str | None = None
+    placement: PlacementSpec = PlacementSpec()
+    required: bool = False
+    cpus: float = 0.0
+    memory_bytes: int = 0
+    environment: dict[str, str] = {}
+    readiness: CheckSpec | None = None
+    liveness: CheckSpec | None = None
+    follows_run_state: bool = False
+    # Position in the data flow. Lower is upstream: it stops first and starts last.
+    order: int = 0
+    transition_timeout_s: float = 10.0
+    termination_timeout_s: float = 5.0
+
+
+class DumpSpec(Struct, frozen=True, kw_only=True):
+    pretrigger_s: float = 5.0
+    duration_s: float = 100.0
+
+
+class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
+    name: str
+    generation: int = 0
+    ring_depth_s: float = 10.0
+    grid_ticks: int = 1_250_000
+    replica_count: int = 2
+    dump: DumpSpec = DumpSpec()
+    servers: tuple[ServerSpec, ...] = ()
+    slots: tuple[SlotSpec, ...] = ()
+    partitions: tuple[PartitionSpec, ...] = ()
+    processes: tuple[ProcessSpec, ...] = ()
+
+    @cached_property
+    def servers_by_name(self) -> dict[str, ServerSpec]:
+        return {server.name: server for server in self.servers}
+
+    @cached_property
+    def slots_by_id(self) -> dict[SlotId, SlotSpec]:
+        return {slot.slot: slot for slot in self.slots}
+
+    @cached_property
+    def nodes_by_name(self) -> dict[str, NodeSpec]:
+        return {node.name: node for server in self.servers for node in iterate_server_nodes(server)}
+
+    def list_nodes(self, kind: NodeKind) -> list[NodeSpec]:
+        return [node for node in self.nodes_by_name.values() if node.kind is kind]
+
+
+def iterate_server_nodes(server: ServerSpec) -> Iterator[NodeSpec]:
+    """Yield the built-in daemons of `server`, its agent first."""
+    for kind in (NodeKind.AGENT, *server.roles):
+        address = Address(server.host, server.base_port + PORT_OFFSETS[kind])
+        yield NodeSpec(f"{kind}-{server.name}", kind, server, address)
+    for index in range(server.readout_process_count if server.slot_capacity else 0):
+        address = Address(server.host, server.base_port + PORT_OFFSETS[NodeKind.READOUT] + index)
+        yield NodeSpec(f"readout-{server.name}-{index}", NodeKind.READOUT, server, address)

@@ -1,0 +1,64 @@
+"""Detector time, and set operations on half-open tick ranges."""
+
+from collections.abc import Iterable
+from typing import NewType
+
+Tick = NewType("Tick", int)
+TickRange = tuple[Tick, Tick]
+
+TICKS_PER_SECOND = 62_500_000
+MIN_TICK = Tick(0)
+# The end of a range that is still open.
+MAX_TICK = Tick(2**63 - 1)
+
+
+def to_ticks(seconds: float) -> int:
+    return round(seconds * TICKS_PER_SECOND)
+
+
+def to_seconds(tick_count: int) -> float:
+    return tick_count / TICKS_PER_SECOND
+
+
+def floor_to_grid(tick: int, grid_ticks: int) -> Tick:
+    return Tick(tick - tick % grid_ticks)
+
+
+def ceil_to_grid(tick: int, grid_ticks: int) -> Tick:
+    return Tick(tick + -tick % grid_ticks)
+
+
+def merge_ranges(ranges: Iterable[TickRange]) -> list[TickRange]:
+    """Return the union of `ranges` as sorted, non-empty, non-adjacent ranges."""
+    merged: list[TickRange] = []
+    for start, end in sorted(ranges):
+        if start >= end:
+            continue
+        if merged and start <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(end, merged[-1][1]))
+        else:
+            merged.append((start, end))
+    return merged
+
+
+def clip_ranges(ranges: Iterable[TickRange], start_tick: Tick, end_tick: Tick) -> list[TickRange]:
+    """Return the non-empty parts of `ranges` inside [start_tick, end_tick)."""
+    clipped = ((max(start, start_tick), min(end, end_tick)) for start, end in ranges)
+    return [(start, end) for start, end in clipped if start < end]
+
+
+def subtract_ranges(ranges: Iterable[TickRange], removed: Iterable[TickRange]) -> list[TickRange]:
+    """Return the ticks of `ranges` that are not in `removed`."""
+    holes = merge_ranges(removed)
+    remaining: list[TickRange] = []
+    for start, end in merge_ranges(ranges):
+        position = start
+        for hole_start, hole_end in clip_ranges(holes, start, end):
+            remaining.append((position, hole_start))
+            position = hole_end
+        remaining.append((position, end))
+    return [(start, end) for start, end in remaining if start < end]
+
+
+def count_ticks(ranges: Iterable[TickRange]) -> int:
+    return sum(end - start for start, end in ranges)

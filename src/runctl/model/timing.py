@@ -1,0 +1,52 @@
+"""Every timer of the capture path, derived from the cluster's size."""
+
+from msgspec import Struct
+
+from runctl.model.spec import ClusterSpec
+
+STALL_TOLERANCE_S = 0.25
+# The heartbeat rate that one controller absorbs with about a tenth of a core.
+HEARTBEATS_PER_SECOND = 6000
+
+
+class Timing(Struct, frozen=True, kw_only=True):
+    heartbeat_interval_s: float
+    # Silence after which a readout process, a storage node or the active controller is replaced.
+    failure_timeout_s: float
+    # Agents and archivers are not on the capture path, so a wrong suspicion costs more than a late one.
+    agent_heartbeat_interval_s: float
+    agent_timeout_s: float
+    flush_interval_s: float
+    # Time without an acknowledgement after which a writer replaces a replica.
+    append_timeout_s: float
+    progress_interval_s: float
+    # Time that a takeover waits for the old segment's replicas before it starts a spool (S6).
+    seal_timeout_s: float
+    # Time without progress after which a slot leaves an owner that still sends heartbeats.
+    lag_timeout_s: float
+
+
+def derive_timing(spec: ClusterSpec) -> Timing:
+    """Raise ValueError unless detection plus recovery fits in half of the ring."""
+    server_count = len(spec.servers)
+    heartbeat_interval_s = max(0.015, server_count / HEARTBEATS_PER_SECOND)
+    # One interval precedes a stall, two heartbeats may be lost, and the rest is for scheduling delay.
+    failure_timeout_s = STALL_TOLERANCE_S + 3 * heartbeat_interval_s + min(0.1, 2.5 * heartbeat_interval_s)
+    flush_interval_s = min(0.4, max(0.1, server_count / 3000))
+    recovery_s = failure_timeout_s + flush_interval_s
+    if 2 * recovery_s > spec.ring_depth_s:
+        raise ValueError(
+            f"ring_depth_s={spec.ring_depth_s} is too short for {server_count} servers: "
+            f"a failover takes {recovery_s:.2f} s, so ring_depth_s must be at least {2 * recovery_s:.2f}"
+        )
+    return Timing(
+        heartbeat_interval_s=heartbeat_interval_s,
+        failure_timeout_s=failure_timeout_s,
+        agent_heartbeat_interval_s=max(0.2, 4 * heartbeat_interval_s),
+        agent_timeout_s=max(2.0, 20 * heartbeat_interval_s),
+        flush_interval_s=flush_interval_s,
+        append_timeout_s=failure_timeout_s,
+        progress_interval_s=max(0.25, server_count / 700),
+        seal_timeout_s=3 * failure_timeout_s,
+        lag_timeout_s=max(2.0, 4 * failure_timeout_s),
+    )

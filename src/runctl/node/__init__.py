@@ -1,0 +1,1 @@
+"""What every daemon shares: its identity, and its link to the controllers."""

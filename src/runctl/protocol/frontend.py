@@ -1,0 +1,34 @@
+"""What a front-end offers. It keeps no state about its readers, and never waits for them."""
+
+from msgspec import Struct
+
+from runctl.model.chunks import Chunk
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import Tick
+from runctl.protocol.base import Message, Request
+
+
+class RingRead(Struct, array_like=True, gc=False):
+    slot: SlotId
+    stream: Stream
+    start_tick: Tick
+    end_tick: Tick
+    # The reply may exceed this by one fragment.
+    max_bytes: int
+
+
+class RingData(Message):
+    # The detector clock when the reply was built; not aligned to the grid.
+    present_tick: Tick
+    # The rings hold [oldest_tick, newest_tick). Both are on the grid.
+    oldest_tick: Tick
+    newest_tick: Tick
+    # For each read, consecutive chunks from max(start_tick, oldest_tick) to at most min(end_tick, newest_tick).
+    # Ticks that the front-end did not produce are `frontend_down` gap chunks. None means an unknown slot or stream.
+    results: list[list[Chunk] | None]
+
+
+class ReadRings(Request[RingData]):
+    """With no reads, this asks for the clock alone."""
+
+    reads: list[RingRead] = []

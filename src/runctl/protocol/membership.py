@@ -1,0 +1,90 @@
+"""How daemons and controllers find and observe each other."""
+
+from msgspec import Struct
+
+from runctl.model.identifiers import Address, Incarnation
+from runctl.model.schedule import Schedule, Window
+from runctl.model.segments import SegmentId
+from runctl.model.ticks import Tick
+from runctl.model.timing import Timing
+from runctl.protocol.base import Done, Message, Request
+from runctl.protocol.storage import Priority, WriterStatus
+
+# The code of the refusal with which a standby answers requests.
+NOT_ACTIVE = "not_active"
+
+
+class HighWaterMarks(Struct, frozen=True):
+    """The highest values that a daemon has seen. A store with lower ones is older than the cluster."""
+
+    term: int = 0
+    schedule_version: int = 0
+    run_number: int = 0
+    dump_number: int = 0
+
+
+class Register(Message):
+    """The first message on a daemon's connection to each controller."""
+
+    node: str
+    incarnation: Incarnation
+    pid: int
+    marks: HighWaterMarks
+
+
+class Leadership(Message):
+    """The active controller's first message on a connection. It is repeated when the spec changes."""
+
+    term: int
+    timing: Timing
+    controllers: list[Address]
+
+
+class Heartbeat(Message, array_like=True):
+    """A datagram from a daemon to every controller."""
+
+    node: str
+    incarnation: Incarnation
+    # Increases with every heartbeat, so that a delayed or replayed datagram proves nothing.
+    sequence: int
+    # From a storage node: the writers that appended since its previous heartbeat.
+    writers: tuple[WriterStatus, ...] = ()
+    # From the active controller: its term.
+    active_term: int = 0
+
+
+class NodeExit(Message):
+    """An agent's immediate report to every controller that a built-in daemon has exited."""
+
+    node: str
+    pid: int
+
+
+class StorageReport(Message, kw_only=True):
+    """From a storage node to every controller: on connecting, once a second, and at once when its state changes."""
+
+    # The lowest priority that the node admits.
+    min_priority: Priority
+    is_disk_failed: bool = False
+    capacity_bytes: int = 0
+    used_bytes: int = 0
+    free_bytes: int = 0
+    dump_reserve_bytes: int = 0
+    write_bytes_per_s: float = 0.0
+    sync_latency_s: float = 0.0
+    stale_write_count: int = 0
+    damaged_segments: list[SegmentId] = []
+
+
+class ScheduleUpdate(Message):
+    """From the active controller to readout processes and agents."""
+
+    schedule: Schedule
+    # None until the controller has reached a front-end.
+    present_tick: Tick | None
+
+
+class SetAlertWindows(Request[Done]):
+    """From an agent to its readout processes: the windows of all the alerts that it holds."""
+
+    windows: list[Window]

@@ -1,0 +1,130 @@
+"""Requests to the active controller about slots, servers and logs."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.gaps import Gap
+from runctl.model.health import Condition
+from runctl.model.identifiers import Address, Epoch, SlotId, Stream
+from runctl.model.segments import Segment
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.protocol.base import Message, Request
+from runctl.protocol.leases import CaptureState
+
+
+class HealthReport(Message, kw_only=True):
+    controller_server: str
+    term: int
+    observed_generation: int
+    present_tick: Tick | None
+    conditions: list[Condition]
+    bytes_per_s: float
+    max_unsaved_age_s: float
+    min_ring_headroom_s: float
+    stale_write_count: int
+
+
+class GetHealth(Request[HealthReport]):
+    pass
+
+
+class SlotStatus(Struct, kw_only=True):
+    slot: SlotId
+    module: str
+    epoch: Epoch
+    state: CaptureState
+    server: str | None
+    process: str | None
+    pid: int | None
+    storage_servers: list[str]
+    saved_ticks: dict[Stream, Tick]
+    bytes_per_s: dict[Stream, float]
+    unsaved_age_s: float
+    ring_headroom_s: float
+
+
+class SlotStatusList(Message):
+    slots: list[SlotStatus]
+
+
+class GetSlots(Request[SlotStatusList]):
+    pass
+
+
+class ServerState(StrEnum):
+    READY = "ready"
+    # Usable only when no other server has capacity, because it failed recently.
+    PROBATION = "probation"
+    DRAINING = "draining"
+    DRAINED = "drained"
+    DOWN = "down"
+
+
+class ServerStatus(Struct, kw_only=True):
+    name: str
+    site: str
+    rack: str
+    row: str | None
+    roles: list[str]
+    state: ServerState
+    slot_capacity: int
+    slot_count: int
+
+
+class ServerStatusList(Message):
+    servers: list[ServerStatus]
+
+
+class GetServers(Request[ServerStatusList]):
+    pass
+
+
+class LogLayout(Struct, kw_only=True):
+    """Where one stream's log is stored. Readers stop at `saved_tick`; later requested ticks are pending."""
+
+    slot: SlotId
+    stream: Stream
+    # Ticks before this one have been archived and deleted from the storage nodes.
+    trimmed_tick: Tick
+    saved_tick: Tick
+    # The segments that overlap the requested range, in order. The open one is given with end_tick=saved_tick.
+    segments: list[Segment]
+    # The indexed losses in the requested range.
+    losses: list[Gap]
+
+
+class LogLayoutList(Message):
+    layouts: list[LogLayout]
+    storage_addresses: dict[str, Address]
+    unavailable_nodes: list[str]
+
+
+class GetLogLayouts(Request[LogLayoutList], kw_only=True):
+    # None means all.
+    slots: list[SlotId] | None = None
+    stream: Stream | None = None
+    start_tick: Tick = MIN_TICK
+    end_tick: Tick = MAX_TICK
+
+
+class SlotMove(Struct):
+    slot: SlotId
+    source_server: str | None
+    target_server: str
+    epoch: Epoch
+
+
+class SlotMoveList(Message):
+    moves: list[SlotMove]
+
+
+class MoveSlots(Request[SlotMoveList]):
+    slots: list[SlotId]
+    # None lets placement choose another server.
+    target_server: str | None
+    operator: str
+
+
+class RebalanceSlots(Request[SlotMoveList]):
+    operator: str

@@ -1,0 +1,118 @@
+"""Requests to a storage node.
+
+A node keeps one durable minimum epoch per slot. A fence raises it, which fences every older segment of the slot,
+unknown segments included (S1). No reply is sent before the state that it reports is synced.
+"""
+
+from enum import IntEnum, StrEnum
+
+from msgspec import Struct
+
+from runctl.model.chunks import Chunk
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import Epoch, Incarnation
+from runctl.model.segments import SegmentId
+from runctl.model.ticks import Tick
+from runctl.protocol.base import Message, Request
+
+
+class Priority(IntEnum):
+    """A node that is short of space refuses the lower priorities first (S8)."""
+
+    RUN = 0
+    DUMP = 1
+    # Gap records, and the recovered tail of a takeover.
+    ESSENTIAL = 2
+
+
+class AppendResult(StrEnum):
+    SYNCED = "synced"
+    STALE_EPOCH = "stale_epoch"
+    WRONG_BOOT_ID = "wrong_boot_id"
+    NOT_CONTIGUOUS = "not_contiguous"
+    BAD_CHECKSUM = "bad_checksum"
+    NO_SPACE = "no_space"
+    DISK_FAILED = "disk_failed"
+
+
+class AppendEntry(Struct, array_like=True, gc=False):
+    """Consecutive chunks, admitted or refused together.
+
+    Chunks that the node already holds are skipped, because a writer resends after a broken connection. The first new
+    chunk must start at the segment's end, which is `segment_start_tick` for a segment that the node does not know.
+    """
+
+    segment_id: SegmentId
+    boot_id: Incarnation
+    segment_start_tick: Tick
+    # Every replica has synced the segment up to this tick. The node stores the value with the chunks.
+    replicated_tick: Tick
+    priority: Priority
+    chunks: list[Chunk]
+
+
+class WriterStatus(Struct, frozen=True, array_like=True, gc=False):
+    """A readout process's claim that all its slots keep up with the schedule of `schedule_version`."""
+
+    incarnation: Incarnation
+    schedule_version: int
+
+
+class AppendReply(Message):
+    results: list[AppendResult]
+
+
+class Append(Request[AppendReply]):
+    entries: list[AppendEntry]
+    # The node relays this in its next heartbeat if it admits every entry.
+    writer: WriterStatus | None = None
+
+
+class FenceEntry(Struct, array_like=True, gc=False):
+    segment_id: SegmentId
+    # The new minimum epoch of the segment's slot.
+    epoch: Epoch
+
+
+class FenceResult(Struct, kw_only=True):
+    # The slot's minimum epoch after the fence. If it exceeds the requested epoch, the caller has been replaced.
+    epoch: Epoch
+    # The end of the segment's last chunk, readable or not, and the highest `replicated_tick` received. Trimming
+    # changes neither, except that a trimmed tick counts as replicated. Both are 0 for an unknown segment.
+    end_tick: Tick
+    replicated_tick: Tick
+    # The segment's untrimmed gap records, merged.
+    gaps: list[Gap] = []
+    # A prefix of [replicated_tick, end_tick), cut short by the reply's size or by damage. ReadSegment gives the rest.
+    tail: list[Chunk] = []
+
+
+class FenceReply(Message):
+    boot_id: Incarnation
+    results: list[FenceResult]
+
+
+class Fence(Request[FenceReply]):
+    entries: list[FenceEntry]
+
+
+class Presence(StrEnum):
+    """S4: an I/O error or a bad checksum is UNKNOWN, never ABSENT."""
+
+    PRESENT = "present"
+    ABSENT = "absent"
+    UNKNOWN = "unknown"
+
+
+class SegmentData(Message):
+    presence: Presence
+    # If PRESENT, a non-empty prefix of the range: verified, consecutive and clipped to it.
+    chunks: list[Chunk] = []
+
+
+class ReadSegment(Request[SegmentData]):
+    segment_id: SegmentId
+    start_tick: Tick
+    end_tick: Tick
+    # The reply may exceed this by one chunk.
+    max_bytes: int = 4 * 2**20

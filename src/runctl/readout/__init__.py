@@ -1,0 +1,1 @@
+"""Slot ownership: from the front-end's ring to the log."""

@@ -1,0 +1,1 @@
+"""Run and dump transactions, shared by the API and the controller."""

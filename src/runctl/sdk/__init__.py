@@ -1,0 +1,1 @@
+"""Run-state hooks for declared processes."""

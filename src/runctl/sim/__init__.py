@@ -1,0 +1,1 @@
+"""The simulated lab: front-ends, local cluster, faults, audit and benchmarks."""
