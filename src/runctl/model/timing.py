@@ -2,11 +2,13 @@
 
 from msgspec import Struct
 
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 
 STALL_TOLERANCE_S = 0.25
 # The heartbeat rate that one controller absorbs with about a tenth of a core.
 HEARTBEATS_PER_SECOND = 6000
+CAPTURE_KINDS = (NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER)
 
 
 class Timing(Struct, frozen=True, kw_only=True):
@@ -24,6 +26,12 @@ class Timing(Struct, frozen=True, kw_only=True):
     seal_timeout_s: float
     # Time without progress after which a slot leaves an owner that still sends heartbeats.
     lag_timeout_s: float
+
+    def get_heartbeat_interval(self, kind: NodeKind) -> float:
+        return self.heartbeat_interval_s if kind in CAPTURE_KINDS else self.agent_heartbeat_interval_s
+
+    def get_failure_timeout(self, kind: NodeKind) -> float:
+        return self.failure_timeout_s if kind in CAPTURE_KINDS else self.agent_timeout_s
 
 
 def derive_timing(spec: ClusterSpec) -> Timing:

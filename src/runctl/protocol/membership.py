@@ -40,6 +40,10 @@ class Leadership(Message):
     controllers: list[Address]
 
 
+class GetLeadership(Request[Leadership]):
+    pass
+
+
 class Heartbeat(Message, array_like=True):
     """A datagram from a daemon to every controller."""
 

@@ -1,0 +1,79 @@
+"""The key schema: typed tables of JSON values.
+
+Controllers mirror every key under LIVE_PREFIX. Keys under HISTORY_PREFIX are read on demand.
+"""
+
+import secrets
+from typing import Generic, TypeVar
+
+import msgspec
+
+from runctl.etcd.store import compute_prefix_end
+from runctl.model.directives import Directives
+from runctl.model.events import Event
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import Incarnation, SlotId, Stream
+from runctl.model.segments import Segment, SlotRecord
+from runctl.model.spec import ClusterSpec
+
+ROOT_PREFIX = "/runctl/"
+LIVE_PREFIX = ROOT_PREFIX + "live/"
+# The small part of the live keys that the API mirrors too.
+STATE_PREFIX = LIVE_PREFIX + "state/"
+HISTORY_PREFIX = ROOT_PREFIX + "history/"
+
+ValueT = TypeVar("ValueT")
+
+
+class Table(Generic[ValueT]):
+    """The keys under one prefix. A table with a single record uses `build_key()` with no parts."""
+
+    def __init__(self, prefix: str, value_type: type[ValueT]) -> None:
+        self.prefix = prefix
+        self.prefix_end = compute_prefix_end(prefix)
+        self._decoder = msgspec.json.Decoder(value_type)
+
+    def build_key(self, *parts: str | int) -> str:
+        """Integers are padded, so that key order is numeric order."""
+        return self.prefix + "/".join([f"{part:019d}" if isinstance(part, int) else part for part in parts])
+
+    def split_key(self, key: str) -> list[str]:
+        return key.removeprefix(self.prefix).split("/")
+
+    def encode(self, value: ValueT) -> bytes:
+        return msgspec.json.encode(value, order="deterministic")
+
+    def decode(self, data: bytes) -> ValueT:
+        return self._decoder.decode(data)
+
+
+class TermRecord(msgspec.Struct, frozen=True):
+    term: int
+    node: str
+    incarnation: Incarnation
+
+
+TERM = Table(STATE_PREFIX + "term", TermRecord)
+SPEC = Table(STATE_PREFIX + "spec", ClusterSpec)
+DIRECTIVES = Table(STATE_PREFIX + "directives", Directives)
+# Keyed by slot.
+SLOTS = Table(LIVE_PREFIX + "slots/", SlotRecord)
+# Sealed segments and the loss index, both keyed by slot, stream and start tick.
+SEGMENTS = Table(LIVE_PREFIX + "segments/", Segment)
+LOSSES = Table(LIVE_PREFIX + "losses/", Gap)
+# Keyed by microseconds since the Unix epoch and a random suffix.
+EVENTS = Table(HISTORY_PREFIX + "events/", Event)
+
+
+def build_segment_key(segment: Segment) -> str:
+    return SEGMENTS.build_key(segment.id.slot, segment.id.stream, segment.start_tick)
+
+
+def build_event_key(event: Event) -> str:
+    return EVENTS.build_key(int(event.time * 1e6), secrets.token_hex(4))
+
+
+def parse_log_key(table: Table[ValueT], key: str) -> tuple[SlotId, Stream]:
+    """Return the slot and stream with which `key` starts."""
+    slot, stream, *_ = table.split_key(key)
+    return SlotId(int(slot)), Stream(stream)

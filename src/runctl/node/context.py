@@ -1,0 +1,22 @@
+"""What a daemon is given when it starts."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from runctl.model.identifiers import Incarnation
+from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.transport.network import Network
+
+
+@dataclass(frozen=True, kw_only=True)
+class NodeContext:
+    node: NodeSpec
+    # The spec at start-up. Later changes arrive from the controller or the store.
+    spec: ClusterSpec
+    directory: Path
+    credentials_directory: Path
+    # 63 random bits.
+    incarnation: Incarnation
+    pid: int
+    network: Network
+    frontend_network: Network

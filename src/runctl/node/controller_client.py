@@ -1,0 +1,67 @@
+"""Calls to the active controller from a process that has no ControllerLink."""
+
+import asyncio
+import contextlib
+
+from runctl.model.identifiers import Address
+from runctl.protocol.base import ReplyT, Request
+from runctl.protocol.membership import NOT_ACTIVE, GetLeadership
+from runctl.transport.errors import RefusedError, TransportError, UnreachableError
+from runctl.transport.peers import PeerPool
+
+PROBE_TIMEOUT_S = 0.3
+RETRY_INTERVAL_S = 0.05
+
+
+class ControllerClient:
+    def __init__(self, peers: PeerPool, addresses: list[Address]) -> None:
+        self._peers = peers
+        self._active: Address | None = None
+        # The owner replaces this list when the spec changes.
+        self.addresses = addresses
+
+    async def call(self, request: Request[ReplyT], timeout_s: float = 2.0) -> ReplyT:
+        """Send `request` again to each new active controller until one replies, so it must be idempotent."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while True:
+                    try:
+                        if address := self._active or await self._find_active():
+                            return await self._call_until_replaced(address, request, timeout_s)
+                    except TransportError as error:
+                        if isinstance(error, RefusedError) and error.code != NOT_ACTIVE:
+                            raise
+                        self._active = None
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+        self._active = None
+        raise UnreachableError(f"no active controller answered {type(request).__name__} within {timeout_s:.3g} s")
+
+    async def _call_until_replaced(self, address: Address, request: Request[ReplyT], timeout_s: float) -> ReplyT:
+        call = asyncio.create_task(self._peers.call(address, request, timeout_s))
+        try:
+            while not (await asyncio.wait([call], timeout=PROBE_TIMEOUT_S))[0]:
+                if await self._find_active() not in (address, None) and not call.done():
+                    raise UnreachableError(f"the controller at {address} was replaced")
+            return call.result()
+        finally:
+            if not call.cancel() and not call.cancelled():
+                call.exception()
+
+    async def _find_active(self) -> Address | None:
+        probes = [asyncio.create_task(self._probe_controller(address)) for address in self.addresses]
+        try:
+            for probe in asyncio.as_completed(probes):
+                if address := await probe:
+                    self._active = address
+                    return address
+            return None
+        finally:
+            for task in probes:
+                task.cancel()
+
+    async def _probe_controller(self, address: Address) -> Address | None:
+        try:
+            await self._peers.call(address, GetLeadership(), PROBE_TIMEOUT_S)
+        except TransportError:
+            return None
+        return address

@@ -1,0 +1,122 @@
+"""A daemon's connections to all controllers, so that a standby can take over without anyone redialling."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from runctl.model.identifiers import Address, NodeKind
+from runctl.model.timing import derive_timing
+from runctl.node.context import NodeContext
+from runctl.node.signals import Broadcast
+from runctl.protocol.base import Message, ReplyT, Request
+from runctl.protocol.membership import NOT_ACTIVE, Heartbeat, HighWaterMarks, Leadership, Register, ScheduleUpdate
+from runctl.protocol.storage import WriterStatus
+from runctl.transport.connection import Connection, HandlerResult, Router
+from runctl.transport.errors import AuthenticationError, RefusedError, UnreachableError
+
+logger = logging.getLogger(__name__)
+
+REDIAL_INTERVAL_S = 0.25
+
+
+class ControllerLink(Router):
+    """Passes only the messages of the controller with the highest term to `router`. Call `run` in a task."""
+
+    def __init__(self, context: NodeContext, router: Router) -> None:
+        super().__init__()
+        self._context = context
+        self._router = router
+        self._addresses = [node.address for node in context.spec.list_nodes(NodeKind.CONTROLLER)]
+        self._connections: dict[Address, Connection] = {}
+        self._active: Connection | None = None
+        self._active_changed = Broadcast()
+        self.timing = derive_timing(context.spec)
+        self.marks = HighWaterMarks()
+        # Called after Register on each new connection, to send the state that every controller needs.
+        self.on_connect: Callable[[Connection], None] = lambda connection: None
+        # Called on each Leadership message, to send the state that only the active controller needs.
+        self.on_leadership: Callable[[], None] = lambda: None
+        self.collect_writers: Callable[[], tuple[WriterStatus, ...]] = tuple
+        self.add(Leadership, self._accept_leadership)
+
+    @property
+    def is_connected(self) -> bool:
+        return self._active is not None and not self._active.is_closed
+
+    async def run(self) -> None:
+        context = self._context
+        dialers: dict[Address, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            for sequence in itertools.count(1):
+                for address in self._addresses:
+                    if address not in dialers or dialers[address].done():
+                        dialers[address] = group.create_task(self._maintain_connection(address))
+                heartbeat = Heartbeat(context.node.name, context.incarnation, sequence, self.collect_writers())
+                context.network.send_datagram(self._addresses, heartbeat)
+                await asyncio.sleep(self.timing.get_heartbeat_interval(context.node.kind))
+
+    async def call(self, request: Request[ReplyT], timeout_s: float) -> ReplyT:
+        """Call the active controller, waiting up to `timeout_s` for one. A change of controller fails the call."""
+        if not self.is_connected and not await self._active_changed.wait_until(lambda: self.is_connected, timeout_s):
+            raise UnreachableError(f"no active controller within {timeout_s:.3g} s")
+        assert self._active
+        return await self._active.call(request, timeout_s)
+
+    def send(self, message: Message) -> None:
+        """Notify the active controller, if there is one."""
+        if self._active:
+            self._active.send(message)
+
+    def broadcast(self, message: Message) -> None:
+        for connection in self._connections.values():
+            connection.send(message)
+
+    def handle_unrouted(self, connection: Connection, message: Message, /) -> HandlerResult:
+        if connection is not self._active:
+            raise RefusedError(f"the sender is not the controller of term={self.marks.term}", NOT_ACTIVE)
+        if isinstance(message, ScheduleUpdate):
+            self.marks = HighWaterMarks(
+                self.marks.term,
+                max(self.marks.schedule_version, message.schedule.version),
+                max(self.marks.run_number, message.schedule.last_run_number),
+                max(self.marks.dump_number, message.schedule.last_dump_number),
+            )
+        return self._router.dispatch_message(connection, message)
+
+    def _accept_leadership(self, connection: Connection, leadership: Leadership) -> None:
+        if leadership.term < self.marks.term:
+            self._register(connection)
+            return
+        if self._active and self._active is not connection:
+            self._active.close(f"a controller took over with term={leadership.term}")
+        self._active = connection
+        self._addresses = leadership.controllers
+        self.timing = leadership.timing
+        self.marks = replace(self.marks, term=leadership.term)
+        self._active_changed.notify()
+        self.on_leadership()
+
+    def _register(self, connection: Connection) -> None:
+        context = self._context
+        connection.send(Register(context.node.name, context.incarnation, context.pid, self.marks))
+
+    async def _maintain_connection(self, address: Address) -> None:
+        while address in self._addresses:
+            try:
+                connection = await self._context.network.connect(address, self)
+            except AuthenticationError as error:
+                logger.error("%s", error)
+            except UnreachableError:
+                pass
+            else:
+                self._connections[address] = connection
+                try:
+                    self._register(connection)
+                    self.on_connect(connection)
+                    await connection.wait_closed()
+                finally:
+                    self._connections.pop(address).close()
+            await asyncio.sleep(REDIAL_INTERVAL_S)

@@ -1,0 +1,170 @@
+"""Requests, replies and notifications in both directions over any ordered channel."""
+
+import asyncio
+import logging
+from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any, TypeVar
+
+from runctl.protocol.base import Done, Message, Refusal, ReplyT, Request
+from runctl.transport.errors import FrameError, RefusedError, UnreachableError
+from runctl.transport.frames import FrameKind
+
+logger = logging.getLogger(__name__)
+
+MessageT = TypeVar("MessageT", bound=Message)
+HandlerResult = Message | Awaitable[Message | None] | None
+
+# Refusal codes. After INTERNAL_ERROR the request may have had an effect.
+UNSUPPORTED = "unsupported"
+INTERNAL_ERROR = "internal_error"
+KEEPALIVE_INTERVAL_S = 1.0
+MAX_SILENT_INTERVALS = 3
+
+
+class Router:
+    """Maps message types to handlers, which are called synchronously in arrival order."""
+
+    def __init__(self) -> None:
+        self._handlers: dict[type[Message], Callable[[Connection, Any], HandlerResult]] = {}
+
+    def add(self, message_type: type[MessageT], handler: Callable[["Connection", MessageT], HandlerResult]) -> None:
+        self._handlers[message_type] = handler
+
+    def dispatch_message(self, connection: "Connection", message: Message) -> HandlerResult:
+        return self._handlers.get(type(message), self.handle_unrouted)(connection, message)
+
+    def handle_unrouted(self, connection: "Connection", message: Message, /) -> HandlerResult:
+        raise RefusedError(f"this process does not handle {type(message).__name__}", UNSUPPORTED)
+
+
+class Connection(ABC):
+    """It closes itself when the peer is silent, because TCP can take longer than the ring to notice a cut."""
+
+    def __init__(self, router: Router) -> None:
+        self._router = router
+        self._loop = asyncio.get_running_loop()
+        self._calls: dict[int, tuple[asyncio.Future[Any], asyncio.TimerHandle]] = {}
+        self._last_call_id = 0
+        self._running_handlers: set[asyncio.Future[Message | None]] = set()
+        self._closed = asyncio.Event()
+        self._silent_intervals = 0
+        self._keepalive = self._loop.call_later(KEEPALIVE_INTERVAL_S, self._check_silence)
+        self.close_reason = ""
+
+    @abstractmethod
+    def _transmit(self, kind: FrameKind, call_id: int, message: Message | None) -> None: ...
+
+    @abstractmethod
+    def _close_channel(self) -> None: ...
+
+    @property
+    def is_closed(self) -> bool:
+        return self._closed.is_set()
+
+    async def wait_closed(self) -> None:
+        await self._closed.wait()
+
+    def send(self, message: Message) -> None:
+        """Send a notification. It is dropped if the connection is closed."""
+        if not self.is_closed:
+            self._transmit(FrameKind.NOTIFICATION, 0, message)
+
+    def call(self, request: Request[ReplyT], timeout_s: float) -> asyncio.Future[ReplyT]:
+        """Send `request` at once. The future fails with UnreachableError or RefusedError."""
+        future: asyncio.Future[ReplyT] = self._loop.create_future()
+        self._last_call_id += 1
+        call_id = self._last_call_id
+        if not self.is_closed:
+            self._transmit(FrameKind.REQUEST, call_id, request)
+        if self.is_closed:
+            future.set_exception(UnreachableError(self.close_reason))
+        else:
+            timer = self._loop.call_later(timeout_s, self._expire_call, call_id, type(request), timeout_s)
+            self._calls[call_id] = (future, timer)
+        return future
+
+    def close(self, reason: str = "the connection was closed") -> None:
+        if self.is_closed:
+            return
+        self.close_reason = reason
+        self._closed.set()
+        self._keepalive.cancel()
+        self._close_channel()
+        for call_id in list(self._calls):
+            self._finish_call(call_id, UnreachableError(reason))
+
+    def _receive(self, kind: int, call_id: int, message: Message | None) -> None:
+        """Handle one frame. `message` is None for keepalives and for types that this process does not know."""
+        self._silent_intervals = 0
+        if kind == FrameKind.REPLY:
+            if isinstance(message, Refusal):
+                self._finish_call(call_id, RefusedError(message.reason, message.code))
+            else:
+                self._finish_call(call_id, message or UnreachableError("the reply has an unknown message type"))
+        elif kind == FrameKind.PING:
+            self._transmit(FrameKind.PONG, 0, None)
+        elif message is not None:
+            self._run_handler(call_id, message)
+        else:
+            self._send_reply(call_id, Refusal(UNSUPPORTED, "this process does not know the request's message type"))
+
+    def _run_handler(self, call_id: int, message: Message) -> None:
+        try:
+            result = self._router.dispatch_message(self, message)
+        except Exception as error:
+            result = convert_to_refusal(error)
+        if result is None or isinstance(result, Message):
+            self._send_reply(call_id, result)
+        else:
+            handler = asyncio.ensure_future(result)
+            self._running_handlers.add(handler)
+            handler.add_done_callback(partial(self._finish_handler, call_id))
+
+    def _finish_handler(self, call_id: int, handler: asyncio.Future[Message | None]) -> None:
+        self._running_handlers.discard(handler)
+        if handler.cancelled():
+            self._send_reply(call_id, Refusal(INTERNAL_ERROR, "the handler was cancelled"))
+        else:
+            error = handler.exception()
+            self._send_reply(call_id, convert_to_refusal(error) if error else handler.result())
+
+    def _send_reply(self, call_id: int, reply: Message | None) -> None:
+        if call_id and not self.is_closed:
+            try:
+                self._transmit(FrameKind.REPLY, call_id, reply or Done())
+            except FrameError as error:
+                self._transmit(FrameKind.REPLY, call_id, convert_to_refusal(error))
+
+    def _expire_call(self, call_id: int, request_type: type, timeout_s: float) -> None:
+        self._finish_call(call_id, UnreachableError(f"no reply to {request_type.__name__} within {timeout_s:.3g} s"))
+
+    def _finish_call(self, call_id: int, result: Message | Exception) -> None:
+        if call_id not in self._calls:
+            return
+        future, timer = self._calls.pop(call_id)
+        timer.cancel()
+        if future.done():
+            return
+        if isinstance(result, Exception):
+            future.set_exception(result)
+        else:
+            future.set_result(result)
+
+    def _check_silence(self) -> None:
+        # Counting intervals, not seconds, discounts a stall of this process.
+        self._silent_intervals += 1
+        if self._silent_intervals > MAX_SILENT_INTERVALS:
+            self.close(f"the peer was silent for {MAX_SILENT_INTERVALS * KEEPALIVE_INTERVAL_S:g} s")
+            return
+        self._keepalive = self._loop.call_later(KEEPALIVE_INTERVAL_S, self._check_silence)
+        if self._silent_intervals > 1:
+            self._transmit(FrameKind.PING, 0, None)
+
+
+def convert_to_refusal(error: BaseException) -> Refusal:
+    if isinstance(error, RefusedError):
+        return Refusal(error.code, error.reason)
+    logger.error("a message handler failed", exc_info=error)
+    return Refusal(INTERNAL_ERROR, f"{type(error).__name__}: {error}")

@@ -1,0 +1,107 @@
+"""The frame format: prefix, MAC, header, body.
+
+The MAC covers the frame's sequence number, prefix and header, so frames cannot be forged, replayed or reordered.
+The body holds only chunk data, which the checksums in the header cover.
+"""
+
+import hashlib
+import hmac
+import struct
+from collections.abc import Iterator
+from enum import IntEnum
+from typing import NamedTuple
+
+from runctl.transport.errors import FrameError
+
+# header_size, body_size, type_code, call_id, kind
+PREFIX = struct.Struct("<IIIQB")
+MAC_SIZE = 16
+HEADER_OFFSET = PREFIX.size + MAC_SIZE
+MAX_FRAME_BYTES = 128 * 2**20
+
+
+class FrameKind(IntEnum):
+    NOTIFICATION = 0
+    REQUEST = 1
+    REPLY = 2
+    PING = 3
+    PONG = 4
+
+
+class Frame(NamedTuple):
+    kind: int
+    call_id: int
+    type_code: int
+    header: memoryview
+    body: memoryview
+
+
+def compute_mac(key: bytes, *parts: bytes | memoryview) -> bytes:
+    return hashlib.blake2b(b"".join(parts), key=key, digest_size=MAC_SIZE).digest()
+
+
+class FrameWriter:
+    def __init__(self, key: bytes) -> None:
+        self._key = key
+        self._sequence = 0
+
+    def build_frame(
+        self, kind: int, call_id: int, type_code: int, header: bytes, buffers: list[memoryview]
+    ) -> list[bytes | memoryview]:
+        body_size = sum(map(len, buffers))
+        if len(header) + body_size > MAX_FRAME_BYTES:
+            raise FrameError(f"frame size={len(header) + body_size} exceeds the limit of {MAX_FRAME_BYTES} bytes")
+        prefix = PREFIX.pack(len(header), body_size, type_code, call_id, kind)
+        mac = compute_mac(self._key, self._sequence.to_bytes(8, "little"), prefix, header)
+        self._sequence += 1
+        return [prefix + mac + header, *buffers]
+
+
+class FrameReader:
+    """An incremental parser. The remainder of a large frame is received directly into its final buffer."""
+
+    def __init__(self, key: bytes) -> None:
+        self._key = key
+        self._sequence = 0
+        self._partial_prefix = b""
+        self._partial_frame = memoryview(b"")
+        # The unfilled end of the partial frame. Receive into it, then call `advance_frame`.
+        self.unfilled = memoryview(b"")
+
+    def parse_frames(self, received: memoryview) -> Iterator[Frame]:
+        """Yield the complete frames in `received`. Call this only while `unfilled` is empty."""
+        data = memoryview(self._partial_prefix + received)
+        self._partial_prefix = b""
+        while len(data) >= PREFIX.size:
+            header_size, body_size, _, _, _ = PREFIX.unpack_from(data)
+            # The first frame is an empty PING, so a peer that has not proved its key makes us allocate nothing.
+            limit = MAX_FRAME_BYTES if self._sequence else 0
+            if header_size + body_size > limit:
+                raise FrameError(f"frame size={header_size + body_size} exceeds the limit of {limit} bytes")
+            size = HEADER_OFFSET + header_size + body_size
+            if size > len(data):
+                self._partial_frame = memoryview(bytearray(size))
+                self._partial_frame[: len(data)] = data
+                self.unfilled = self._partial_frame[len(data) :]
+                return
+            yield self._verify_frame(data[:size])
+            data = data[size:]
+        self._partial_prefix = bytes(data)
+
+    def advance_frame(self, byte_count: int) -> Iterator[Frame]:
+        """Account for `byte_count` bytes received into `unfilled`, and yield the frame if they complete it."""
+        self.unfilled = self.unfilled[byte_count:]
+        if not self.unfilled:
+            frame = self._partial_frame
+            self._partial_frame = self.unfilled = memoryview(b"")
+            yield self._verify_frame(frame)
+
+    def _verify_frame(self, data: memoryview) -> Frame:
+        header_size, _, type_code, call_id, kind = PREFIX.unpack_from(data)
+        body_offset = HEADER_OFFSET + header_size
+        header = data[HEADER_OFFSET:body_offset]
+        expected_mac = compute_mac(self._key, self._sequence.to_bytes(8, "little"), data[: PREFIX.size], header)
+        if not hmac.compare_digest(expected_mac, data[PREFIX.size : HEADER_OFFSET]):
+            raise FrameError(f"frame sequence={self._sequence} has a wrong MAC")
+        self._sequence += 1
+        return Frame(kind, call_id, type_code, header, data[body_offset:])

@@ -1,0 +1,30 @@
+"""The interface through which daemons reach each other. Seeded simulation substitutes its own."""
+
+from typing import Protocol
+
+from runctl.model.identifiers import Address
+from runctl.protocol.base import Message
+from runctl.transport.connection import Connection, Router
+
+
+class Listener(Protocol):
+    def close(self) -> None:
+        """Stop accepting, and close the accepted connections."""
+
+
+class DatagramListener(Listener, Protocol):
+    def receive_datagrams(self) -> list[Message]:
+        """Return the queued datagrams without waiting."""
+
+
+class Network(Protocol):
+    async def connect(self, address: Address, router: Router | None = None) -> Connection:
+        """Return an authenticated connection, or raise UnreachableError."""
+
+    async def listen(self, address: Address, router: Router) -> Listener:
+        """Raise OSError if `address` is in use."""
+
+    def listen_datagrams(self, address: Address) -> DatagramListener: ...
+
+    def send_datagram(self, addresses: list[Address], message: Message) -> None:
+        """Send without waiting or retrying."""
