@@ -1,0 +1,44 @@
+"""The base classes and field types of all request and response bodies."""
+
+import secrets
+from typing import Annotated
+
+from pydantic import BaseModel, ConfigDict, Field, PlainSerializer, WithJsonSchema
+
+from runctl.model.ticks import MAX_TICK, Tick
+
+API_PREFIX = "/api/v1"
+MAX_TEXT_LENGTH = 4000
+
+_DECIMAL_SERIALIZER = PlainSerializer(str, when_used="json")
+_DECIMAL_SCHEMA = WithJsonSchema({"type": "string", "pattern": "^[0-9]+$"})
+
+# Integers in Python and decimal strings in JSON, because they exceed 2^53.
+JsonTick = Annotated[Tick, Field(ge=0, le=MAX_TICK), _DECIMAL_SERIALIZER, _DECIMAL_SCHEMA]
+JsonTickCount = Annotated[int, Field(ge=0), _DECIMAL_SERIALIZER, _DECIMAL_SCHEMA]
+# A comment or a reason.
+UserText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH)]
+NonBlankText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH, pattern=r"\S")]
+
+
+def generate_request_id() -> str:
+    return secrets.token_hex(12)
+
+
+class ResponseModel(BaseModel):
+    """Unknown fields are ignored, so an older client reads a newer server's responses."""
+
+    # A command uses few of the models, so building their validators on first use shortens its start-up.
+    model_config = ConfigDict(defer_build=True, from_attributes=True)
+
+
+class RequestModel(BaseModel):
+    """Unknown fields are rejected, so a misspelt field changes nothing."""
+
+    model_config = ConfigDict(defer_build=True, extra="forbid", allow_inf_nan=False)
+
+
+class CommandRequest(RequestModel):
+    """A request that the server applies at most once per `request_id`, so the client may resend it."""
+
+    request_id: str = Field(default_factory=generate_request_id, min_length=1, max_length=200)

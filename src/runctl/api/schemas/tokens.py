@@ -1,0 +1,44 @@
+"""Roles and API tokens."""
+
+from datetime import datetime
+from enum import StrEnum
+from typing import Annotated
+
+from pydantic import AfterValidator
+
+from runctl.api.schemas.base import CommandRequest, ResponseModel
+from runctl.model.names import validate_name
+
+
+class Role(StrEnum):
+    VIEWER = "viewer"
+    OPERATOR = "operator"
+    EXPERT = "expert"
+    # For an alert source, which can send alerts and nothing else.
+    ALERT = "alert"
+
+    def includes_role(self, required: "Role") -> bool:
+        return self in (required, Role.EXPERT) or (self is Role.OPERATOR and required is not Role.EXPERT)
+
+
+class Principal(ResponseModel):
+    """The caller. `name` is the token's name, which events and run records show as the operator."""
+
+    name: str
+    role: Role
+
+
+class TokenInfo(Principal):
+    created_by: str
+    created_time: datetime | None
+    revoked_by: str | None
+    revoked_time: datetime | None
+
+
+class CreatedToken(Principal):
+    token: str
+
+
+class CreateTokenRequest(CommandRequest):
+    name: Annotated[str, AfterValidator(validate_name)]
+    role: Role

@@ -1,0 +1,75 @@
+"""The options and argument formats that several commands share."""
+
+import re
+import time
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from runctl.api.errors import BadInputError
+from runctl.model.identifiers import SlotId
+from runctl.model.names import parse_slots
+
+if TYPE_CHECKING:
+    from runctl.client.client import Client
+
+_SECONDS_PER_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}
+_NUMBER_PATTERN = r"[0-9]{1,10}(?:\.[0-9]+)?"
+_DURATION_TERM_PATTERN = rf"({_NUMBER_PATTERN})(ms|s|m|h|d)"
+
+RequestIdOption = Annotated[
+    str | None, typer.Option("--request-id", metavar="ID", help="Repeating an ID returns its first result.")
+]
+PartitionOption = Annotated[
+    str | None, typer.Option("--partition", metavar="NAME", help="Optional when there is only one partition.")
+]
+
+
+@dataclass
+class GlobalOptions:
+    config_path: Path | None = None
+    is_json: bool = False
+
+
+GLOBAL_OPTIONS = GlobalOptions()
+
+
+def create_client() -> "Client":
+    """Return a client for the cluster that `--config` or RUNCTL_CONFIG names."""
+    from runctl.client.client import Client
+
+    return Client.from_file(GLOBAL_OPTIONS.config_path)
+
+
+def parse_slots_argument(text: str) -> list[SlotId]:
+    try:
+        return sorted(set(parse_slots(text)))
+    except ValueError as error:
+        raise BadInputError(str(error)) from error
+
+
+def parse_duration(text: str) -> float:
+    """Return the seconds in `text`, such as "90", "15m" or "1h30m"."""
+    if re.fullmatch(_NUMBER_PATTERN, text):
+        return float(text)
+    if not re.fullmatch(f"(?:{_DURATION_TERM_PATTERN})+", text):
+        raise BadInputError(f"invalid duration {text!r}: expected a form such as 90s, 15m, 1h30m or 2d")
+    return sum(float(number) * _SECONDS_PER_UNIT[unit] for number, unit in re.findall(_DURATION_TERM_PATTERN, text))
+
+
+def parse_time(text: str) -> datetime:
+    """Parse an ISO 8601 time (UTC unless it has an offset), Unix seconds, or an age with a unit, such as "2h"."""
+    try:
+        if re.fullmatch(r"0|[0-9]{9,10}(\.[0-9]+)?", text):
+            return datetime.fromtimestamp(float(text), UTC)
+        if text.endswith(tuple(_SECONDS_PER_UNIT)):
+            return datetime.fromtimestamp(max(0.0, time.time() - parse_duration(text)), UTC)
+        parsed = datetime.fromisoformat(text)
+    except (ValueError, BadInputError) as error:
+        raise BadInputError(
+            f"invalid time {text!r}: expected ISO 8601 (2030-01-31T08:00:00Z), Unix seconds, or an age such as 2h"
+        ) from error
+    return parsed if parsed.tzinfo else parsed.replace(tzinfo=UTC)

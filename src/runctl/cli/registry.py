@@ -1,0 +1,30 @@
+"""Every command, as "module:function" relative to runctl.cli. Only the invoked command's module is imported.
+
+A function is an ordinary Typer command. `--config` and `--json` are added to it. A name may be both a command and the
+prefix of others, as in `lock` and `lock take`.
+"""
+
+COMMANDS = {
+    # Status and configuration
+    # Runs and dumps
+    # Processes and installation
+    # Storage
+    # Verification, export and archive
+    # The etcd store
+    # Shift work
+    "get tokens": "tokens:list_tokens",
+    "token create": "tokens:create_token",
+    "token revoke": "tokens:revoke_token",
+    # Simulated clusters
+    # Audit, demo and benchmarks
+}
+
+GROUP_HELP = {
+    "get": "List servers, slots, runs and other resources.",
+    "describe": "Show one slot, server or run with its history.",
+    "run": "Start, stop, pause and resume runs.",
+    "report": "Compute reports.",
+    "store": "Back up and restore the etcd store.",
+    "token": "Create and revoke API tokens.",
+    "sim": "Run a simulated lab on this machine.",
+}

@@ -1,0 +1,189 @@
+"""HTTPS requests with failover between the API servers.
+
+A server that has lost power does not close its connections, and a command may legitimately take minutes. So a slow
+response is not judged by a timeout: while it waits, the client probes the same server, and leaves it when a probe fails.
+"""
+
+import ssl
+import threading
+import time
+from collections.abc import Mapping
+from concurrent.futures import Future, wait
+from functools import cache
+from pathlib import Path
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+import httpx
+from pydantic import TypeAdapter
+
+from runctl.api.errors import (
+    ERRORS_BY_KIND,
+    ApiError,
+    BadInputError,
+    InternalError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
+from runctl.api.schemas.base import API_PREFIX, CommandRequest, RequestModel
+from runctl.client.settings import ClientSettings, load_client_settings
+
+ResponseT = TypeVar("ResponseT")
+QueryParameters = Mapping[str, str | int | float | bool | None]
+
+DEFAULT_TIMEOUT_S = 60.0
+# No further pass over the endpoints starts later than this after the first failure.
+DEFAULT_FAILOVER_TIMEOUT_S = 4.0
+# The timeout of a connection attempt or a probe. It doubles with each pass, so an overloaded server is still usable.
+_INITIAL_PROBE_TIMEOUT_S = 0.5
+_MAX_PROBE_TIMEOUT_S = 4.0
+_PROBE_INTERVAL_S = 0.25
+_RETRY_INTERVAL_S = 0.2
+
+
+class ClientBase:
+    """Safe to share between threads."""
+
+    def __init__(self, settings: ClientSettings, *, failover_timeout_s: float = DEFAULT_FAILOVER_TIMEOUT_S) -> None:
+        self.settings = settings
+        self.failover_timeout_s = failover_timeout_s
+        try:
+            tls_context = ssl.create_default_context(cadata=settings.ca_certificate)
+        except (ssl.SSLError, TypeError) as error:
+            raise BadInputError(f"ca_certificate is not a PEM certificate: {error}") from error
+        # The authority signs only this cluster's certificates, and an endpoint may be a tunnel or an alias.
+        tls_context.check_hostname = False
+        headers = {"Authorization": f"Bearer {settings.token}", "Content-Type": "application/json"}
+        self._http = httpx.Client(verify=tls_context, headers=headers, trust_env=False)
+        self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]
+        self._preferred_index = 0
+
+    @classmethod
+    def from_file(cls, path: Path | str | None = None) -> Self:
+        """Use the client configuration `path`, or else the one that RUNCTL_CONFIG names."""
+        return cls(load_client_settings(path))
+
+    def close(self) -> None:
+        self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def get(
+        self,
+        path: str,
+        response_type: type[ResponseT],
+        parameters: QueryParameters | None = None,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> ResponseT:
+        """Read `path`, which is relative to /api/v1. Parameters that are None are omitted."""
+        query = httpx.QueryParams({name: value for name, value in (parameters or {}).items() if value is not None})
+        content = self._send_with_failover("GET", f"{path}?{query}" if query else path, None, timeout_s, True)
+        return _decode_response(content, response_type)
+
+    def post(
+        self,
+        path: str,
+        response_type: type[ResponseT],
+        body: RequestModel | None = None,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        is_idempotent: bool = False,
+    ) -> ResponseT:
+        """Send a command. After an unknown outcome it is resent only if it is a CommandRequest or `is_idempotent`."""
+        can_resend = is_idempotent or isinstance(body, CommandRequest)
+        try:
+            content = self._send_with_failover("POST", path, body, timeout_s, can_resend)
+        except OutcomeUnknownError as error:
+            if isinstance(body, CommandRequest):
+                remedy = f"Repeat the command with --request-id {body.request_id}"
+            else:
+                remedy = "It is safe to repeat the command" if can_resend else "Check its effect before repeating it"
+            raise OutcomeUnknownError(f"the outcome of the command is unknown: {error}. {remedy}") from error
+        return _decode_response(content, response_type)
+
+    def _send_with_failover(
+        self, method: str, target: str, body: RequestModel | None, timeout_s: float, can_resend: bool
+    ) -> bytes:
+        content = body.model_dump_json() if body else None
+        failures: dict[str, str] = {}
+        may_have_applied = False
+        probe_timeout_s = _INITIAL_PROBE_TIMEOUT_S
+        deadline = float("inf")
+        while time.monotonic() < deadline:
+            first_index = self._preferred_index
+            for endpoint in self._endpoints[first_index:] + self._endpoints[:first_index]:
+                timeout = httpx.Timeout(timeout_s, connect=probe_timeout_s)
+                url = endpoint + API_PREFIX + target
+                request = self._http.build_request(method, url, content=content, timeout=timeout)
+                try:
+                    response = self._send_while_responsive(endpoint, request, probe_timeout_s)
+                except httpx.TransportError as error:
+                    failures[endpoint] = f"API server {endpoint} did not respond ({error})"
+                    is_unknown = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout)
+                else:
+                    self._preferred_index = self._endpoints.index(endpoint)
+                    if response.is_success:
+                        return response.content
+                    api_error = _decode_error(response)
+                    if response.is_client_error:
+                        raise api_error
+                    failures[endpoint] = str(api_error)
+                    is_unknown = not isinstance(api_error, UnavailableError)
+                may_have_applied |= is_unknown and method != "GET"
+                if may_have_applied and not can_resend:
+                    raise OutcomeUnknownError(failures[endpoint])
+                deadline = min(deadline, time.monotonic() + self.failover_timeout_s)
+            probe_timeout_s = min(2 * probe_timeout_s, _MAX_PROBE_TIMEOUT_S)
+            time.sleep(_RETRY_INTERVAL_S)
+        message = "; ".join(dict.fromkeys(failures.values()))
+        raise OutcomeUnknownError(message) if may_have_applied else UnavailableError(message)
+
+    def _send_while_responsive(self, endpoint: str, request: httpx.Request, probe_timeout_s: float) -> httpx.Response:
+        future: Future[httpx.Response] = Future()
+
+        def send_request() -> None:
+            try:
+                future.set_result(self._http.send(request))
+            except Exception as error:
+                future.set_exception(error)
+
+        # A daemon thread, unlike an executor's, does not delay the interpreter's exit when it is abandoned.
+        threading.Thread(target=send_request, daemon=True).start()
+        while not wait([future], _PROBE_INTERVAL_S).done:
+            try:
+                self._http.get(f"{endpoint}{API_PREFIX}/identity", timeout=probe_timeout_s)
+            except httpx.TransportError as error:
+                if not future.done():
+                    raise httpx.ReadTimeout(f"probe failed: {error}") from error
+        return future.result()
+
+
+def quote_segment(name: object) -> str:
+    """Return `name` as one segment of a URL path."""
+    if str(name) in ("", ".", "..") or "/" in str(name):
+        raise BadInputError(f"invalid name {str(name)!r}: expected a non-empty name without '/'")
+    return quote(str(name), safe="")
+
+
+@cache
+def _build_adapter(response_type: Any) -> TypeAdapter[Any]:
+    return TypeAdapter(response_type)
+
+
+def _decode_response(content: bytes, response_type: type[ResponseT]) -> ResponseT:
+    hashable_type: Any = response_type
+    response: ResponseT = _build_adapter(hashable_type).validate_json(content)
+    return response
+
+
+def _decode_error(response: httpx.Response) -> ApiError:
+    try:
+        body = response.json()
+        return ERRORS_BY_KIND[body["error"]](body["message"])
+    except (ValueError, KeyError, TypeError):
+        return InternalError(f"unexpected HTTP {response.status_code} response from {response.url}")

@@ -1,0 +1,21 @@
+"""Client methods for API tokens."""
+
+from runctl.api.schemas.base import CommandRequest, generate_request_id
+from runctl.api.schemas.tokens import CreatedToken, CreateTokenRequest, Principal, Role, TokenInfo
+from runctl.client.base import ClientBase, quote_segment
+
+
+class TokenMethods(ClientBase):
+    def get_identity(self) -> Principal:
+        return self.get("/identity", Principal)
+
+    def list_tokens(self) -> list[TokenInfo]:
+        return self.get("/tokens", list[TokenInfo])
+
+    def create_token(self, name: str, role: Role, *, request_id: str | None = None) -> CreatedToken:
+        body = CreateTokenRequest(name=name, role=role, request_id=request_id or generate_request_id())
+        return self.post("/tokens", CreatedToken, body)
+
+    def revoke_token(self, name: str, *, request_id: str | None = None) -> TokenInfo:
+        body = CommandRequest(request_id=request_id or generate_request_id())
+        return self.post(f"/tokens/{quote_segment(name)}/revoke", TokenInfo, body)
