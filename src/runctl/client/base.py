@@ -1,7 +1,7 @@
 """HTTPS requests with failover between the API servers.
 
 A server that has lost power does not close its connections, and a command may legitimately take minutes. So a slow
-response is not judged by a timeout: while it waits, the client probes the same server, and leaves it when a probe fails.
+response is not judged by a timeout: while it waits, the client probes that server, and leaves when a probe fails.
 """
 
 import ssl

@@ -1,8 +1,8 @@
 """Client methods for API tokens."""
 
-from runctl.api.schemas.base import CommandRequest, generate_request_id
-from runctl.api.schemas.tokens import CreatedToken, CreateTokenRequest, Principal, Role, TokenInfo
-from runctl.client.base import ClientBase, quote_segment
+from runctl.api.schemas.base import generate_request_id
+from runctl.api.schemas.tokens import CreatedToken, CreateTokenRequest, Principal, RevokeTokenRequest, Role, TokenInfo
+from runctl.client.base import ClientBase
 
 
 class TokenMethods(ClientBase):
@@ -17,5 +17,5 @@ class TokenMethods(ClientBase):
         return self.post("/tokens", CreatedToken, body)
 
     def revoke_token(self, name: str, *, request_id: str | None = None) -> TokenInfo:
-        body = CommandRequest(request_id=request_id or generate_request_id())
-        return self.post(f"/tokens/{quote_segment(name)}/revoke", TokenInfo, body)
+        body = RevokeTokenRequest(name=name, request_id=request_id or generate_request_id())
+        return self.post("/tokens/revoke", TokenInfo, body)

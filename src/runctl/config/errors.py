@@ -6,6 +6,7 @@ from typing import NamedTuple
 # Mapping keys and sequence indexes, from the document's root to a value.
 KeyPath = tuple[str | int, ...]
 
+MAX_CONFIG_BYTES = 2 * 2**20
 _MAX_REPORTED_PROBLEMS = 20
 
 

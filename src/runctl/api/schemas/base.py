@@ -42,3 +42,10 @@ class CommandRequest(RequestModel):
     """A request that the server applies at most once per `request_id`, so the client may resend it."""
 
     request_id: str = Field(default_factory=generate_request_id, min_length=1, max_length=200)
+
+
+class ErrorBody(ResponseModel):
+    """`error` is the kind, such as "refused". `message` names the cause and the remedy."""
+
+    error: str
+    message: str

@@ -42,3 +42,7 @@ class CreatedToken(Principal):
 class CreateTokenRequest(CommandRequest):
     name: Annotated[str, AfterValidator(validate_name)]
     role: Role
+
+
+class RevokeTokenRequest(CommandRequest):
+    name: str

@@ -1,0 +1,37 @@
+"""Roles of routes. Every route has one parameter annotated with Viewer, Operator, Expert, AlertSource or AnyRole."""
+
+from dataclasses import dataclass
+from typing import Annotated
+
+from fastapi import Depends, Request
+
+from runctl.api.errors import ForbiddenError
+from runctl.api.schemas.tokens import Principal, Role
+
+
+@dataclass(frozen=True)
+class RoleCheck:
+    """The middleware has already authenticated the caller."""
+
+    required_role: Role | None
+
+    async def __call__(self, request: Request) -> Principal:
+        principal: Principal = request.user
+        if self.required_role:
+            check_role(principal, self.required_role)
+        return principal
+
+
+def check_role(principal: Principal, required_role: Role) -> None:
+    if not principal.role.includes_role(required_role):
+        raise ForbiddenError(
+            f"token {principal.name!r} has the role '{principal.role}', but this request requires '{required_role}'"
+        )
+
+
+AnyRole = Annotated[Principal, Depends(RoleCheck(None))]
+Viewer = Annotated[Principal, Depends(RoleCheck(Role.VIEWER))]
+Operator = Annotated[Principal, Depends(RoleCheck(Role.OPERATOR))]
+Expert = Annotated[Principal, Depends(RoleCheck(Role.EXPERT))]
+# An alert source, an operator or an expert.
+AlertSource = Annotated[Principal, Depends(RoleCheck(Role.ALERT))]

@@ -1,0 +1,85 @@
+"""Commands that apply at most once: the change, its event and its stored response are one transaction."""
+
+import asyncio
+import hashlib
+import random
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from runctl.api.context import ApiContext
+from runctl.api.errors import ApiError, BadInputError, OutcomeUnknownError, UnavailableError
+from runctl.api.schemas.base import CommandRequest, ResponseModel
+from runctl.api.schemas.tokens import Principal
+from runctl.etcd.keys import EVENTS, build_event_key
+from runctl.etcd.shift_tables import COMMANDS, CommandRecord
+from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
+from runctl.model.events import Event
+
+ResponseT = TypeVar("ResponseT", bound=ResponseModel)
+
+MAX_ATTEMPT_COUNT = 20
+_BACKOFF_STEP_S = 0.005
+
+
+@dataclass(frozen=True)
+class Decision(Generic[ResponseT]):
+    response: ResponseT
+    # None records no event, for a command that changes nothing.
+    event_message: str | None = None
+    compares: Mapping[str, int] = field(default_factory=dict)
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    deletes: Sequence[str] = ()
+
+
+async def commit_command(
+    context: ApiContext,
+    principal: Principal,
+    kind: str,
+    request: CommandRequest,
+    response_type: type[ResponseT],
+    decide: Callable[[], Awaitable[Decision[ResponseT]]],
+) -> ResponseT:
+    """Commit what `decide` returns, and call it again whenever a compare fails. `kind` is the event's kind."""
+    key_part = hashlib.sha256(request.request_id.encode()).hexdigest()[:32]
+    key = COMMANDS.build_key(key_part)
+    fingerprint = hashlib.sha256(f"{kind} {principal.name} {request.model_dump_json()}".encode()).hexdigest()
+
+    async def read_first_response() -> ResponseT | None:
+        record, _ = await context.read_record(COMMANDS, key_part)
+        if record and record.fingerprint != fingerprint:
+            raise BadInputError(f"request ID {request.request_id!r} was used for a different command; use a new ID")
+        return response_type.model_validate_json(record.response) if record else None
+
+    for attempt_index in range(MAX_ATTEMPT_COUNT):
+        try:
+            if response := await read_first_response():
+                return response
+            try:
+                decision = await decide()
+            except ApiError:
+                # An earlier attempt of this request may have been applied after the first read.
+                if response := await read_first_response():
+                    return response
+                raise
+        except StoreUnavailableError as error:
+            raise UnavailableError(describe_store_outage(error)) from error
+        now = time.time()
+        record = CommandRecord(now, fingerprint, decision.response.model_dump_json())
+        puts = {**decision.puts, key: COMMANDS.encode(record)}
+        if decision.event_message is not None:
+            event = Event(time=now, kind=kind, actor=principal.name, message=decision.event_message)
+            puts[build_event_key(event)] = EVENTS.encode(event)
+        transaction = Transaction({**decision.compares, key: ABSENT_REVISION}, puts, decision.deletes)
+        outcome = (await context.mirror.commit(transaction)).outcome
+        if outcome is Outcome.APPLIED:
+            return decision.response
+        if outcome is Outcome.UNKNOWN:
+            raise OutcomeUnknownError("etcd did not confirm the transaction")
+        await asyncio.sleep(random.uniform(0, attempt_index * _BACKOFF_STEP_S))
+    raise UnavailableError(f"concurrent commands changed the same record {MAX_ATTEMPT_COUNT} times; try again")
+
+
+def describe_store_outage(error: StoreUnavailableError) -> str:
+    return f"etcd is unavailable ({error}); `runctl status` shows which servers are down"

@@ -1,0 +1,81 @@
+"""What the routes of one API server share."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from typing import Annotated, Any, TypeVar
+
+from fastapi import Depends, Request
+
+from runctl.etcd.keys import EVENTS, SPEC, STATE_PREFIX, Table, ValueT, build_event_key
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import ABSENT_REVISION, Outcome, Store, Transaction
+from runctl.frontend.clock import DetectorClock
+from runctl.model.events import Event
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec
+from runctl.node.context import NodeContext
+from runctl.node.controller_client import ControllerClient
+from runctl.transport.peers import PeerPool
+
+logger = logging.getLogger(__name__)
+
+ServiceT = TypeVar("ServiceT")
+
+
+class ApiContext:
+    def __init__(self, node_context: NodeContext, store: Store) -> None:
+        self.node_context = node_context
+        self.store = store
+        # `mirror.get_view(TABLE)` works for any table under STATE_PREFIX. It is empty while `mirror.revision` is 0.
+        self.mirror = Mirror(store, STATE_PREFIX)
+        self.peers = PeerPool(node_context.network)
+        self.controller = ControllerClient(self.peers, [])
+        self.clock = DetectorClock(node_context.frontend_network, node_context.spec)
+        self._services: dict[Callable[[ApiContext], Any], Any] = {}
+        self._set_spec(node_context.spec)
+        self.mirror.get_view(SPEC).listeners.append(lambda _key, _old, spec: self._set_spec(spec or self.spec))
+
+    def _set_spec(self, spec: ClusterSpec) -> None:
+        # The applied spec, or the one that the process started with until etcd has provided one.
+        self.spec = spec
+        self.controller.addresses = [node.address for node in spec.list_nodes(NodeKind.CONTROLLER)]
+        self.clock.set_spec(spec)
+
+    def get_service(self, service_type: Callable[["ApiContext"], ServiceT]) -> ServiceT:
+        """Return this server's only instance of `service_type`, for state that outlives a request."""
+        if service_type not in self._services:
+            self._services[service_type] = service_type(self)
+        service: ServiceT = self._services[service_type]
+        return service
+
+    async def read_record(self, table: Table[ValueT], *parts: str | int) -> tuple[ValueT | None, int]:
+        """Return a record and its revision, read linearizably."""
+        (entry,) = (await self.store.get_keys([table.build_key(*parts)])).entries
+        return None if entry.value is None else table.decode(entry.value), entry.revision
+
+    async def record_event(self, actor: str, kind: str, message: str, **subjects: Any) -> None:
+        """Log an action that has no transaction of its own. `subjects` are the other fields of Event."""
+        event = Event(time=time.time(), kind=kind, actor=actor, message=message, **subjects)
+        key = build_event_key(event)
+        result = await self.store.commit(Transaction({key: ABSENT_REVISION}, {key: EVENTS.encode(event)}))
+        if result.outcome is not Outcome.APPLIED:
+            logger.warning("etcd did not confirm %r", event)
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.mirror.run())
+                tasks.create_task(self.clock.run())
+        finally:
+            self.peers.close()
+
+
+async def _get_context(request: Request) -> ApiContext:
+    context: ApiContext = request.app.state.context
+    return context
+
+
+# The annotation of a route parameter that receives the context.
+Context = Annotated[ApiContext, Depends(_get_context)]
