@@ -1,6 +1,6 @@
 """The operations that the product needs from etcd. Safety rests on transaction compares alone."""
 
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from enum import StrEnum
 from typing import NamedTuple, Protocol
 
@@ -9,6 +9,9 @@ from msgspec import Struct
 # The revision of a key that does not exist.
 ABSENT_REVISION = 0
 DEFAULT_TIMEOUT_S = 2.0
+# The limits of one transaction: its compares, its puts plus deletes, and the size of its keys and values.
+MAX_OPERATION_COUNT = 10_000
+MAX_TRANSACTION_BYTES = 16 * 2**20
 
 
 class StoreUnavailableError(Exception):
@@ -75,6 +78,14 @@ class Store(Protocol):
 
     def watch_prefix(self, prefix: str, after_revision: int) -> AsyncIterator[Snapshot]:
         """Yield the changes after `after_revision` in order. A transaction is never split over two batches."""
+
+    def get_leader_server(self) -> str | None:
+        """Return the server of the current etcd leader, or None if no reachable member has a leader."""
+
+    async def transfer_leadership(
+        self, excluded_servers: Collection[str], timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> None:
+        """Return once the leader is on none of `excluded_servers`, or raise StoreUnavailableError."""
 
 
 def compute_prefix_end(prefix: str) -> str:

@@ -1,0 +1,78 @@
+"""Finds the etcd executable, and installs conda-forge's build into the user's cache if there is none."""
+
+import asyncio
+import fcntl
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from platformdirs import user_cache_path
+
+Version = tuple[int, int, int]
+
+# 3.5.0 to 3.5.2 can lose committed writes when a member crashes.
+PACKAGE_REQUIREMENT = "etcd >=3.4,<3.7,!=3.5.0,!=3.5.1,!=3.5.2"
+SUPPORTED_VERSIONS = "3.4, 3.5.3 or later, or 3.6"
+INSTALL_TIMEOUT_S = 600
+
+
+class EtcdBinaryError(RuntimeError):
+    """There is no usable etcd executable."""
+
+
+def resolve_etcd_binary() -> Path:
+    """Return the `etcd` on PATH, or else the cached one. Only the first installation needs the network."""
+    on_path = shutil.which("etcd")
+    binary = Path(on_path) if on_path else _provision_binary()
+    version = read_etcd_version(binary)
+    if not is_version_supported(version):
+        raise EtcdBinaryError(f"{binary} is etcd {'.'.join(map(str, version))}; install {SUPPORTED_VERSIONS}")
+    return binary
+
+
+def read_etcd_version(binary: Path) -> Version:
+    result = subprocess.run([binary, "--version"], capture_output=True, text=True, check=False)
+    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", result.stdout)
+    if match is None:
+        raise EtcdBinaryError(f"`{binary} --version` printed no version: {(result.stdout + result.stderr).strip()}")
+    return int(match[1]), int(match[2]), int(match[3])
+
+
+def is_version_supported(version: Version) -> bool:
+    return (3, 4, 0) <= version < (3, 5, 0) or (3, 5, 3) <= version < (3, 7, 0)
+
+
+def _provision_binary() -> Path:
+    cache_directory = user_cache_path("runctl", ensure_exists=True)
+    prefix = cache_directory / "etcd"
+    completion_marker = prefix / "installed"
+    with (cache_directory / "etcd.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not completion_marker.exists():
+            shutil.rmtree(prefix, ignore_errors=True)
+            # rattler starts threads, and a process with threads can neither fork safely nor enter a user namespace.
+            command = [sys.executable, "-m", "runctl.etcd.binary", str(prefix)]
+            result = subprocess.run(command, capture_output=True, text=True, check=False, pass_fds=[lock_file.fileno()])
+            if not completion_marker.exists():
+                cause = result.stderr.strip().rpartition("\n")[2]
+                raise EtcdBinaryError(
+                    f"etcd is not on PATH, and its installation from conda-forge failed ({cause}); "
+                    f"put etcd {SUPPORTED_VERSIONS} on PATH"
+                )
+    return prefix / "bin" / "etcd"
+
+
+async def _install_package(prefix: Path) -> None:
+    import rattler
+
+    async with asyncio.timeout(INSTALL_TIMEOUT_S):
+        virtual_packages = rattler.VirtualPackage.detect()
+        records = await rattler.solve(["conda-forge"], [PACKAGE_REQUIREMENT], virtual_packages=virtual_packages)
+        await rattler.install(records, prefix, show_progress=False)
+    (prefix / "installed").touch()
+
+
+if __name__ == "__main__":
+    asyncio.run(_install_package(Path(sys.argv[1])))

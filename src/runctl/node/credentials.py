@@ -1,0 +1,118 @@
+"""The credentials directory of a cluster: its generation and its rotation.
+
+A rotation has three phases. Directories that are one phase apart accept each other, so the servers can take each phase
+one at a time. The next phase may start only when every daemon has restarted with the previous one.
+"""
+
+import secrets
+from enum import StrEnum
+from pathlib import Path
+
+from runctl.model.spec import ClusterSpec
+from runctl.node.certificates import create_authority, extract_certificate, issue_identity
+from runctl.node.files import write_file_atomically
+
+KEY_SIZE = 32
+# One or more concatenated keys. The transport signs with the first and accepts any.
+CLUSTER_KEY_FILE = "cluster.key"
+FRONTEND_KEY_FILE = "frontend.key"
+# The certificates of the trusted authorities. This is the only file that is not secret.
+CA_BUNDLE_FILE = "ca.crt"
+# Each .pem file holds a certificate and its private key, so that one rename replaces both.
+CA_IDENTITY_FILE = "ca.pem"
+NEXT_CA_IDENTITY_FILE = "ca-next.pem"
+ETCD_IDENTITY_FILE = "etcd.pem"
+API_IDENTITY_FILE = "api.pem"
+EXPERT_TOKEN_FILE = "expert.token"
+
+KEY_FILES = (CLUSTER_KEY_FILE, FRONTEND_KEY_FILE)
+# No daemon reads these, so they need not be copied to the servers.
+INSTALLER_FILES = (CA_IDENTITY_FILE, NEXT_CA_IDENTITY_FILE)
+
+
+class CredentialsError(ValueError):
+    """The directory is not in the state that the operation requires. Nothing was changed."""
+
+
+class RotationPhase(StrEnum):
+    # Accept the new credentials too.
+    PREPARE = "prepare"
+    # Present the new credentials.
+    ACTIVATE = "activate"
+    # Stop accepting the old credentials.
+    RETIRE = "retire"
+
+
+def generate_credentials(directory: Path, spec: ClusterSpec) -> None:
+    """Create the missing credentials, and issue certificates for the hosts of `spec`.
+
+    Existing keys, the authority and the token are kept. After servers have been added to `spec`, a second call yields
+    a directory for the new servers that the running ones accept.
+    """
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    directory.chmod(0o700)
+    if not (directory / CA_BUNDLE_FILE).exists():
+        for name in KEY_FILES:
+            write_file_atomically(directory / name, secrets.token_bytes(KEY_SIZE))
+        write_file_atomically(directory / EXPERT_TOKEN_FILE, f"{secrets.token_hex(KEY_SIZE)}\n".encode())
+        write_file_atomically(directory / CA_IDENTITY_FILE, create_authority())
+        _write_bundle(directory, CA_IDENTITY_FILE)
+    _issue_identities(directory, _read_authority(directory), spec)
+
+
+def read_expert_token(directory: Path) -> str:
+    return (directory / EXPERT_TOKEN_FILE).read_text().strip()
+
+
+def get_next_rotation_phase(directory: Path) -> RotationPhase:
+    if (directory / CA_BUNDLE_FILE).read_bytes() == extract_certificate(_read_authority(directory)):
+        return RotationPhase.PREPARE
+    return RotationPhase.ACTIVATE if (directory / NEXT_CA_IDENTITY_FILE).exists() else RotationPhase.RETIRE
+
+
+def rotate_credentials(directory: Path, spec: ClusterSpec, phase: RotationPhase) -> None:
+    """Apply `phase` to `directory`. Its last write marks it as done, so an interrupted phase can be repeated."""
+    expected_phase = get_next_rotation_phase(directory)
+    if phase is not expected_phase:
+        raise CredentialsError(f"the next rotation phase of {directory} is '{expected_phase}', not '{phase}'")
+    for name in KEY_FILES:
+        _rotate_key_file(directory / name, phase)
+    if phase is RotationPhase.PREPARE:
+        write_file_atomically(directory / NEXT_CA_IDENTITY_FILE, create_authority())
+        _write_bundle(directory, CA_IDENTITY_FILE, NEXT_CA_IDENTITY_FILE)
+    elif phase is RotationPhase.ACTIVATE:
+        _issue_identities(directory, (directory / NEXT_CA_IDENTITY_FILE).read_bytes(), spec)
+        (directory / NEXT_CA_IDENTITY_FILE).replace(directory / CA_IDENTITY_FILE)
+    else:
+        _write_bundle(directory, CA_IDENTITY_FILE)
+
+
+def _rotate_key_file(path: Path, phase: RotationPhase) -> None:
+    """Go from [old] to [old, new], [new, old, new] and [new]. The repeated key makes each step idempotent."""
+    keys = path.read_bytes()
+    if phase is RotationPhase.PREPARE:
+        keys = keys[:KEY_SIZE] + secrets.token_bytes(KEY_SIZE)
+    elif phase is RotationPhase.ACTIVATE:
+        keys = keys[-KEY_SIZE:] + keys[-2 * KEY_SIZE :]
+    else:
+        keys = keys[:KEY_SIZE]
+    write_file_atomically(path, keys)
+
+
+def _read_authority(directory: Path) -> bytes:
+    path = directory / CA_IDENTITY_FILE
+    if not path.exists():
+        raise CredentialsError(f"{path} does not exist; use the directory in which the credentials were generated")
+    return path.read_bytes()
+
+
+def _write_bundle(directory: Path, *authority_files: str) -> None:
+    certificates = (extract_certificate((directory / name).read_bytes()) for name in authority_files)
+    write_file_atomically(directory / CA_BUNDLE_FILE, b"".join(certificates))
+
+
+def _issue_identities(directory: Path, authority: bytes, spec: ClusterSpec) -> None:
+    # Every host is listed, so a role can move to any server without a new certificate.
+    hosts = sorted({"localhost", "127.0.0.1", *(server.host for server in spec.servers)})
+    write_file_atomically(directory / ETCD_IDENTITY_FILE, issue_identity(authority, "etcd", hosts, is_client=True))
+    write_file_atomically(directory / API_IDENTITY_FILE, issue_identity(authority, "api", hosts, is_client=False))

@@ -1,0 +1,37 @@
+"""Files that appear complete and durable, or not at all."""
+
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+
+@contextmanager
+def open_atomic_file(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file of mode 0600 that replaces `path` if the block ends without an exception."""
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with open(descriptor, "wb") as file:
+            yield file
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    except BaseException:
+        os.unlink(temporary_path)
+        raise
+    sync_directory(path.parent)
+
+
+def write_file_atomically(path: Path, data: bytes) -> None:
+    with open_atomic_file(path) as file:
+        file.write(data)
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
