@@ -1,0 +1,75 @@
+"""Reads blocks from a file in the HDF5 layout of docs/archive.md."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+import h5py
+import numpy as np
+from crc32c import crc32c
+
+from runctl.archive.hdf5_writer import FORMAT_VERSION
+from runctl.archive.tables import Table, build_data_block
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
+from runctl.model.gaps import Gap, GapReason, clip_gaps
+from runctl.model.identifiers import SlotId, Stream
+
+
+class DamagedFileError(Exception):
+    pass
+
+
+class UnsupportedFormatError(Exception):
+    pass
+
+
+class _OpenLog(NamedTuple):
+    log: LogId
+    fragments: Table
+    gaps: list[Gap]
+    payload: h5py.Dataset
+
+
+class Hdf5Reader:
+    def __init__(self, path: Path) -> None:
+        self._file = h5py.File(path, "r", locking=False, rdcc_nbytes=0)
+        self._open_log: _OpenLog | None = None
+        version = self._file.attrs["format_version"]
+        if version > FORMAT_VERSION:
+            self.close()
+            raise UnsupportedFormatError(
+                f"{path} has format_version={version}, but this release reads at most {FORMAT_VERSION}; upgrade runctl"
+            )
+
+    def close(self) -> None:
+        self._file.close()
+
+    def read_block(self, log_range: LogRange, max_bytes: int) -> Block:
+        """Return the block at the start of `log_range`. It exceeds `max_bytes` only if its one fragment does.
+
+        The tables are checked against their checksum. The payload is not checked.
+        """
+        slot, stream, start_tick, end_tick = log_range
+        _, fragments, gaps, payload = self._load_log(slot, stream)
+        for gap in clip_gaps(gaps, start_tick, end_tick)[:1]:
+            if gap.start_tick == start_tick:
+                return build_gap_block(slot, stream, gap)
+            end_tick = gap.start_tick
+        first, last = np.searchsorted(fragments["start_tick"], np.array([start_tick, end_tick], np.uint64))
+        if first == last or fragments["start_tick"][first] != start_tick:
+            raise IndexError(f"no record starts at {log_range}")
+        cumulative_sizes = np.cumsum(fragments["size"][first:last].astype(np.int64) + fragments.itemsize)
+        row_count = max(1, int(np.searchsorted(cumulative_sizes, max_bytes, "right")))
+        table = fragments[first : first + row_count].copy()
+        offset = int(table["offset"][0])
+        table["offset"] -= offset
+        return build_data_block(slot, stream, table, payload[offset : offset + int(table["size"].sum())].data)
+
+    def _load_log(self, slot: SlotId, stream: Stream) -> _OpenLog:
+        if self._open_log is None or self._open_log.log != (slot, stream):
+            group = self._file[f"slots/{slot}/{stream}"]
+            fragments, gap_table = group["fragments"][:], group["gaps"][:]
+            if crc32c(gap_table.tobytes(), crc32c(fragments.tobytes())) != group.attrs["tables_crc32c"]:
+                raise DamagedFileError(f"the tables of {group.name} do not match tables_crc32c")
+            gaps = [Gap(start, end, GapReason(reason.decode())) for start, end, reason in gap_table.tolist()]
+            self._open_log = _OpenLog((slot, stream), fragments, gaps, group["payload"])
+        return self._open_log

@@ -1,0 +1,111 @@
+"""Writes blocks in the HDF5 layout of docs/archive.md, for both the archiver and `export`."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+from crc32c import crc32c
+
+from runctl.archive.tables import FRAGMENT_DTYPE, GAP_DTYPE, get_fragment_table
+from runctl.model.blocks import Block, LogId
+from runctl.model.gaps import Gap, merge_gaps
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import Tick
+
+FORMAT_VERSION = 1
+# The suffix of a file that is not complete yet.
+WRITING_SUFFIX = ".writing"
+_BUFFER_BYTES = 4 * 2**20
+_HDF5_CHUNK_BYTES = 256 * 2**10
+
+
+class Hdf5Writer:
+    """Memory use is proportional to the number of unfinished logs, not to their size."""
+
+    def __init__(self, path: Path) -> None:
+        # HDF5 1.10 can read this format, and its metadata has checksums.
+        self._file = h5py.File(path, "x", libver=("v110", "v110"), locking=False, rdcc_nbytes=0)
+        self._file.attrs["format_version"] = FORMAT_VERSION
+        self._slots_group = self._file.create_group("slots")
+        self._logs: dict[LogId, _LogWriter] = {}
+
+    def append_block(self, block: Block) -> None:
+        """Raise ValueError unless `block` starts where its log's previous block ended."""
+        log = (block.slot, block.stream)
+        if log not in self._logs:
+            group = self._slots_group.create_group(f"{block.slot}/{block.stream}")
+            self._logs[log] = _LogWriter(group, block.start_tick)
+        self._logs[log].append_block(block)
+
+    def finish_log(self, slot: SlotId, stream: Stream) -> None:
+        self._logs.pop((slot, stream)).finish_datasets()
+
+    def set_attributes(self, attributes: Mapping[str, object]) -> None:
+        self._file.attrs.update(attributes)
+
+    def close(self) -> None:
+        self._file.close()
+
+
+class _LogWriter:
+    def __init__(self, group: h5py.Group, start_tick: Tick) -> None:
+        self._group = group
+        self._start_tick = self._end_tick = start_tick
+        self._fragments = _DatasetWriter(group, "fragments", FRAGMENT_DTYPE)
+        self._payload = _DatasetWriter(group, "payload", np.dtype(np.uint8))
+        self._gaps: list[Gap] = []
+        self._payload_size = 0
+        self._table_checksum = 0
+
+    def append_block(self, block: Block) -> None:
+        if block.start_tick != self._end_tick:
+            raise ValueError(f"block start_tick={block.start_tick} of {self._group.name} is not {self._end_tick}")
+        self._end_tick = block.end_tick
+        if block.gap_reason is not None:
+            self._gaps.append(Gap(block.start_tick, block.end_tick, block.gap_reason))
+            return
+        table = get_fragment_table(block).copy()
+        table["offset"] += self._payload_size
+        table_bytes = table.tobytes()
+        self._table_checksum = crc32c(table_bytes, self._table_checksum)
+        self._fragments.append_bytes(table_bytes)
+        self._payload.append_bytes(block.payload.view)
+        self._payload_size += len(block.payload)
+
+    def finish_datasets(self) -> None:
+        self._fragments.flush_buffers(is_final=True)
+        self._payload.flush_buffers(is_final=True)
+        gaps = np.array([(gap.start_tick, gap.end_tick, gap.reason.value) for gap in merge_gaps(self._gaps)], GAP_DTYPE)
+        self._group.create_dataset("gaps", data=gaps)
+        checksum = crc32c(gaps.tobytes(), self._table_checksum)
+        self._group.attrs.update(start_tick=self._start_tick, end_tick=self._end_tick, tables_crc32c=checksum)
+
+
+class _DatasetWriter:
+    """A dataset that fits in the buffer is stored contiguously, so small logs waste no space on HDF5 chunks."""
+
+    def __init__(self, group: h5py.Group, name: str, dtype: np.dtype[Any]) -> None:
+        self._group = group
+        self._name = name
+        self._dtype = dtype
+        self._dataset: h5py.Dataset | None = None
+        self._buffers: list[bytes | memoryview] = []
+        self._buffered_bytes = 0
+
+    def append_bytes(self, data: bytes | memoryview) -> None:
+        self._buffers.append(data)
+        self._buffered_bytes += len(data)
+        if self._buffered_bytes >= _BUFFER_BYTES:
+            self.flush_buffers(is_final=False)
+
+    def flush_buffers(self, *, is_final: bool) -> None:
+        rows = np.frombuffer(b"".join(self._buffers), self._dtype)
+        self._buffers, self._buffered_bytes = [], 0
+        if self._dataset is None:
+            layout = {} if is_final else {"maxshape": (None,), "chunks": (_HDF5_CHUNK_BYTES // self._dtype.itemsize,)}
+            self._dataset = self._group.create_dataset(self._name, data=rows, **layout)
+        elif len(rows):
+            self._dataset.resize((len(self._dataset) + len(rows),))
+            self._dataset[-len(rows) :] = rows

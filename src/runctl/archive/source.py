@@ -1,0 +1,106 @@
+"""Reads saved data wherever it is now: on the storage nodes or in the archive.
+
+A range is trimmed only after it is catalogued, so a read that loses the race with a trim finds it in the archive.
+"""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from runctl.archive.tables import convert_chunks
+from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, UnreadableRangeError
+from runctl.model.blocks import Block, LogId, LogRange, compute_blocks_checksum
+from runctl.model.ticks import Tick
+from runctl.protocol.archive import LocateArchivedTick, ReadArchivedBlocks
+from runctl.protocol.base import ReplyT, Request
+from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
+from runctl.transport.errors import TransportError
+from runctl.transport.peers import PeerPool
+
+# The size of one read. It bounds the time for which a read occupies the event loop of a storage node or the API.
+READ_BYTES = 2**20
+QUERY_TIMEOUT_S = 5.0
+
+
+class ReleasedRangeError(UnreadableRangeError):
+    """The range was trimmed underground, and the catalogue no longer has its file."""
+
+    def __init__(self, log_range: LogRange) -> None:
+        super().__init__(f"the archive files of {log_range} have been released")
+        self.end_tick = log_range.end_tick
+
+
+class ControllerCaller(Protocol):
+    async def call(self, request: Request[ReplyT], timeout_s: float) -> ReplyT: ...
+
+
+class DataSource:
+    def __init__(self, controller: ControllerCaller, peers: PeerPool) -> None:
+        self.controller = controller
+        self.peers = peers
+        self.log_reader = LogReader(peers)
+
+    async def open_logs(self, ranges: Sequence[LogRange]) -> dict[LogId, "SavedLog"]:
+        """Locate the logs of one or more `ranges` with one query. Unknown logs are left out."""
+        streams = {item.stream for item in ranges}
+        request = GetLogLayouts(
+            slots=sorted({item.slot for item in ranges}),
+            stream=streams.pop() if len(streams) == 1 else None,
+            start_tick=min(item.start_tick for item in ranges),
+            end_tick=max(item.end_tick for item in ranges),
+        )
+        layouts = await self.controller.call(request, QUERY_TIMEOUT_S)
+        return {(layout.slot, layout.stream): SavedLog(self, layouts, layout) for layout in layouts.layouts}
+
+
+class SavedLog:
+    def __init__(self, source: DataSource, layouts: LogLayoutList, layout: LogLayout) -> None:
+        self._source = source
+        self._layouts = layouts
+        self.layout = layout
+
+    async def read_blocks(self, start_tick: Tick, end_tick: Tick) -> list[Block]:
+        """Return a non-empty prefix of the saved range [start_tick, end_tick), or raise UnreadableRangeError."""
+        log_range = LogRange(self.layout.slot, self.layout.stream, start_tick, end_tick)
+        try:
+            return await self._read_any_copy(log_range)
+        except UnreadableRangeError:
+            # A trim or a repair may have moved the data since the layout was read.
+            request = GetLogLayouts(slots=[log_range.slot], stream=log_range.stream, start_tick=start_tick)
+            self._layouts = await self._source.controller.call(request, QUERY_TIMEOUT_S)
+            self.layout = next(iter(self._layouts.layouts), self.layout)
+        return await self._read_any_copy(log_range)
+
+    async def _read_any_copy(self, log_range: LogRange) -> list[Block]:
+        slot, stream, start_tick, end_tick = log_range
+        if start_tick < self.layout.trimmed_tick:
+            return await self._read_archive(log_range)
+        try:
+            reader = self._source.log_reader
+            chunks = await reader.read_chunks(self._layouts, self.layout, start_tick, end_tick, READ_BYTES)
+        except UnreadableRangeError as storage_error:
+            try:
+                return await self._read_archive(log_range)
+            except ReleasedRangeError:
+                raise storage_error from None
+        return convert_chunks(slot, stream, chunks)
+
+    async def _read_archive(self, log_range: LogRange) -> list[Block]:
+        slot, stream, start_tick, _ = log_range
+        located = await self._source.controller.call(LocateArchivedTick(slot, stream, start_tick), QUERY_TIMEOUT_S)
+        if located.location is None:
+            end_tick = min(located.next_stored_tick, self.layout.trimmed_tick, log_range.end_tick)
+            raise ReleasedRangeError(log_range._replace(end_tick=end_tick))
+        name = located.location.file.name
+        failures = []
+        for copy in sorted(located.location.copies, key=lambda copy: not copy.is_reachable):
+            try:
+                connection = await self._source.peers.connect(copy.address, CONNECT_TIMEOUT_S)
+                reply = await connection.call(ReadArchivedBlocks(name, log_range, READ_BYTES), READ_TIMEOUT_S)
+            except TransportError as error:
+                failures.append(f"{copy.server}: {error}")
+                continue
+            if compute_blocks_checksum(reply.blocks) == reply.checksum:
+                return reply.blocks
+            failures.append(f"{copy.server}: the reply is corrupt")
+        causes = "; ".join(failures) or "no archiver has reported an intact copy"
+        raise UnreadableRangeError(f"no copy of archive file {name} returned {log_range} ({causes})")

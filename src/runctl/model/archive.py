@@ -1,0 +1,79 @@
+"""The records of the file catalogue."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.blocks import LogRange
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import Tick, TickRange
+
+# Inclusive pairs of first and last slot.
+SlotRanges = tuple[tuple[int, int], ...]
+
+
+class Extent(Struct, frozen=True, array_like=True, gc=False):
+    """The same tick range of several slots' logs."""
+
+    start_tick: Tick
+    end_tick: Tick
+    slot_ranges: SlotRanges
+
+
+class FileState(StrEnum):
+    STORED = "stored"
+    # An operator gave the file up. Its ticks stay archived, so they may be trimmed.
+    RELEASED = "released"
+    # Every copy was lost before the logs were trimmed. Its ticks are archived again under another name.
+    WITHDRAWN = "withdrawn"
+
+
+class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
+    """One immutable HDF5 file, which holds every log record in its extents."""
+
+    name: str
+    stream: Stream
+    extents: tuple[Extent, ...]
+    # The bounds of its data and losses. An extent can reach further with a `not_requested` record.
+    start_tick: Tick
+    stop_tick: Tick
+    size_bytes: int
+    sha256: str
+    run_numbers: tuple[int, ...] = ()
+    dump_numbers: tuple[int, ...] = ()
+    state: FileState = FileState.STORED
+
+    @property
+    def end_tick(self) -> Tick:
+        return max(extent.end_tick for extent in self.extents)
+
+    def find_extent(self, slot: SlotId) -> Extent | None:
+        matches = (extent for extent in self.extents for first, last in extent.slot_ranges if first <= slot <= last)
+        return next(matches, None)
+
+
+def compress_slots(slots: Iterable[int]) -> SlotRanges:
+    ranges: list[tuple[int, int]] = []
+    for slot in sorted(slots):
+        first = ranges.pop()[0] if ranges and ranges[-1][1] + 1 == slot else slot
+        ranges.append((first, slot))
+    return tuple(ranges)
+
+
+def expand_slots(slot_ranges: SlotRanges) -> list[SlotId]:
+    return [SlotId(slot) for first, last in slot_ranges for slot in range(first, last + 1)]
+
+
+def build_extents(ranges: Iterable[LogRange]) -> tuple[Extent, ...]:
+    slots: dict[TickRange, list[SlotId]] = defaultdict(list)
+    for slot, _, start_tick, end_tick in ranges:
+        slots[start_tick, end_tick].append(slot)
+    return tuple(Extent(*ticks, compress_slots(slots[ticks])) for ticks in sorted(slots))
+
+
+def iterate_log_ranges(stream: Stream, extents: Iterable[Extent]) -> Iterator[LogRange]:
+    for extent in extents:
+        for slot in expand_slots(extent.slot_ranges):
+            yield LogRange(slot, stream, extent.start_tick, extent.end_tick)

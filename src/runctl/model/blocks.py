@@ -1,0 +1,100 @@
+"""The unit in which saved data is read: consecutive fragments of one log in the HDF5 row format, or one gap record."""
+
+import struct
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from crc32c import crc32c
+from msgspec import Struct
+
+from runctl.model.chunks import Blob
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.ticks import Tick
+
+# start_tick, end_tick, epoch, offset in the payload, size, crc32c
+FRAGMENT_ROW = struct.Struct("<QQQQII")
+# slot, stream code, start_tick, end_tick, gap reason (NUL-padded; empty for data), table size, payload size
+BLOCK_HEADER = struct.Struct("<IIQQ16sQQ")
+_STREAMS_BY_CODE = {stream.code: stream for stream in Stream}
+
+LogId = tuple[SlotId, Stream]
+
+
+class LogRange(NamedTuple):
+    slot: SlotId
+    stream: Stream
+    start_tick: Tick
+    end_tick: Tick
+
+    def __str__(self) -> str:
+        return f"slot={self.slot} stream={self.stream} ticks=[{self.start_tick}, {self.end_tick})"
+
+
+class Block(Struct, frozen=True, array_like=True, gc=False):
+    slot: SlotId
+    stream: Stream
+    start_tick: Tick
+    end_tick: Tick
+    gap_reason: GapReason | None
+    table: Blob
+    payload: Blob
+
+    @property
+    def size_bytes(self) -> int:
+        return BLOCK_HEADER.size + len(self.table) + len(self.payload)
+
+
+class SavedFragment(NamedTuple):
+    start_tick: Tick
+    end_tick: Tick
+    epoch: Epoch
+    payload: bytes
+
+
+def build_gap_block(slot: SlotId, stream: Stream, gap: Gap) -> Block:
+    return Block(slot, stream, gap.start_tick, gap.end_tick, gap.reason, Blob(b""), Blob(b""))
+
+
+def compute_blocks_checksum(blocks: Iterable[Block]) -> int:
+    checksum = 0
+    for block in blocks:
+        checksum = crc32c(block.payload.view, crc32c(block.table.view, checksum))
+    return checksum
+
+
+def find_corrupt_fragment(block: Block) -> Tick | None:
+    """Return the start_tick of the first fragment whose payload does not match its CRC-32C."""
+    payload = block.payload.view
+    for start_tick, _, _, offset, size, checksum in FRAGMENT_ROW.iter_unpack(block.table.view):
+        if crc32c(payload[offset : offset + size]) != checksum:
+            return Tick(start_tick)
+    return None
+
+
+def iterate_records(block: Block) -> Iterator[SavedFragment | Gap]:
+    if block.gap_reason is not None:
+        yield Gap(block.start_tick, block.end_tick, block.gap_reason)
+    for start_tick, end_tick, epoch, offset, size, _ in FRAGMENT_ROW.iter_unpack(block.table.view):
+        yield SavedFragment(start_tick, end_tick, epoch, bytes(block.payload.view[offset : offset + size]))
+
+
+def encode_blocks(blocks: Iterable[Block]) -> Iterator[bytes | memoryview]:
+    """Yield the parts of an HTTP response body: for each block its header, table and payload."""
+    for block in blocks:
+        reason = (block.gap_reason or "").encode()
+        sizes = len(block.table), len(block.payload)
+        yield BLOCK_HEADER.pack(block.slot, block.stream.code, block.start_tick, block.end_tick, reason, *sizes)
+        yield block.table.view
+        yield block.payload.view
+
+
+def decode_blocks(body: bytes) -> Iterator[Block]:
+    view = memoryview(body)
+    while view:
+        slot, stream_code, start_tick, end_tick, reason, table_size, payload_size = BLOCK_HEADER.unpack_from(view)
+        gap_reason = GapReason(reason.rstrip(b"\0").decode()) if reason[0] else None
+        view = view[BLOCK_HEADER.size :]
+        table, payload = Blob(view[:table_size]), Blob(view[table_size : table_size + payload_size])
+        yield Block(slot, _STREAMS_BY_CODE[stream_code], start_tick, end_tick, gap_reason, table, payload)
+        view = view[table_size + payload_size :]

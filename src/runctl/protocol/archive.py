@@ -1,0 +1,158 @@
+"""Requests to archivers, and to the active controller about the file catalogue.
+
+A new file is staged, catalogued in etcd, and only then published under its final name. The controller catalogues no
+staged file that overlaps another file, so no crash or link cut archives a tick twice.
+"""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.archive import ArchiveFile, Extent
+from runctl.model.blocks import Block, LogRange
+from runctl.model.chunks import Blob
+from runctl.model.identifiers import Address, SlotId, Stream
+from runctl.model.ticks import Tick
+from runctl.protocol.base import Message, Request
+
+
+class CopyState(StrEnum):
+    # Synced, read back and verified, but not known to be catalogued.
+    STAGED = "staged"
+    PUBLISHED = "published"
+    DAMAGED = "damaged"
+
+
+class FileCopy(Struct, frozen=True, array_like=True):
+    file: ArchiveFile
+    state: CopyState
+
+
+class WriteTask(Struct, frozen=True, kw_only=True, tag=True):
+    """Write `extents` to a new file. The archiver leaves out what is unreadable or exceeds `max_bytes`."""
+
+    name: str
+    stream: Stream
+    extents: tuple[Extent, ...]
+    run_numbers: tuple[int, ...]
+    dump_numbers: tuple[int, ...]
+    max_bytes: int
+
+
+class CopyTask(Struct, frozen=True, tag=True):
+    file: ArchiveFile
+    source: Address
+
+    @property
+    def name(self) -> str:
+        return self.file.name
+
+
+class ArchiverReport(Message, kw_only=True):
+    # True if `changes` starts a full inventory. None stands for a removed copy.
+    is_reset: bool
+    changes: dict[str, FileCopy | None]
+    has_more_changes: bool
+    running_task: WriteTask | CopyTask | None
+    # The failure of the most recent task, or "".
+    error: str
+    directory: str
+    capacity_bytes: int
+    used_bytes: int
+    free_bytes: int
+
+
+class PollArchiver(Request[ArchiverReport], kw_only=True):
+    # A new value asks for the full inventory. The controller changes it after every failed poll.
+    session: str
+    max_bytes_per_s: float
+    # Ignored while another task runs.
+    task: WriteTask | CopyTask | None = None
+    publish_names: list[str] = []
+    delete_names: list[str] = []
+    release_names: list[str] = []
+
+
+class FileBytes(Message):
+    data: Blob
+
+
+class ReadArchiveFile(Request[FileBytes]):
+    name: str
+    offset: int
+    max_bytes: int
+
+
+class ArchivedBlocks(Message):
+    # A non-empty prefix of the range.
+    blocks: list[Block]
+    checksum: int
+
+
+class ReadArchivedBlocks(Request[ArchivedBlocks]):
+    name: str
+    range: LogRange
+    max_bytes: int
+
+
+class ScrubArchiveFile(Message):
+    """A reader suspects that the receiver's copy is damaged."""
+
+    name: str
+
+
+class CopyLocation(Struct, frozen=True):
+    server: str
+    address: Address
+    path: str
+    is_reachable: bool
+
+
+class FileLocation(Struct):
+    file: ArchiveFile
+    copies: list[CopyLocation]
+
+
+class FileLocationList(Message):
+    files: list[FileLocation]
+
+
+class TickLocation(Message):
+    # None if no stored file holds the tick.
+    location: FileLocation | None
+    # The first tick of the log, from the requested one on, that a stored file holds; or MAX_TICK.
+    next_stored_tick: Tick
+
+
+class LocateArchivedTick(Request[TickLocation]):
+    slot: SlotId
+    stream: Stream
+    tick: Tick
+
+
+class FileSelection(Struct, frozen=True):
+    """The union of the named files and those of the runs and dumps."""
+
+    names: tuple[str, ...] = ()
+    run_numbers: tuple[int, ...] = ()
+    dump_numbers: tuple[int, ...] = ()
+
+
+class GetArchiveFiles(Request[FileLocationList]):
+    """One page of stored files in name order. The last page is empty."""
+
+    selection: FileSelection | None = None
+    after_name: str = ""
+
+
+class ReleasedFiles(Message):
+    released: list[ArchiveFile]
+    # Files that were kept, each with the reason.
+    kept: dict[str, str]
+
+
+class ReleaseArchiveFiles(Request[ReleasedFiles]):
+    selection: FileSelection
+    operator: str
+    reason: str
+    is_dry_run: bool = False
