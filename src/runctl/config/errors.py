@@ -7,7 +7,7 @@ from typing import NamedTuple
 KeyPath = tuple[str | int, ...]
 
 MAX_CONFIG_BYTES = 2 * 2**20
-_MAX_REPORTED_PROBLEMS = 20
+MAX_REPORTED_PROBLEMS = 20
 
 
 class Problem(NamedTuple):
@@ -18,8 +18,8 @@ class Problem(NamedTuple):
 class ConfigError(ValueError):
     """The file is refused as a whole. The message has one "file:line: cause" line per problem."""
 
-    def __init__(self, filename: str, causes_by_line: Iterable[tuple[int, str]]) -> None:
-        lines = [f"{filename}:{line_number}: {cause}" for line_number, cause in causes_by_line]
-        if len(lines) > _MAX_REPORTED_PROBLEMS:
-            lines[_MAX_REPORTED_PROBLEMS:] = [f"and {len(lines) - _MAX_REPORTED_PROBLEMS} more problems"]
+    def __init__(self, filename: str, causes_by_line: Iterable[tuple[int | None, str]]) -> None:
+        lines = [f"{filename}:{line}: {cause}" if line else f"{filename}: {cause}" for line, cause in causes_by_line]
+        if len(lines) > MAX_REPORTED_PROBLEMS:
+            lines[MAX_REPORTED_PROBLEMS:] = ["further problems are not shown"]
         super().__init__("\n".join(lines))

@@ -122,6 +122,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     slots: tuple[SlotSpec, ...] = ()
     partitions: tuple[PartitionSpec, ...] = ()
     processes: tuple[ProcessSpec, ...] = ()
+    alarm_webhook_url: str | None = None
 
     @cached_property
     def servers_by_name(self) -> dict[str, ServerSpec]:

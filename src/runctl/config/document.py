@@ -1,0 +1,118 @@
+"""A YAML document whose values can be traced back to their lines.
+
+Scalars stay strings, and the schema converts them. YAML 1.1's own typing would read the rack name `no` as false, the
+slot `010` as 8, and the rate `1e9` as text.
+"""
+
+import re
+from typing import Any
+
+import yaml
+
+from runctl.config.errors import ConfigError, KeyPath
+
+MAX_NESTING_DEPTH = 32
+MAX_EXPANDED_NODE_COUNT = 300_000
+_MERGE_TAG = "tag:yaml.org,2002:merge"
+
+
+class _Loader(yaml.CSafeLoader):
+    yaml_implicit_resolvers: dict[Any, Any] = {}
+
+
+_Loader.add_implicit_resolver(_MERGE_TAG, re.compile(r"^<<$"), ["<"])
+_Loader.add_implicit_resolver("tag:yaml.org,2002:null", re.compile(r"^(?:~|null|)$"), ["~", "n", ""])
+
+
+class Document:
+    def __init__(self, text: str, filename: str) -> None:
+        """Raise ConfigError unless `text` is one well-formed YAML document within the limits."""
+        self._filename = filename
+        content = text.encode(errors="surrogatepass")
+        try:
+            self._check_events(content)
+            loader = _Loader(content)
+            root = loader.get_single_node()
+            if root is None:
+                raise ConfigError(filename, [(1, "the file is empty")])
+            self._root: yaml.Node = root
+            self._check_keys(root)
+            self.value: Any = loader.construct_document(root)
+        except yaml.MarkedYAMLError as error:
+            raise self._convert_syntax_error(error, text) from error
+        except yaml.reader.ReaderError as error:
+            raise ConfigError(filename, [(content.count(b"\n", 0, error.position) + 1, error.reason)]) from error
+
+    def find_line(self, path: KeyPath) -> int:
+        """Return the line of the value at `path`, or of its nearest ancestor that exists."""
+        node = self._root
+        mark = node.start_mark
+        for part in path:
+            if isinstance(node, yaml.SequenceNode) and isinstance(part, int):
+                node = node.value[part]
+                mark = node.start_mark
+            elif isinstance(node, yaml.MappingNode) and (pairs := [p for p in node.value if p[0].value == part]):
+                # A mapping's own keys come after those that it merged, and override them.
+                key, node = pairs[-1]
+                mark = key.start_mark
+            else:
+                break
+        return int(mark.line) + 1
+
+    def _build_error(self, mark: Any, cause: str) -> ConfigError:
+        return ConfigError(self._filename, [(mark.line + 1, cause)])
+
+    def _check_events(self, content: bytes) -> None:
+        """Enforce the limits before any recursive code sees the document."""
+        node_count = 0
+        node_counts_by_anchor: dict[str | None, int] = {}
+        open_collections: list[tuple[str | None, int]] = []
+        for event in yaml.parse(content, _Loader):
+            if getattr(event, "tag", None):
+                raise self._build_error(event.start_mark, f"the tag {event.tag!r} is not supported; quote the value")
+            if isinstance(event, yaml.ScalarEvent):
+                # A long scalar counts as several values, which bounds the expanded size in bytes too.
+                node_counts_by_anchor[event.anchor] = 1 + len(event.value) // 32
+                node_count += node_counts_by_anchor[event.anchor]
+            elif isinstance(event, yaml.CollectionStartEvent):
+                open_collections.append((event.anchor, node_count))
+                node_count += 1
+            elif isinstance(event, yaml.CollectionEndEvent):
+                anchor, start_count = open_collections.pop()
+                node_counts_by_anchor[anchor] = node_count - start_count
+            elif isinstance(event, yaml.AliasEvent):
+                if any(event.anchor == anchor for anchor, _ in open_collections):
+                    raise self._build_error(event.start_mark, f"the alias *{event.anchor} refers to its own parent")
+                node_count += node_counts_by_anchor.get(event.anchor, 1)
+            if len(open_collections) > MAX_NESTING_DEPTH:
+                raise self._build_error(event.start_mark, f"nesting exceeds the limit of {MAX_NESTING_DEPTH} levels")
+            if node_count > MAX_EXPANDED_NODE_COUNT:
+                cause = f"with its aliases expanded, the file exceeds the limit of {MAX_EXPANDED_NODE_COUNT} values"
+                raise self._build_error(event.start_mark, cause)
+
+    def _check_keys(self, node: yaml.Node) -> None:
+        if isinstance(node, yaml.SequenceNode):
+            for item in node.value:
+                self._check_keys(item)
+        elif isinstance(node, yaml.MappingNode):
+            lines_by_key: dict[str, int] = {}
+            for key, value in node.value:
+                if not isinstance(key, yaml.ScalarNode):
+                    raise self._build_error(key.start_mark, "a key must be a scalar")
+                if key.value in lines_by_key:
+                    cause = f"duplicate key {key.value!r}; it is already set on line {lines_by_key[key.value]}"
+                    raise self._build_error(key.start_mark, cause)
+                lines_by_key[key.value] = key.start_mark.line + 1
+                self._check_keys(value)
+
+    def _convert_syntax_error(self, error: yaml.MarkedYAMLError, text: str) -> ConfigError:
+        lines = text.rstrip().split("\n")
+        line_number = error.problem_mark.line + 1 if error.problem_mark else 1
+        cause = f"invalid YAML: {error.problem}"
+        if error.context and error.context_mark:
+            cause += f" ({error.context} from line {error.context_mark.line + 1})"
+        if line_number > len(lines):
+            line_number, cause = len(lines), f"{cause}; the file may be truncated"
+        elif re.match(r" *\t", lines[line_number - 1]):
+            cause += "; indent with spaces, not tabs"
+        return ConfigError(self._filename, [(line_number, cause)])

@@ -1,0 +1,170 @@
+"""The checks that relate one part of a configuration file to another."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from runctl.config.errors import KeyPath, Problem
+from runctl.config.schema import MAX_PORT, ConfigFile, RackSection, ServerSection
+from runctl.model.health import format_slots
+from runctl.model.identifiers import Address, NodeKind, SlotId
+from runctl.model.names import MAX_SLOT_COUNT, describe_unknown_name, parse_slots
+from runctl.model.spec import ETCD_PEER_PORT_OFFSET, ClusterSpec, iterate_server_nodes
+from runctl.model.ticks import to_seconds
+from runctl.model.timing import derive_timing
+
+MAX_SERVER_COUNT = 5000
+MAX_REPLICA_TOTAL = 50_000
+
+
+def _iterate_racks(config: ConfigFile) -> Iterator[tuple[KeyPath, RackSection]]:
+    for site_index, site in enumerate(config.sites):
+        for index, rack in enumerate(site.racks):
+            yield ("sites", site_index, "racks", index), rack
+
+
+def _iterate_servers(config: ConfigFile) -> Iterator[tuple[KeyPath, ServerSection]]:
+    for path, rack in _iterate_racks(config):
+        for index, server in enumerate(rack.servers):
+            yield (*path, "servers", index), server
+
+
+def check_structure(config: ConfigFile) -> Iterator[Problem]:
+    """Check what must hold before the file can be resolved."""
+    yield from _check_unique("rack", ((path, rack.name) for path, rack in _iterate_racks(config)))
+    yield from _check_unique("server", ((path, server.name) for path, server in _iterate_servers(config)))
+    for noun, key in {"site": "sites", "module": "modules", "partition": "partitions", "process": "processes"}.items():
+        yield from _check_unique(noun, (((key, index), item.name) for index, item in enumerate(getattr(config, key))))
+    if sum(len(rack.servers) for _, rack in _iterate_racks(config)) > MAX_SERVER_COUNT:
+        yield Problem(("sites",), f"the file exceeds the limit of {MAX_SERVER_COUNT} servers")
+    if sum(process.replicas for process in config.processes) > MAX_REPLICA_TOTAL:
+        yield Problem(("processes",), f"the file exceeds the limit of {MAX_REPLICA_TOTAL} replicas")
+    yield from _check_slots(config)
+    yield from _check_partitions(config)
+
+
+def _check_unique(noun: str, names: Iterable[tuple[KeyPath, str]]) -> Iterator[Problem]:
+    seen: set[str] = set()
+    for path, name in names:
+        if name in seen:
+            yield Problem((*path, "name"), f"{noun} {name!r} is listed twice")
+        seen.add(name)
+
+
+def _check_slots(config: ConfigFile) -> Iterator[Problem]:
+    modules_by_slot: dict[SlotId, str] = {}
+    listed_count = 0
+    for module_index, module in enumerate(config.modules):
+        for index, frontend in enumerate(module.frontends):
+            path = ("modules", module_index, "frontends", index, "slots")
+            repeated = []
+            for slot in parse_slots(frontend.slots):
+                listed_count += 1
+                if slot in modules_by_slot:
+                    repeated.append(slot)
+                modules_by_slot.setdefault(slot, module.name)
+            if repeated:
+                first_module = modules_by_slot[repeated[0]]
+                yield Problem(path, f"slot {format_slots(repeated)} is listed twice, first in module {first_module!r}")
+            if listed_count > MAX_SLOT_COUNT:
+                yield Problem(path, f"the file exceeds the limit of {MAX_SLOT_COUNT} slots")
+                return
+
+
+def _check_partitions(config: ConfigFile) -> Iterator[Problem]:
+    module_names = dict.fromkeys(module.name for module in config.modules)
+    partitions_by_module: dict[str, str] = {}
+    for partition_index, partition in enumerate(config.partitions):
+        for index, module in enumerate(partition.modules):
+            path = ("partitions", partition_index, "modules", index)
+            if module not in module_names:
+                yield Problem(path, describe_unknown_name("module", module, module_names))
+            elif module in partitions_by_module:
+                yield Problem(path, f"module {module!r} is already in partition {partitions_by_module[module]!r}")
+            partitions_by_module.setdefault(module, partition.name)
+    for module in module_names if config.partitions else ():
+        if module not in partitions_by_module:
+            yield Problem(("partitions",), f"module {module!r} is in no partition")
+
+
+def check_cluster(config: ConfigFile, spec: ClusterSpec) -> Iterator[Problem]:
+    """Check that `spec`, the resolved form of `config`, can run."""
+    server_paths = {server.name: path for path, server in _iterate_servers(config)}
+    yield from _check_ports(spec, server_paths)
+    yield from _check_roles(spec, server_paths)
+    yield from _check_processes(spec)
+    try:
+        derive_timing(spec)
+    except ValueError as error:
+        yield Problem(("ring_depth_s",), str(error))
+    if 4 * to_seconds(spec.grid_ticks) > spec.ring_depth_s:
+        yield Problem(("grid_ticks",), f"{spec.grid_ticks} exceeds a quarter of ring_depth_s={spec.ring_depth_s}")
+
+
+def _check_ports(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterator[Problem]:
+    users = {slot.frontend: f"a front-end of module {slot.module!r}" for slot in spec.slots}
+    for server in spec.servers:
+        addresses = [node.address for node in iterate_server_nodes(server)]
+        if NodeKind.ETCD in server.roles:
+            addresses.append(Address(server.host, server.base_port + ETCD_PEER_PORT_OFFSET))
+        path = (*server_paths[server.name], "base_port")
+        if max(addresses).port > MAX_PORT:
+            yield Problem(path, f"server {server.name!r} needs port {max(addresses).port}, above {MAX_PORT}")
+        if taken := next((address for address in addresses if address in users), None):
+            yield Problem(path, f"{taken} is already used by {users[taken]}; change host or base_port")
+        users.update(dict.fromkeys(addresses, f"server {server.name!r}"))
+
+
+def _check_roles(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterator[Problem]:
+    """Capture and healing must survive the loss of any rack, and of the link to the other sites."""
+    control_kinds = (NodeKind.ETCD, NodeKind.CONTROLLER, NodeKind.API)
+    servers = {kind: [node.server for node in spec.list_nodes(kind)] for kind in (*control_kinds, NodeKind.STORAGE)}
+    if missing_kinds := [kind for kind in servers if not servers[kind]]:
+        yield Problem(("sites",), f"no server has the role {' or '.join(missing_kinds)}")
+        return
+    for kind in control_kinds:
+        names_by_rack: dict[str, str] = {}
+        for server in servers[kind]:
+            if (other := names_by_rack.setdefault(server.rack, server.name)) != server.name:
+                cause = f"rack {server.rack!r} already has the role {kind} on {other!r}; move one to another rack"
+                yield Problem((*server_paths[server.name], "roles"), cause)
+    storage_servers = servers[NodeKind.STORAGE]
+    readout_servers = [server for server in spec.servers if server.slot_capacity]
+    ((site, _),) = Counter(server.site for server in readout_servers or storage_servers).most_common(1)
+    required_counts = {kind: len(holders) for kind, holders in servers.items()}
+    required_counts[NodeKind.ETCD] = len(servers[NodeKind.ETCD]) // 2 + 1
+    required_counts[NodeKind.API] = min(2, len(servers[NodeKind.API]))
+    for kind, required_count in required_counts.items():
+        remote_servers = [server for server in servers[kind] if server.site != site]
+        if len(servers[kind]) - len(remote_servers) < required_count:
+            yield Problem(
+                (*server_paths[remote_servers[-1].name], "roles"),
+                f"{required_count} of the {len(servers[kind])} {kind} servers must be at site {site!r} with the "
+                "readout servers, so that capture survives a cut link between sites",
+            )
+    domains = {("row", server.row) if server.row else ("rack", server.rack) for server in storage_servers}
+    if len(domains) < spec.replica_count:
+        yield Problem(
+            ("replica_count",),
+            f"{spec.replica_count} replicas need storage in {spec.replica_count} racks, in distinct rows where rows "
+            f"are declared, but the file has {len(domains)}",
+        )
+
+
+def _check_processes(spec: ClusterSpec) -> Iterator[Problem]:
+    known_names = {
+        "site": {server.site for server in spec.servers},
+        "rack": {server.rack for server in spec.servers},
+        "server": set(spec.servers_by_name),
+    }
+    partition_names = {partition.name for partition in spec.partitions}
+    # A replica is named PROCESS-INDEX.
+    reserved_names = {stem for stem, _, index in (n.rpartition("-") for n in spec.nodes_by_name) if index.isdigit()}
+    for index, process in enumerate(spec.processes):
+        path = ("processes", index)
+        if process.name in reserved_names or process.name in spec.nodes_by_name:
+            yield Problem((*path, "name"), f"the name {process.name!r} belongs to a built-in daemon")
+        if process.partition is not None and process.partition not in partition_names:
+            yield Problem((*path, "partition"), describe_unknown_name("partition", process.partition, partition_names))
+        for key, names in known_names.items():
+            if (name := getattr(process.placement, key)) is not None and name not in names:
+                yield Problem((*path, "placement", key), describe_unknown_name(key, name, names))

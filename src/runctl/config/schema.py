@@ -1,0 +1,191 @@
+"""The keys and value types of the configuration file. Docstrings become descriptions in the JSON Schema."""
+
+import ipaddress
+import re
+from typing import Annotated, Any, Literal, Self
+
+from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, WithJsonSchema, model_validator
+
+from runctl.model.identifiers import Address, Stream
+from runctl.model.names import parse_slots, validate_name
+
+MAX_PORT = 65535
+
+
+def _validate_host(host: str) -> str:
+    if re.fullmatch(r"[0-9.]+|.*:.*", host):
+        return str(ipaddress.ip_address(host))
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,252}", host):
+        raise ValueError(f"invalid host {host[:100]!r}: expected an IP address or an ASCII host name")
+    return host.lower()
+
+
+def parse_address(text: str) -> Address:
+    match = re.fullmatch(r"\[?(.+?)\]?:([0-9]{1,5})", text)
+    if match is None or not 0 < int(match[2]) <= MAX_PORT:
+        raise ValueError(f"invalid address {text[:100]!r}: expected HOST:PORT with a port from 1 to {MAX_PORT}")
+    return Address(_validate_host(match[1]), int(match[2]))
+
+
+def _validate_slots(value: Any) -> str:
+    parts = value if isinstance(value, list) else [value]
+    text = ",".join(map(str, parts))
+    parse_slots(text)
+    return text
+
+
+def _expand_exponent(value: Any) -> Any:
+    return float(value) if isinstance(value, str) and re.fullmatch(r"[0-9]+(\.[0-9]+)?[eE]\+?[0-9]+", value) else value
+
+
+def _reject_duplicates(items: list[Any]) -> list[Any]:
+    for index, item in enumerate(items):
+        if item in items[:index]:
+            raise ValueError(f"'{item}' is listed twice")
+    return items
+
+
+def _validate_command(arguments: list[str]) -> list[str]:
+    if not arguments or not arguments[0].strip():
+        raise ValueError("the first item must name the program")
+    return arguments
+
+
+Name = Annotated[str, AfterValidator(validate_name)]
+Port = Annotated[int, Field(ge=1, le=MAX_PORT)]
+Seconds = Annotated[float, Field(gt=0, le=86400)]
+Quantity = Annotated[float, Field(ge=0, le=1e15)]
+ByteCount = Annotated[int, Field(ge=0, le=2**62), BeforeValidator(_expand_exponent)]
+Argument = Annotated[str, Field(pattern=r"^[^\x00]*$")]
+Command = Annotated[list[Argument], AfterValidator(_validate_command)]
+SlotList = Annotated[str, BeforeValidator(_validate_slots), WithJsonSchema({"type": ["string", "integer", "array"]})]
+RoleName = Literal["controller", "api", "etcd", "storage", "archiver"]
+
+
+class Section(BaseModel):
+    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, defer_build=True)
+
+
+class ServerSection(Section):
+    """One machine. Its daemons listen on consecutive ports from `base_port`."""
+
+    name: Name
+    host: Annotated[str, AfterValidator(_validate_host)]
+    base_port: Port = 7400
+    roles: Annotated[list[RoleName], AfterValidator(_reject_duplicates)] = []
+    slot_capacity: int = Field(0, ge=0, le=10_000)
+    readout_process_count: int = Field(1, ge=1, le=256)
+    bandwidth_bytes_per_s: Quantity | None = None
+    cpus: Quantity | None = None
+    memory_bytes: ByteCount | None = None
+    disk_capacity_bytes: ByteCount | None = None
+    labels: dict[str, str] = {}
+
+
+class RackSection(Section):
+    """Servers that can fail together. Racks of one `row` share a power feed."""
+
+    name: Name
+    row: Name | None = None
+    servers: list[ServerSection]
+
+
+class SiteSection(Section):
+    name: Name
+    racks: list[RackSection]
+
+
+class FrontendSection(Section):
+    """Slots of the front-end at `address`. Rates are per slot, and several entries may share an address."""
+
+    address: Annotated[str, Field(max_length=300), AfterValidator(lambda text: str(parse_address(text)))]
+    slots: SlotList
+    streams: Annotated[list[Stream], Field(min_length=1), AfterValidator(_reject_duplicates)] = list(Stream)
+    reduced_bytes_per_s: Quantity = 0.0
+    raw_bytes_per_s: Quantity = 0.0
+
+
+class ModuleSection(Section):
+    name: Name
+    frontends: list[FrontendSection] = Field(min_length=1)
+
+
+class PartitionSection(Section):
+    """Modules that share one run state machine."""
+
+    name: Name
+    modules: list[Name]
+
+
+class PlacementSection(Section):
+    """A replica runs only on a server that matches every given key."""
+
+    site: Name | None = None
+    rack: Name | None = None
+    server: Name | None = None
+    labels: dict[str, str] = {}
+
+
+class ResourcesSection(Section):
+    """What one replica reserves on its server."""
+
+    cpus: Quantity = 0.0
+    memory_bytes: ByteCount = 0
+
+
+class CheckSection(Section):
+    """Passes if `command` exits with status 0, or if `tcp_port` accepts a connection."""
+
+    command: Command = []
+    tcp_port: Port | None = None
+    interval_s: Seconds = 2.0
+    timeout_s: Seconds = 2.0
+    failure_threshold: int = Field(3, ge=1, le=1_000_000)
+
+    @model_validator(mode="after")
+    def check_one_method(self) -> Self:
+        if bool(self.command) == (self.tcp_port is not None):
+            raise ValueError("set exactly one of command and tcp_port")
+        return self
+
+
+class ProcessSection(Section):
+    """A command that the agents keep running."""
+
+    name: Name
+    command: Command
+    replicas: int = Field(1, ge=0, le=10_000)
+    partition: Name | None = None
+    placement: PlacementSection = Field(default_factory=PlacementSection)
+    required: bool = False
+    resources: ResourcesSection = Field(default_factory=ResourcesSection)
+    environment: dict[Annotated[str, Field(pattern=r"^[^=\x00]+$")], Argument] = {}
+    readiness: CheckSection | None = None
+    liveness: CheckSection | None = None
+    follows_run_state: bool = False
+    order: int = Field(0, ge=-1_000_000, le=1_000_000)
+    transition_timeout_s: Seconds = 10.0
+    termination_timeout_s: Seconds = 5.0
+
+
+class DumpSection(Section):
+    """An alert's window is [trigger - pretrigger_s, acceptance + duration_s)."""
+
+    pretrigger_s: Annotated[float, Field(ge=0, le=86400)] = 5.0
+    duration_s: Seconds = 100.0
+
+
+class ConfigFile(Section):
+    """A runctl cluster."""
+
+    name: Name
+    ring_depth_s: Seconds = 10.0
+    grid_ticks: int = Field(1_250_000, ge=6_250, le=62_500_000)
+    replica_count: int = Field(2, ge=1, le=5)
+    dump: DumpSection = Field(default_factory=DumpSection)
+    sites: list[SiteSection] = Field(min_length=1)
+    modules: list[ModuleSection] = Field(min_length=1)
+    partitions: list[PartitionSection] = []
+    processes: list[ProcessSection] = []
+    alarm_webhook_url: Annotated[str, Field(pattern=r"^https?://[^\s/]\S*$", max_length=2000)] | None = None
+    simulation: dict[str, Any] = {}
