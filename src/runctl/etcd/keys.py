@@ -15,6 +15,7 @@ from runctl.model.gaps import Gap
 from runctl.model.identifiers import Incarnation, SlotId, Stream
 from runctl.model.segments import Segment, SlotRecord
 from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import Tick
 
 ROOT_PREFIX = "/runctl/"
 LIVE_PREFIX = ROOT_PREFIX + "live/"
@@ -61,6 +62,8 @@ SLOTS = Table(LIVE_PREFIX + "slots/", SlotRecord)
 # Sealed segments and the loss index, both keyed by slot, stream and start tick.
 SEGMENTS = Table(LIVE_PREFIX + "segments/", Segment)
 LOSSES = Table(LIVE_PREFIX + "losses/", Gap)
+# Keyed by slot and stream: the tick before which the log is archived. It only rises, and never passes the saved tick.
+TRIMS = Table(LIVE_PREFIX + "trims/", Tick)
 # Keyed by microseconds since the Unix epoch and a random suffix.
 EVENTS = Table(HISTORY_PREFIX + "events/", Event)
 

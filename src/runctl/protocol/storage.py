@@ -10,9 +10,9 @@ from msgspec import Struct
 
 from runctl.model.chunks import Chunk
 from runctl.model.gaps import Gap
-from runctl.model.identifiers import Epoch, Incarnation
+from runctl.model.identifiers import Address, Epoch, Incarnation, SlotId, Stream
 from runctl.model.segments import SegmentId
-from runctl.model.ticks import Tick
+from runctl.model.ticks import Tick, TickRange
 from runctl.protocol.base import Message, Request
 
 
@@ -97,7 +97,11 @@ class Fence(Request[FenceReply]):
 
 
 class Presence(StrEnum):
-    """S4: an I/O error or a bad checksum is UNKNOWN, never ABSENT."""
+    """S4: an I/O error or a bad checksum is UNKNOWN, never ABSENT.
+
+    A node cannot tell what its disk lost before it started (S5). So it answers ABSENT only for trimmed ticks, and for
+    ticks outside a segment that it has received from the writer since it started.
+    """
 
     PRESENT = "present"
     ABSENT = "absent"
@@ -116,3 +120,69 @@ class ReadSegment(Request[SegmentData]):
     end_tick: Tick
     # The reply may exceed this by one chunk.
     max_bytes: int = 4 * 2**20
+
+
+class SegmentInventory(Struct, frozen=True, array_like=True):
+    segment_id: SegmentId
+    # The writer's `segment_start_tick`. For a copy made by repair, the first copied tick.
+    start_tick: Tick
+    # As in FenceResult.
+    end_tick: Tick
+    replicated_tick: Tick
+    # The untrimmed ticks that the node holds and does not know to be damaged.
+    ranges: list[TickRange]
+    gaps: list[Gap]
+
+
+class Trim(Struct, frozen=True, array_like=True, gc=False):
+    """The ticks of one log before `tick` are archived, so every node may delete them."""
+
+    slot: SlotId
+    stream: Stream
+    tick: Tick
+
+
+class Inventory(Message):
+    boot_id: Incarnation
+    # For each slot, the highest epoch of any fence or segment.
+    epochs: dict[SlotId, Epoch]
+    # A node forgets a completely trimmed segment, unless it is the newest that the node knows of its log.
+    segments: list[SegmentInventory]
+    trims: list[Trim]
+
+
+class GetInventory(Request[Inventory]):
+    # None means all.
+    segment_ids: list[SegmentId] | None = None
+
+
+class CopyProgress(Message):
+    boot_id: Incarnation
+    copied_ticks: int
+    # The requested, untrimmed ticks that the node still lacks.
+    missing: list[TickRange]
+
+
+class CopySegment(Request[CopyProgress]):
+    """Fetch from `sources` the ticks of the range that the node lacks or knows to be damaged.
+
+    One request does a bounded amount of work. The controller repeats it while `copied_ticks` is positive.
+    """
+
+    segment_id: SegmentId
+    start_tick: Tick
+    end_tick: Tick
+    sources: list[Address]
+
+
+class StorageSettings(Message):
+    trims: list[Trim]
+    dump_reserve_bytes: int
+    disk_capacity_bytes: int | None
+
+
+class GetStorageSettings(Request[StorageSettings]):
+    """From a storage node to the active controller, periodically, so that a missed trim is never missed for long."""
+
+    node: str
+    logs: list[tuple[SlotId, Stream]]
