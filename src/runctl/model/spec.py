@@ -136,6 +136,12 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     def nodes_by_name(self) -> dict[str, NodeSpec]:
         return {node.name: node for server in self.servers for node in iterate_server_nodes(server)}
 
+    @cached_property
+    def dump_reserve_bytes(self) -> int:
+        """Each storage node's share of two dumps at the declared rates (S8)."""
+        dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
+        return round(2 * dump_bytes * self.replica_count / max(1, len(self.list_nodes(NodeKind.STORAGE))))
+
     def list_nodes(self, kind: NodeKind) -> list[NodeSpec]:
         return [node for node in self.nodes_by_name.values() if node.kind is kind]
 

@@ -1,0 +1,29 @@
+"""Keeps background disk work out of the seconds of a failover."""
+
+import asyncio
+import math
+
+QUIET_PERIOD_S = 2.0
+# Continuous failovers must not stop repair, because that is when a missing copy matters most.
+MAX_DEFERRAL_S = 10.0
+
+
+class FailoverPacer:
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        # The bounds of the latest series of failovers that had no quiet period between them.
+        self._first_failover_time = self._last_failover_time = -math.inf
+
+    def record_failover(self) -> None:
+        now = self._loop.time()
+        if now - self._last_failover_time > QUIET_PERIOD_S:
+            self._first_failover_time = now
+        self._last_failover_time = now
+
+    async def wait_until_quiet(self) -> None:
+        while True:
+            resume_time = min(self._last_failover_time + QUIET_PERIOD_S, self._first_failover_time + MAX_DEFERRAL_S)
+            remaining_s = resume_time - self._loop.time()
+            if remaining_s < 0.001:
+                return
+            await asyncio.sleep(remaining_s)

@@ -1,0 +1,115 @@
+"""The storage daemon: connects the service to the network and to the controllers."""
+
+import asyncio
+from contextlib import closing, suppress
+
+from runctl.node.context import NodeContext
+from runctl.node.link import ControllerLink
+from runctl.protocol.membership import StorageReport
+from runctl.protocol.storage import Append, CopySegment, Fence, GetInventory, GetStorageSettings, ReadSegment
+from runctl.storage.copier import SegmentCopier
+from runctl.storage.disk import Disk
+from runctl.storage.file_disk import FileDisk
+from runctl.storage.log_format import LOG_DIRECTORY_NAME
+from runctl.storage.scrub import run_scrub
+from runctl.storage.service import StorageService
+from runctl.storage.space import SpaceAccount
+from runctl.transport.connection import Router
+from runctl.transport.errors import RefusedError, UnreachableError
+from runctl.transport.peers import PeerPool
+
+REPORT_INTERVAL_S = 1.0
+MAINTENANCE_INTERVAL_S = 0.5
+SETTINGS_INTERVAL_S = 1.0
+SETTINGS_TIMEOUT_S = 2.0
+# The weight of the latest interval in the reported write rate.
+RATE_SMOOTHING = 0.3
+
+
+async def run_daemon(context: NodeContext) -> None:
+    with closing(FileDisk(context.directory / LOG_DIRECTORY_NAME)) as disk:
+        await StorageDaemon(context, disk).run()
+
+
+class StorageDaemon:
+    def __init__(self, context: NodeContext, disk: Disk) -> None:
+        self._context = context
+        space = SpaceAccount(context.spec.dump_reserve_bytes, context.node.server.disk_capacity_bytes)
+        self.service = StorageService(disk, space, context.incarnation)
+        self._peers = PeerPool(context.network)
+        self._router = self._build_router(SegmentCopier(self.service, self._peers))
+        self._link = ControllerLink(context, self._router)
+        self._link.collect_writers = self.service.collect_writers
+        self._link.on_connect = lambda connection: connection.send(self.build_report())
+        self.service.committer.on_commit = self._report_state_change
+        self._reported_state = (space.min_priority, False)
+        self._write_bytes_per_s = 0.0
+
+    async def run(self) -> None:
+        context, service = self._context, self.service
+        await service.load_log()
+        with closing(self._peers), closing(await context.network.listen(context.node.address, self._router)):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(service.committer.run())
+                group.create_task(self._link.run())
+                group.create_task(self._send_reports())
+                group.create_task(self._poll_settings())
+                group.create_task(self._maintain_files())
+                group.create_task(run_scrub(service.log, service.pacer))
+
+    def _build_router(self, copier: SegmentCopier) -> Router:
+        router, service = Router(), self.service
+        router.add(Append, lambda _, request: service.append_entries(request))
+        router.add(Fence, lambda _, request: service.fence_segments(request))
+        router.add(ReadSegment, lambda _, request: service.read_segment(request))
+        router.add(GetInventory, lambda _, request: service.get_inventory(request))
+        router.add(CopySegment, lambda _, request: copier.copy_segment(request))
+        return router
+
+    def build_report(self) -> StorageReport:
+        service, space = self.service, self.service.log.space
+        return StorageReport(
+            min_priority=space.min_priority,
+            is_disk_failed=service.committer.is_disk_failed,
+            capacity_bytes=space.capacity_bytes,
+            used_bytes=space.used_bytes,
+            free_bytes=space.free_bytes,
+            dump_reserve_bytes=space.dump_reserve_bytes,
+            write_bytes_per_s=self._write_bytes_per_s,
+            sync_latency_s=service.committer.get_sync_latency(),
+            stale_write_count=service.stale_write_count,
+            damaged_segments=list(service.log.index.damaged_ranges),
+        )
+
+    def _report_state_change(self) -> None:
+        state = (self.service.log.space.min_priority, self.service.committer.is_disk_failed)
+        if state != self._reported_state:
+            self._reported_state = state
+            self._link.broadcast(self.build_report())
+
+    async def _send_reports(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            start_time, start_bytes = loop.time(), self.service.appended_bytes
+            await asyncio.sleep(REPORT_INTERVAL_S)
+            bytes_per_s = (self.service.appended_bytes - start_bytes) / (loop.time() - start_time)
+            self._write_bytes_per_s += RATE_SMOOTHING * (bytes_per_s - self._write_bytes_per_s)
+            self._link.broadcast(self.build_report())
+
+    async def _poll_settings(self) -> None:
+        space = self.service.log.space
+        while True:
+            await asyncio.sleep(SETTINGS_INTERVAL_S)
+            segments = self.service.log.index.segments
+            logs = sorted({(key.slot, key.stream) for key, segment in segments.items() if segment.locations})
+            with suppress(UnreachableError, RefusedError):
+                settings = await self._link.call(GetStorageSettings(self._context.node.name, logs), SETTINGS_TIMEOUT_S)
+                space.required_dump_reserve_bytes = settings.dump_reserve_bytes
+                space.disk_capacity_bytes = settings.disk_capacity_bytes
+                self.service.apply_trims(settings.trims)
+
+    async def _maintain_files(self) -> None:
+        while True:
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            await self.service.maintain_files()
+            self._report_state_change()

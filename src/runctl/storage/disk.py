@@ -1,0 +1,59 @@
+"""The interface to a storage node's directory. Seeded simulation substitutes its own."""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+# The alignment of every log write.
+BLOCK_SIZE = 4096
+
+Buffer = bytes | memoryview
+
+
+class NoSpaceError(Exception):
+    """A write ran out of space. A prefix of it may be in the file, and earlier writes are unaffected."""
+
+
+class DiskFailedError(Exception):
+    """A write or a sync failed. The disk must not be written again (S7)."""
+
+
+class Span(NamedTuple):
+    offset: int
+    size: int
+
+
+class FileSystemSpace(NamedTuple):
+    total_bytes: int
+    free_bytes: int
+
+
+class Disk(Protocol):
+    """Methods that change the disk raise NoSpaceError or DiskFailedError. The others raise OSError."""
+
+    async def list_files(self) -> dict[str, int]:
+        """Return the size of each file by name."""
+
+    async def get_space(self) -> FileSystemSpace: ...
+
+    async def read_spans(self, name: str, spans: Sequence[Span], bypass_cache: bool) -> list[memoryview]:
+        """A span that passes the end of the file is returned short."""
+
+    async def append_durably(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
+        """Write whole blocks and sync them, creating the file if `offset` is 0. Calls must not overlap."""
+
+    async def sync_file(self, name: str) -> None: ...
+
+    async def write_file(self, name: str, data: bytes) -> None:
+        """Replace the file's content, not atomically."""
+
+    async def allocate_file(self, name: str, size: int) -> None:
+        """Create a file of zeros whose blocks are allocated."""
+
+    async def rename_file(self, name: str, new_name: str) -> None: ...
+
+    async def delete_file(self, name: str) -> None:
+        """Do nothing if the file does not exist."""
+
+
+def round_up_to_block(size: int) -> int:
+    return size + -size % BLOCK_SIZE

@@ -1,0 +1,166 @@
+"""The real disk. Every system call runs in a worker thread, because the event loop sends the heartbeats.
+
+Log writes use O_DIRECT and fdatasync; journal/storage-write-path.md has the measurements.
+"""
+
+import asyncio
+import errno
+import mmap
+import os
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from io import FileIO
+from pathlib import Path
+
+from runctl.node.files import sync_directory
+from runctl.storage.disk import (
+    BLOCK_SIZE,
+    Buffer,
+    DiskFailedError,
+    FileSystemSpace,
+    NoSpaceError,
+    Span,
+    round_up_to_block,
+)
+
+STAGING_BYTES = 8 * 2**20
+
+
+def open_direct(path: Path, flags: int) -> FileIO:
+    mode = "w" if flags & os.O_WRONLY else "r"
+    try:
+        return FileIO(os.open(path, flags | os.O_DIRECT, 0o600), mode)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        # The file system has no O_DIRECT. Durability comes from the sync, so only speed differs.
+        return FileIO(os.open(path, flags, 0o600), mode)
+
+
+def allocate_aligned(size: int) -> memoryview:
+    return memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
+
+
+def sync_data(file: FileIO) -> None:
+    try:
+        os.fdatasync(file)
+    except OSError as error:
+        # ENOSPC is a failure too: the kernel may have dropped the data, and would report success on a retry.
+        raise DiskFailedError(f"fdatasync failed: {error}") from error
+
+
+def write_fully(file: FileIO, data: memoryview, offset: int) -> None:
+    while data:
+        written_size = os.pwrite(file.fileno(), data, offset)
+        data = data[written_size:]
+        offset += written_size
+
+
+def read_aligned(file: FileIO, span: Span) -> memoryview:
+    skipped_size = span.offset % BLOCK_SIZE
+    buffer = allocate_aligned(round_up_to_block(skipped_size + span.size) or BLOCK_SIZE)
+    read_size = os.preadv(file.fileno(), [buffer], span.offset - skipped_size)
+    return buffer[skipped_size : min(read_size, skipped_size + span.size)]
+
+
+class FileDisk:
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._directory = directory
+        # Commits have their own thread, so they never queue behind reads or deletions.
+        self._commit_executor = ThreadPoolExecutor(1, "commit")
+        self._executor = ThreadPoolExecutor(4, "disk")
+        self._staging = allocate_aligned(STAGING_BYTES)
+        self._log_file: FileIO | None = None
+
+    def close(self) -> None:
+        self._commit_executor.shutdown()
+        self._executor.shutdown(cancel_futures=True)
+        if self._log_file:
+            self._log_file.close()
+
+    async def list_files(self) -> dict[str, int]:
+        return await asyncio.get_running_loop().run_in_executor(
+            self._executor, lambda: {path.name: path.stat().st_size for path in self._directory.iterdir()}
+        )
+
+    async def get_space(self) -> FileSystemSpace:
+        status = await asyncio.get_running_loop().run_in_executor(self._executor, os.statvfs, self._directory)
+        return FileSystemSpace(status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize)
+
+    async def read_spans(self, name: str, spans: Sequence[Span], bypass_cache: bool) -> list[memoryview]:
+        def read_file() -> list[memoryview]:
+            if bypass_cache:
+                with open_direct(self._directory / name, os.O_RDONLY) as file:
+                    return [read_aligned(file, span) for span in spans]
+            with FileIO(self._directory / name) as file:
+                return [memoryview(os.pread(file.fileno(), size, offset)) for offset, size in spans]
+
+        return await asyncio.get_running_loop().run_in_executor(self._executor, read_file)
+
+    async def append_durably(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
+        await self._run_change(partial(self._append_buffers, name, offset, buffers), self._commit_executor)
+
+    async def sync_file(self, name: str) -> None:
+        await self._change_file(name, "r", lambda file: None)
+
+    async def write_file(self, name: str, data: bytes) -> None:
+        await self._change_file(name, "w", lambda file: write_fully(file, memoryview(data), 0))
+
+    async def allocate_file(self, name: str, size: int) -> None:
+        await self._change_file(name, "w", lambda file: os.posix_fallocate(file.fileno(), 0, size))
+
+    async def rename_file(self, name: str, new_name: str) -> None:
+        rename = partial(os.rename, self._directory / name, self._directory / new_name)
+        await self._run_change(rename, self._commit_executor)
+
+    async def delete_file(self, name: str) -> None:
+        await self._run_change(partial((self._directory / name).unlink, missing_ok=True), self._executor)
+
+    async def _change_file(self, name: str, mode: str, change: Callable[[FileIO], None]) -> None:
+        def change_and_sync() -> None:
+            with FileIO(self._directory / name, mode) as file:
+                change(file)
+                sync_data(file)
+
+        await self._run_change(change_and_sync, self._executor)
+
+    async def _run_change(self, change: Callable[[], None], executor: ThreadPoolExecutor) -> None:
+        try:
+            await asyncio.get_running_loop().run_in_executor(executor, change)
+        except OSError as error:
+            error_type = NoSpaceError if error.errno in (errno.ENOSPC, errno.EDQUOT) else DiskFailedError
+            raise error_type(f"a write in directory={self._directory} failed: {error}") from error
+
+    def _append_buffers(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
+        if offset == 0:
+            if self._log_file:
+                self._log_file.close()
+            else:
+                # This start may have created the log directory and the node's directory.
+                for directory in self._directory.parents[:2]:
+                    sync_directory(directory)
+            self._log_file = open_direct(self._directory / name, os.O_WRONLY | os.O_CREAT)
+            sync_directory(self._directory)
+        assert self._log_file
+        self._write_staged(self._log_file, offset, buffers)
+        sync_data(self._log_file)
+        if os.fstat(self._log_file.fileno()).st_nlink == 0:
+            raise DiskFailedError(f"log file={self._directory / name} was deleted while it was being written")
+
+    def _write_staged(self, file: FileIO, offset: int, buffers: Sequence[Buffer]) -> None:
+        """Write `buffers` through the aligned memory that O_DIRECT requires."""
+        filled_size = 0
+        for buffer in buffers:
+            buffer = memoryview(buffer)
+            while buffer:
+                part = buffer[: STAGING_BYTES - filled_size]
+                self._staging[filled_size : filled_size + len(part)] = part
+                filled_size += len(part)
+                buffer = buffer[len(part) :]
+                if filled_size == STAGING_BYTES:
+                    write_fully(file, self._staging, offset)
+                    offset += filled_size
+                    filled_size = 0
+        write_fully(file, self._staging[:filled_size], offset)

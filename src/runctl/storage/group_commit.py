@@ -1,0 +1,116 @@
+"""The single writer of the log: it turns all waiting requests into one commit with one sync."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable
+from statistics import median_low
+from typing import Any, NamedTuple, TypeVar
+
+from runctl.protocol.storage import AppendResult
+from runctl.storage.admission import Batch
+from runctl.storage.disk import DiskFailedError, NoSpaceError
+from runctl.storage.log_files import LogFiles
+from runctl.transport.errors import RefusedError
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+# Bounds the time that a fence waits for the commit in progress.
+MAX_COMMIT_BYTES = 32 * 2**20
+MAX_QUEUED_BYTES = 512 * 2**20
+OVERLOADED = "overloaded"
+LATENCY_WINDOW_S = 30.0
+LATENCY_SAMPLE_COUNT = 5
+
+
+class PendingWrite(NamedTuple):
+    admit: Callable[[Batch], Any]
+    payload_bytes: int
+    future: asyncio.Future[Any]
+
+
+class GroupCommitter:
+    """Call `run` in a task."""
+
+    def __init__(self, log: LogFiles) -> None:
+        self._log = log
+        self._loop = asyncio.get_running_loop()
+        self._metadata_writes: deque[PendingWrite] = deque()
+        self._data_writes: deque[PendingWrite] = deque()
+        self._queued_bytes = 0
+        self._has_work = asyncio.Event()
+        self._write_start_time: float | None = None
+        # The end time and the duration of the latest commits.
+        self._latencies: deque[tuple[float, float]] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self.is_disk_failed = False
+        # Called after each commit, before its requests are answered.
+        self.on_commit: Callable[[], None] = lambda: None
+
+    def submit_write(
+        self, admit: Callable[[Batch], ResultT], payload_bytes: int = 0, is_metadata: bool = False
+    ) -> asyncio.Future[ResultT]:
+        """Resolve to the result of `admit` once its batch is synced. After a failed write, `admit` is called again."""
+        if self._queued_bytes + payload_bytes > MAX_QUEUED_BYTES:
+            raise RefusedError(f"queued_bytes={self._queued_bytes} are waiting for the disk", OVERLOADED)
+        self._queued_bytes += payload_bytes
+        future: asyncio.Future[ResultT] = self._loop.create_future()
+        (self._metadata_writes if is_metadata else self._data_writes).append(PendingWrite(admit, payload_bytes, future))
+        self._has_work.set()
+        return future
+
+    def mark_disk_failed(self, error: Exception) -> None:
+        logger.error("the disk is out of service until this node restarts: %s", error)
+        self.is_disk_failed = True
+
+    def get_sync_latency(self) -> float:
+        """Return the median duration of the latest commits, or the age of the one in progress if that is longer."""
+        now = self._loop.time()
+        durations = [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
+        pending_s = 0.0 if self._write_start_time is None else now - self._write_start_time
+        return max(median_low(durations or [0.0]), pending_s)
+
+    async def run(self) -> None:
+        while True:
+            await self._has_work.wait()
+            self._has_work.clear()
+            # Fences and checkpoints overtake appends that are not admitted yet. Their commit has no chunk data, so it
+            # is quick, and a damaged chunk cannot make it look torn.
+            while queue := self._metadata_writes or self._data_writes:
+                writes = []
+                payload_bytes = 0
+                while queue and payload_bytes < MAX_COMMIT_BYTES:
+                    writes.append(queue.popleft())
+                    payload_bytes += writes[-1].payload_bytes
+                results = await self._commit_writes(writes)
+                self._queued_bytes -= payload_bytes
+                self.on_commit()
+                for write, result in zip(writes, results, strict=True):
+                    if not write.future.done():
+                        write.future.set_result(result)
+
+    async def _commit_writes(self, writes: list[PendingWrite]) -> list[Any]:
+        no_space_count = 0
+        while True:
+            # After the first ENOSPC, what is essential is admitted again and goes to a reserve file.
+            refusal = AppendResult.NO_SPACE if no_space_count > 1 else None
+            batch = Batch(
+                self._log.index, self._log.space, AppendResult.DISK_FAILED if self.is_disk_failed else refusal
+            )
+            results = [write.admit(batch) for write in writes]
+            if not batch.records:
+                return results
+            start_time = self._write_start_time = self._loop.time()
+            try:
+                await self._log.write_commit(batch.records)
+            except NoSpaceError as error:
+                logger.warning("%s", error)
+                no_space_count += 1
+            except DiskFailedError as error:
+                self.mark_disk_failed(error)
+            else:
+                self._latencies.append((self._loop.time(), self._loop.time() - start_time))
+                return results
+            finally:
+                self._write_start_time = None

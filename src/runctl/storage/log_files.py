@@ -1,0 +1,229 @@
+"""The files of a node's log: loading, appending, indexing and deleting them.
+
+No file is truncated or appended to after a restart or a failed write: the next commit starts a new file. So a torn
+write is always the last in its file.
+"""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from contextlib import suppress
+
+from crc32c import crc32c
+
+from runctl.storage.disk import Disk, NoSpaceError, Span
+from runctl.storage.file_index import HEADER, INDEX_SUFFIX, Extent, FileIndex, parse_summary, parse_tables_offset
+from runctl.storage.log_format import (
+    LOG_SUFFIX,
+    Commit,
+    Record,
+    SegmentRecord,
+    build_file_name,
+    encode_commit,
+    parse_file_number,
+    parse_log,
+)
+from runctl.storage.node_index import NodeIndex
+from runctl.storage.space import RESERVE_FILE_COUNT, SpaceAccount
+
+logger = logging.getLogger(__name__)
+
+RESERVE_SUFFIX = ".reserve"
+# Bounds the time to scan a file at a restart, and to sort its rows in a scrub.
+MAX_FILE_CHUNK_COUNT = 32_768
+# A slowly growing file is closed at this age once trimming reaches it, so that its space can be freed.
+MAX_TRIMMED_FILE_AGE_S = 30.0
+
+
+class LogFiles:
+    def __init__(self, disk: Disk, space: SpaceAccount) -> None:
+        self.disk = disk
+        self.space = space
+        self.index = NodeIndex()
+        self.files: dict[int, FileIndex] = {}
+        self._sizes: dict[str, int] = {}
+        self._reserve_names: list[str] = []
+        self._next_file_number = 1
+        self._active_file: FileIndex | None = None
+        self._active_since = 0.0
+        self._is_writing = False
+        self._rebuild_lock = asyncio.Lock()
+
+    async def load_files(self) -> None:
+        self._sizes = dict(sorted((await self.disk.list_files()).items()))
+        self.space.used_bytes = sum(self._sizes.values())
+        await self.sample_space()
+        for file_number in self._list_numbers(LOG_SUFFIX):
+            self._next_file_number = file_number + 1
+            if not await self._load_index_file(file_number):
+                # After a process crash the last commit may be readable without being durable.
+                await self.disk.sync_file(build_file_name(file_number))
+                self.files[file_number] = await self._scan_log_file(file_number, self.index)
+        self.index.drop_trimmed()
+        for file_number in self._list_numbers(INDEX_SUFFIX):
+            if file_number not in self.files:
+                await self._delete_file(build_file_name(file_number, INDEX_SUFFIX))
+        self._reserve_names = [name for name, size in self._sizes.items() if name.endswith(RESERVE_SUFFIX) and size]
+        self.space.reserve_file_count = len(self._reserve_names)
+        await self.replenish_reserve()
+
+    def _list_numbers(self, suffix: str) -> list[int]:
+        return [number for name in self._sizes if (number := parse_file_number(name, suffix)) is not None]
+
+    async def _load_index_file(self, file_number: int) -> bool:
+        name = build_file_name(file_number, INDEX_SUFFIX)
+        try:
+            [header] = await self.disk.read_spans(name, [Span(0, HEADER.size)], bypass_cache=False)
+            tables_offset = min(parse_tables_offset(header), self._sizes[name])
+            [data] = await self.disk.read_spans(name, [Span(0, tables_offset)], bypass_cache=False)
+        except OSError:
+            return False
+        summary = parse_summary(data)
+        if summary is None or summary.log_size > self._sizes[build_file_name(file_number)]:
+            return False
+        file = self.files[file_number] = FileIndex(file_number)
+        file.log_size, file.extents = summary.log_size, summary.extents
+        file.release_tables(tables_offset)
+        for record in summary.records:
+            self.index.apply_record(record)
+        for extent in summary.extents:
+            self.index.add_location(extent, extent.start_tick, extent.end_tick)
+        return True
+
+    async def _scan_log_file(self, file_number: int, index: NodeIndex) -> FileIndex:
+        name = build_file_name(file_number)
+        [data] = await self.disk.read_spans(name, [Span(0, self._sizes.get(name, 0))], bypass_cache=True)
+        file = FileIndex(file_number)
+        for item_index, item in enumerate(parse_log(file_number, data)):
+            if isinstance(item, Commit):
+                index_commit(item, file, index)
+            elif not item.is_final:
+                logger.error("log file=%s has %d unreadable bytes at offset=%d", name, item.size, item.offset)
+            if item_index % 64 == 0:
+                await asyncio.sleep(0)
+        return file
+
+    async def write_commit(self, records: Sequence[Record]) -> None:
+        """Append and sync `records`, then index them. Calls must not overlap."""
+        self._is_writing = True
+        try:
+            file = self._active_file or await self._start_file()
+            name = build_file_name(file.file_number)
+            commit, buffers = encode_commit(file.file_number, file.log_size, records)
+            await self.disk.append_durably(name, commit.offset, buffers)
+        except NoSpaceError:
+            self._active_file = None
+            self.space.is_exhausted = True
+            self.space.update_min_priority()
+            raise
+        finally:
+            self._is_writing = False
+        created_ids = [
+            record.segment_id
+            for record in records
+            if isinstance(record, SegmentRecord) and record.chunks and not record.is_copy
+            if record.segment_id not in self.index.segments
+        ]
+        index_commit(commit, file, self.index)
+        for segment_id in created_ids:
+            self.index.segments[segment_id].is_end_certain = True
+        self._set_size(name, max(file.log_size, self._sizes.get(name, 0)))
+        if file.log_size >= self.space.max_file_bytes or file.chunk_count >= MAX_FILE_CHUNK_COUNT:
+            self._active_file = None
+
+    async def _start_file(self) -> FileIndex:
+        file = self._active_file = self.files[self._next_file_number] = FileIndex(self._next_file_number)
+        self._next_file_number += 1
+        self._active_since = asyncio.get_running_loop().time()
+        if self.space.is_exhausted and self._reserve_names:
+            reserve_name, name = self._reserve_names.pop(), build_file_name(file.file_number)
+            self.space.reserve_file_count -= 1
+            await self.disk.rename_file(reserve_name, name)
+            self._sizes[name] = self._sizes.pop(reserve_name)
+        return file
+
+    async def read_table(self, extent: Extent, bypass_cache: bool = False) -> bytes | memoryview:
+        """Return the rows of `extent`, which are empty if they cannot be recovered. Raise OSError."""
+        file = self.files.get(extent.file_number)
+        if file is None:
+            return b""
+        if file.tables is None:
+            with suppress(OSError):
+                name = build_file_name(file.file_number, INDEX_SUFFIX)
+                span = Span(file.tables_offset + extent.table_offset, extent.table_size)
+                [table] = await self.disk.read_spans(name, [span], bypass_cache)
+                if crc32c(table) == extent.table_checksum:
+                    return table
+            async with self._rebuild_lock:
+                if file.tables is None:
+                    logger.warning("rebuilding the unreadable index of file_number=%d", file.file_number)
+                    file.restore_tables(await self._scan_log_file(file.file_number, NodeIndex()))
+        assert file.tables is not None
+        return bytes(file.tables[extent.index])
+
+    async def write_index_files(self) -> None:
+        for file in list(self.files.values()):
+            if file.tables is not None and file is not self._active_file and not self.space.is_exhausted:
+                name, data = build_file_name(file.file_number, INDEX_SUFFIX), file.encode_index()
+                try:
+                    await self.disk.write_file(name, data)
+                except NoSpaceError:
+                    return
+                self._set_size(name, len(data))
+                file.release_tables(parse_tables_offset(data))
+
+    def close_trimmed_file(self) -> None:
+        file = self._active_file
+        if file and not self._is_writing and not self.space.is_exhausted and self.index.is_any_trimmed(file.extents):
+            is_old = asyncio.get_running_loop().time() - self._active_since > MAX_TRIMMED_FILE_AGE_S
+            if is_old or not self.index.location_counts[file.file_number]:
+                self._active_file = None
+
+    def list_unused_files(self) -> list[FileIndex]:
+        return [
+            file
+            for file_number, file in self.files.items()
+            if file is not self._active_file and not self.index.location_counts[file_number]
+        ]
+
+    async def delete_log_file(self, file_number: int) -> None:
+        del self.files[file_number], self.index.location_counts[file_number]
+        await self._delete_file(build_file_name(file_number))
+        await self._delete_file(build_file_name(file_number, INDEX_SUFFIX))
+
+    async def sample_space(self) -> None:
+        self.space.file_system_total_bytes, self.space.file_system_free_bytes = await self.disk.get_space()
+        self.space.update_min_priority()
+
+    async def replenish_reserve(self) -> None:
+        space = self.space
+        size = space.reserve_file_bytes
+        if space.file_system_free_bytes < (RESERVE_FILE_COUNT - space.reserve_file_count + 1) * size:
+            return
+        for name in (f"{index}{RESERVE_SUFFIX}" for index in range(RESERVE_FILE_COUNT)):
+            if not self._sizes.get(name):
+                try:
+                    await self.disk.allocate_file(name, size)
+                except NoSpaceError:
+                    await self._delete_file(name)
+                    return
+                self._set_size(name, size)
+                self._reserve_names.append(name)
+                space.reserve_file_count += 1
+        space.is_exhausted = False
+        space.update_min_priority()
+
+    async def _delete_file(self, name: str) -> None:
+        await self.disk.delete_file(name)
+        self.space.add_usage(-self._sizes.pop(name, 0))
+
+    def _set_size(self, name: str, size: int) -> None:
+        self.space.add_usage(size - self._sizes.get(name, 0))
+        self._sizes[name] = size
+
+
+def index_commit(commit: Commit, file: FileIndex, index: NodeIndex) -> None:
+    for record, extent in zip(commit.records, file.add_commit(commit), strict=True):
+        index.apply_record(record)
+        if extent and isinstance(record, SegmentRecord):
+            index.add_location(extent, record.chunks[0].start_tick, record.chunks[-1].end_tick)

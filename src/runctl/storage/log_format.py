@@ -1,0 +1,189 @@
+"""The log file format: a sequence of block-aligned commits.
+
+    descriptor | records | payloads | zero padding | records | descriptor
+
+The descriptor and the records are stored at both ends, so one damaged byte never loses a fence or hides what a commit
+held. A descriptor names its own file and offset, so the parser finds the next commit after any amount of damage.
+"""
+
+import struct
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from crc32c import crc32c
+from msgspec import Struct
+
+from runctl.model.chunks import Chunk, is_chunk_intact
+from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.segments import SegmentId
+from runctl.model.ticks import MAX_TICK, Tick
+from runctl.storage.disk import BLOCK_SIZE, Buffer, round_up_to_block
+from runctl.transport.codec import decode_value, encode_value
+from runctl.transport.errors import FrameError
+
+FORMAT_VERSION = 1
+LOG_DIRECTORY_NAME = "log"
+LOG_SUFFIX = ".log"
+MAGIC = b"RUNCTLOG"
+DESCRIPTOR_FIELDS = struct.Struct("<8sIQQQII")
+CHECKSUM = struct.Struct("<I")
+DESCRIPTOR_SIZE = DESCRIPTOR_FIELDS.size + CHECKSUM.size
+
+
+class UnsupportedFormatError(Exception):
+    """A later release wrote the file."""
+
+
+class EpochRecord(Struct, frozen=True, array_like=True, gc=False, tag=1):
+    """A fence: the node admits no append to `slot` below `epoch`."""
+
+    slot: SlotId
+    epoch: Epoch
+
+
+class TrimRecord(Struct, frozen=True, array_like=True, gc=False, tag=2):
+    slot: SlotId
+    stream: Stream
+    tick: Tick
+
+
+class SegmentRecord(Struct, frozen=True, array_like=True, gc=False, tag=3):
+    """Bounds of a segment, and consecutive chunks of it. Replay keeps the widest bounds."""
+
+    segment_id: SegmentId
+    start_tick: Tick
+    end_tick: Tick
+    replicated_tick: Tick
+    chunks: list[Chunk] = []
+    # The chunks come from another replica, not from the segment's writer.
+    is_copy: bool = False
+
+
+Record = EpochRecord | TrimRecord | SegmentRecord
+
+
+class Descriptor(NamedTuple):
+    magic: bytes
+    version: int
+    file_number: int
+    offset: int
+    size: int
+    records_size: int
+    records_checksum: int
+
+
+class Commit(NamedTuple):
+    offset: int
+    size: int
+    # The chunks' data follows from this file offset, in record order.
+    payload_offset: int
+    records: Sequence[Record]
+
+
+class UnreadableRegion(NamedTuple):
+    offset: int
+    size: int
+    # No commit follows, so the region may be a torn final write or unused preallocated space.
+    is_final: bool
+
+
+def build_file_name(file_number: int, suffix: str = LOG_SUFFIX) -> str:
+    return f"{file_number:012d}{suffix}"
+
+
+def parse_file_number(name: str, suffix: str = LOG_SUFFIX) -> int | None:
+    """Return None unless `build_file_name` gives `name`."""
+    stem = name.removesuffix(suffix)
+    return int(stem) if stem.isdecimal() and build_file_name(int(stem), suffix) == name else None
+
+
+def has_valid_fields(chunk: Chunk) -> bool:
+    """Check that the chunk's integers fit the fixed-width fields of an index row."""
+    return (
+        0 <= chunk.start_tick < chunk.end_tick <= MAX_TICK
+        and chunk.epoch >= 0
+        and (0 <= chunk.checksum < 2**32 and 0 <= chunk.fragment_count < 2**32)
+    )
+
+
+def iterate_chunks(commit: Commit) -> Iterator[tuple[SegmentRecord, Chunk, int]]:
+    """Yield each chunk with its record and the file offset of its data."""
+    offset = commit.payload_offset
+    for record in commit.records:
+        if isinstance(record, SegmentRecord):
+            for chunk in record.chunks:
+                yield record, chunk, offset
+                offset += len(chunk.data.view)
+
+
+def encode_commit(file_number: int, offset: int, records: Sequence[Record]) -> tuple[Commit, list[Buffer]]:
+    encoded, payloads = encode_value(records)
+    content_size = 2 * (DESCRIPTOR_SIZE + len(encoded)) + sum(map(len, payloads))
+    size = round_up_to_block(content_size)
+    fields = DESCRIPTOR_FIELDS.pack(MAGIC, FORMAT_VERSION, file_number, offset, size, len(encoded), crc32c(encoded))
+    descriptor = fields + CHECKSUM.pack(crc32c(fields))
+    commit = Commit(offset, size, offset + DESCRIPTOR_SIZE + len(encoded), records)
+    return commit, [descriptor + encoded, *payloads, bytes(size - content_size) + encoded + descriptor]
+
+
+def parse_log(file_number: int, data: memoryview) -> Iterator[Commit | UnreadableRegion]:
+    """Yield items that tile `data`. The caller verifies chunk data. Raise only UnsupportedFormatError.
+
+    A commit is written only after its predecessor is synced, so only the last one can be torn (S7).
+    """
+    position = 0
+    commit = find_commit(file_number, data, 0)
+    while commit:
+        following = find_commit(file_number, data, commit.offset + commit.size)
+        if not following and not all(is_chunk_intact(chunk) for _, chunk, _ in iterate_chunks(commit)):
+            break
+        if commit.offset > position:
+            yield UnreadableRegion(position, commit.offset - position, is_final=False)
+        yield commit
+        position = commit.offset + commit.size
+        commit = following
+    if position < len(data):
+        yield UnreadableRegion(position, len(data) - position, is_final=True)
+
+
+def find_commit(file_number: int, data: memoryview, min_offset: int) -> Commit | None:
+    """Return the first commit at or after `min_offset` that has one intact end."""
+    for block_offset in range(min_offset, len(data) - BLOCK_SIZE + 1, BLOCK_SIZE):
+        for descriptor_offset in (block_offset, block_offset + BLOCK_SIZE - DESCRIPTOR_SIZE):
+            descriptor = parse_descriptor(file_number, data, descriptor_offset)
+            if descriptor and descriptor.offset >= min_offset and (commit := parse_commit(descriptor, data)):
+                return commit
+    return None
+
+
+def parse_descriptor(file_number: int, data: memoryview, offset: int) -> Descriptor | None:
+    fields = data[offset : offset + DESCRIPTOR_FIELDS.size]
+    if fields[: len(MAGIC)] != MAGIC or (crc32c(fields),) != CHECKSUM.unpack_from(data, offset + len(fields)):
+        return None
+    descriptor = Descriptor(*DESCRIPTOR_FIELDS.unpack(fields))
+    end_offset = descriptor.offset + descriptor.size
+    if descriptor.file_number != file_number or offset not in (descriptor.offset, end_offset - DESCRIPTOR_SIZE):
+        return None
+    if descriptor.version > FORMAT_VERSION:
+        raise UnsupportedFormatError(
+            f"log file {build_file_name(file_number)} has format version {descriptor.version}, but this release "
+            f"reads versions up to {FORMAT_VERSION}; upgrade runctl on this server"
+        )
+    min_size = 2 * (DESCRIPTOR_SIZE + descriptor.records_size)
+    is_complete = end_offset <= len(data) and descriptor.size >= min_size and descriptor.size % BLOCK_SIZE == 0
+    return descriptor if is_complete and descriptor.offset % BLOCK_SIZE == 0 else None
+
+
+def parse_commit(descriptor: Descriptor, data: memoryview) -> Commit | None:
+    payload_offset = descriptor.offset + DESCRIPTOR_SIZE + descriptor.records_size
+    payload_end = descriptor.offset + descriptor.size - DESCRIPTOR_SIZE - descriptor.records_size
+    for records_offset in (descriptor.offset + DESCRIPTOR_SIZE, payload_end):
+        encoded = data[records_offset : records_offset + descriptor.records_size]
+        if crc32c(encoded) == descriptor.records_checksum:
+            try:
+                records = decode_value(list[Record], encoded, data[payload_offset:payload_end])
+            except FrameError:
+                return None
+            commit = Commit(descriptor.offset, descriptor.size, payload_offset, records)
+            return commit if all(has_valid_fields(chunk) for _, chunk, _ in iterate_chunks(commit)) else None
+    return None

@@ -1,0 +1,87 @@
+"""Reads verified chunks from the log files, and records the damage that it meets."""
+
+import logging
+from bisect import bisect_right
+from collections.abc import Iterator
+from operator import attrgetter
+
+from crc32c import crc32c
+
+from runctl.model.chunks import Blob, Chunk, clip_chunk
+from runctl.model.identifiers import Epoch
+from runctl.model.ticks import Tick, TickRange
+from runctl.protocol.storage import ReadSegment
+from runctl.storage.disk import Span
+from runctl.storage.file_index import ROW, Extent, Row
+from runctl.storage.log_files import LogFiles
+from runctl.storage.log_format import build_file_name
+
+logger = logging.getLogger(__name__)
+
+MAX_READ_BYTES = 32 * 2**20
+# Bounds the time for which one reply occupies the event loop.
+MAX_READ_CHUNK_COUNT = 1024
+
+
+def iterate_rows(table: bytes | memoryview, start_tick: Tick) -> Iterator[Row]:
+    """Yield the rows that end after `start_tick`."""
+    offsets = range(0, len(table), ROW.size)
+    first = bisect_right(offsets, start_tick, key=lambda offset: Row(*ROW.unpack_from(table, offset)).end_tick)
+    return map(Row._make, ROW.iter_unpack(table[first * ROW.size :]))
+
+
+def is_row_intact(row: Row, data: memoryview) -> bool:
+    return len(data) == row.size and (not data or crc32c(data) == row.checksum)
+
+
+def report_damage(log: LogFiles, extent: Extent, tick_range: TickRange) -> None:
+    known = log.index.damaged_ranges.get(extent.segment_id)
+    log.index.record_verification(extent, tick_range, is_intact=False)
+    if log.index.damaged_ranges.get(extent.segment_id) != known:
+        name = build_file_name(extent.file_number)
+        logger.error("ticks [%d, %d) of segment=%s are unreadable in file=%s", *tick_range, extent.segment_id, name)
+
+
+async def read_chunks(log: LogFiles, request: ReadSegment, bypass_cache: bool = False) -> list[Chunk]:
+    """Return the readable prefix of the requested range."""
+    chunks: list[Chunk] = []
+    position = request.start_tick
+    remaining_bytes = max(1, min(request.max_bytes, MAX_READ_BYTES))
+    while position < request.end_tick and remaining_bytes > 0 and len(chunks) < MAX_READ_CHUNK_COUNT:
+        location = log.index.find_location(request.segment_id, position)
+        if location is None:
+            break
+        extent, end_tick = location.extent, min(location.end_tick, request.end_tick)
+        rows: list[Row] = []
+        try:
+            for row in iterate_rows(await log.read_table(extent), position):
+                rows.append(row)
+                remaining_bytes -= row.size
+                if row.end_tick >= end_tick or remaining_bytes <= 0 or len(chunks) + len(rows) >= MAX_READ_CHUNK_COUNT:
+                    break
+            spans = [Span(row.offset, row.size) for row in rows]
+            payloads = await log.disk.read_spans(build_file_name(extent.file_number), spans, bypass_cache)
+        except OSError:
+            payloads = []
+        if not payloads:
+            report_damage(
+                log, extent, (rows[0].start_tick, rows[-1].end_tick) if rows else (extent.start_tick, extent.end_tick)
+            )
+            break
+        for row, payload in zip(rows, payloads, strict=True):
+            if not is_row_intact(row, payload):
+                report_damage(log, extent, (row.start_tick, row.end_tick))
+                return chunks
+            if chunk := clip_chunk(build_chunk(extent, row, payload), position, end_tick):
+                chunks.append(chunk)
+            position = min(row.end_tick, end_tick)
+    return chunks
+
+
+def build_chunk(extent: Extent, row: Row, payload: memoryview) -> Chunk:
+    reason = None
+    if not row.size:
+        reason = extent.gaps[bisect_right(extent.gaps, row.start_tick, key=attrgetter("end_tick"))].reason
+    return Chunk(
+        row.start_tick, row.end_tick, Epoch(row.epoch), reason, row.fragment_count, row.checksum, Blob(payload)
+    )

@@ -1,0 +1,62 @@
+"""Reads every stored chunk from the disk itself, slowly, to find damage while another copy still exists."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from itertools import groupby
+
+from runctl.node.pacing import FailoverPacer
+from runctl.storage.disk import Span
+from runctl.storage.file_index import Extent, FileIndex, Row
+from runctl.storage.log_files import LogFiles
+from runctl.storage.log_format import build_file_name
+from runctl.storage.reader import is_row_intact, iterate_rows, report_damage
+
+WINDOW_BYTES = 2**19
+MIN_SCRUB_BYTES_PER_S = 2**19
+MAX_PASS_DURATION_S = 7 * 86_400
+PASS_INTERVAL_S = 5.0
+
+
+async def run_scrub(log: LogFiles, pacer: FailoverPacer) -> None:
+    async def limit_rate(byte_count: int) -> None:
+        await asyncio.sleep(byte_count / max(MIN_SCRUB_BYTES_PER_S, log.space.used_bytes / MAX_PASS_DURATION_S))
+        await pacer.wait_until_quiet()
+
+    while True:
+        await asyncio.sleep(PASS_INTERVAL_S)
+        for file in list(log.files.values()):
+            await scrub_file(log, file, limit_rate)
+
+
+async def scrub_file(log: LogFiles, file: FileIndex, limit_rate: Callable[[int], Awaitable[None]]) -> None:
+    """`limit_rate` is awaited with the size of each read before it."""
+    entries: list[tuple[Row, Extent]] = []
+    for extent in list(file.extents):
+        trimmed_tick = log.index.get_trimmed_tick(extent.segment_id)
+        if extent.end_tick <= trimmed_tick:
+            continue
+        await limit_rate(extent.table_size)
+        try:
+            table = await log.read_table(extent, bypass_cache=True)
+        except OSError:
+            table = b""
+        if not table:
+            report_damage(log, extent, (extent.start_tick, extent.end_tick))
+        entries += [(row, extent) for row in iterate_rows(table, trimmed_tick) if row.size]
+    entries.sort(key=lambda entry: entry[0].offset)
+    for _, group in groupby(entries, key=lambda entry: entry[0].offset // WINDOW_BYTES):
+        window = list(group)
+        first_row, last_row = window[0][0], window[-1][0]
+        span = Span(first_row.offset, last_row.offset + last_row.size - first_row.offset)
+        await limit_rate(span.size)
+        if file.file_number not in log.files:
+            return
+        try:
+            [data] = await log.disk.read_spans(build_file_name(file.file_number), [span], bypass_cache=True)
+        except OSError:
+            data = memoryview(b"")
+        for row, extent in window:
+            if is_row_intact(row, data[row.offset - span.offset :][: row.size]):
+                log.index.record_verification(extent, (row.start_tick, row.end_tick), is_intact=True)
+            else:
+                report_damage(log, extent, (row.start_tick, row.end_tick))

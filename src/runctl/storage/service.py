@@ -1,0 +1,166 @@
+"""Answers appends, fences and reads. Every answer comes from the index, which holds only what is synced."""
+
+import asyncio
+from collections.abc import Awaitable, Iterable
+
+from runctl.model.identifiers import Epoch, Incarnation
+from runctl.model.ticks import MIN_TICK
+from runctl.node.pacing import FailoverPacer
+from runctl.protocol.storage import (
+    Append,
+    AppendReply,
+    AppendResult,
+    Fence,
+    FenceEntry,
+    FenceReply,
+    FenceResult,
+    GetInventory,
+    Inventory,
+    Presence,
+    ReadSegment,
+    SegmentData,
+    Trim,
+    WriterStatus,
+)
+from runctl.storage.admission import Batch, verify_chunks
+from runctl.storage.disk import Disk, DiskFailedError, NoSpaceError
+from runctl.storage.group_commit import GroupCommitter
+from runctl.storage.log_files import LogFiles
+from runctl.storage.log_format import TrimRecord
+from runctl.storage.reader import MAX_READ_BYTES, read_chunks
+from runctl.storage.space import SpaceAccount
+from runctl.transport.errors import RefusedError
+
+
+class StorageService:
+    """Await `load_log`, then run `committer.run` in a task."""
+
+    def __init__(self, disk: Disk, space: SpaceAccount, boot_id: Incarnation) -> None:
+        self.boot_id = boot_id
+        self.log = LogFiles(disk, space)
+        self.committer = GroupCommitter(self.log)
+        self.pacer = FailoverPacer()
+        self.stale_write_count = 0
+        self.appended_bytes = 0
+        self._writers: dict[Incarnation, WriterStatus] = {}
+
+    async def load_log(self) -> None:
+        try:
+            await self.log.load_files()
+        except (OSError, DiskFailedError) as error:
+            self.committer.mark_disk_failed(error)
+
+    def append_entries(self, request: Append) -> Awaitable[AppendReply]:
+        # Verifying on arrival overlaps with the commit in progress.
+        refusals = [verify_chunks(entry.chunks) for entry in request.entries]
+        sizes = [sum([len(chunk.data.view) for chunk in entry.chunks]) for entry in request.entries]
+        if any(entry.chunks and entry.segment_id not in self.log.index.segments for entry in request.entries):
+            self.pacer.record_failover()
+
+        def admit_entries(batch: Batch) -> AppendReply:
+            pairs = zip(request.entries, refusals, strict=True)
+            return AppendReply([refusal or batch.admit_append(entry, self.boot_id) for entry, refusal in pairs])
+
+        def count_results(future: asyncio.Future[AppendReply]) -> None:
+            if future.cancelled():
+                return
+            results = future.result().results
+            synced_sizes = [size for size, result in zip(sizes, results, strict=True) if result is AppendResult.SYNCED]
+            self.stale_write_count += results.count(AppendResult.STALE_EPOCH)
+            self.appended_bytes += sum(synced_sizes)
+            if request.writer and len(synced_sizes) == len(results):
+                self._writers[request.writer.incarnation] = request.writer
+
+        future = self.committer.submit_write(admit_entries, sum(sizes))
+        future.add_done_callback(count_results)
+        return future
+
+    def collect_writers(self) -> tuple[WriterStatus, ...]:
+        """Return the writers whose appends were all synced since the previous call."""
+        writers, self._writers = self._writers, {}
+        return tuple(writers.values())
+
+    def fence_segments(self, request: Fence) -> Awaitable[FenceReply]:
+        self.pacer.record_failover()
+        synced = self.committer.submit_write(lambda batch: batch.admit_fences(request.entries), is_metadata=True)
+        return self._build_fence_reply(request, synced)
+
+    async def _build_fence_reply(self, request: Fence, synced: Awaitable[AppendResult]) -> FenceReply:
+        outcome = await synced
+        if outcome is not AppendResult.SYNCED:
+            raise RefusedError(f"the fence could not be synced: {outcome}", outcome)
+        max_bytes = MAX_READ_BYTES // max(1, len(request.entries))
+        results = await asyncio.gather(*(self._build_fence_result(entry, max_bytes) for entry in request.entries))
+        # Each tail may exceed its share by one chunk, and the reply must fit in a frame.
+        tail_bytes = 0
+        for result in results:
+            tail_bytes += sum(len(chunk.data) for chunk in result.tail)
+            if tail_bytes > 2 * MAX_READ_BYTES:
+                result.tail = []
+        return FenceReply(self.boot_id, results)
+
+    async def _build_fence_result(self, entry: FenceEntry, max_bytes: int) -> FenceResult:
+        index, segment_id = self.log.index, entry.segment_id
+        epoch = index.epochs.get(segment_id.slot, Epoch(0))
+        segment = index.segments.get(segment_id)
+        if segment is None:
+            return FenceResult(epoch=epoch, end_tick=MIN_TICK, replicated_tick=MIN_TICK)
+        result = FenceResult(
+            epoch=epoch,
+            end_tick=segment.end_tick,
+            replicated_tick=segment.replicated_tick,
+            gaps=index.list_gaps(segment_id),
+        )
+        tail = ReadSegment(segment_id, max(segment.start_tick, segment.replicated_tick), segment.end_tick, max_bytes)
+        result.tail = await read_chunks(self.log, tail, bypass_cache=True)
+        return result
+
+    async def read_segment(self, request: ReadSegment) -> SegmentData:
+        if chunks := await read_chunks(self.log, request):
+            return SegmentData(Presence.PRESENT, chunks)
+        # After a failed sync, the disk may hold a commit that the index lacks.
+        is_absent = self.log.index.is_absent(request.segment_id, request.start_tick)
+        return SegmentData(Presence.ABSENT if is_absent and not self.committer.is_disk_failed else Presence.UNKNOWN)
+
+    async def get_inventory(self, request: GetInventory) -> Inventory:
+        index = self.log.index
+        segments = []
+        for segment_id in list(index.segments) if request.segment_ids is None else request.segment_ids:
+            if segment_id in index.segments:
+                segments.append(index.describe_segment(segment_id))
+            await asyncio.sleep(0)
+        epochs = dict(index.epochs)
+        for segment_id in index.segments:
+            epochs[segment_id.slot] = max(segment_id.epoch, epochs.get(segment_id.slot, segment_id.epoch))
+        trims = [Trim(slot, stream, tick) for (slot, stream), tick in index.trims.items()]
+        return Inventory(self.boot_id, epochs, segments, trims)
+
+    def apply_trims(self, trims: Iterable[Trim]) -> None:
+        """Trims are durable in etcd, so the node stores them only in the checkpoint that precedes a deletion."""
+        for trim in trims:
+            self.log.index.apply_record(TrimRecord(trim.slot, trim.stream, trim.tick))
+        self.log.index.drop_trimmed()
+
+    async def maintain_files(self) -> None:
+        """Free trimmed files, measure the free space and index the closed files. Calls must not overlap."""
+        if self.committer.is_disk_failed:
+            return
+        try:
+            await self._delete_unused_files()
+            await self.log.sample_space()
+            await self.log.replenish_reserve()
+            await self.log.write_index_files()
+        except NoSpaceError:
+            # A copy-on-write file system can refuse even a deletion. The next call tries again.
+            return
+        except (OSError, DiskFailedError) as error:
+            self.committer.mark_disk_failed(error)
+
+    async def _delete_unused_files(self) -> None:
+        self.log.close_trimmed_file()
+        files = self.log.list_unused_files()
+        if any(file.log_size for file in files):
+            outcome = await self.committer.submit_write(Batch.admit_checkpoint, is_metadata=True)
+            files = [file for file in files if outcome is AppendResult.SYNCED or not file.log_size]
+        for file in files:
+            await self.log.delete_log_file(file.file_number)

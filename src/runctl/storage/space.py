@@ -1,0 +1,81 @@
+"""Decides which priorities fit on the disk (S8).
+
+As the disk fills, runs are refused when only the dump reserve is left, and dumps when only the essential reserve is
+left. If another program takes that too, preallocated reserve files still hold gap records and fences.
+"""
+
+from dataclasses import dataclass
+
+from runctl.protocol.storage import Priority
+
+KIB = 2**10
+MIB = 2**20
+RESERVE_FILE_COUNT = 4
+
+
+def clamp_size(size: int, min_size: int, max_size: int) -> int:
+    return max(min_size, min(size, max_size))
+
+
+@dataclass
+class SpaceAccount:
+    required_dump_reserve_bytes: int
+    disk_capacity_bytes: int | None
+    file_system_total_bytes: int = 0
+    file_system_free_bytes: int = 0
+    used_bytes: int = 0
+    reserve_file_count: int = 0
+    # A write failed with ENOSPC, and the file system has not had room to spare since.
+    is_exhausted: bool = False
+    min_priority: Priority = Priority.RUN
+
+    @property
+    def capacity_bytes(self) -> int:
+        return min(self.disk_capacity_bytes or self.file_system_total_bytes, self.file_system_total_bytes)
+
+    @property
+    def free_bytes(self) -> int:
+        if self.is_exhausted:
+            return 0
+        return max(0, min(self.file_system_free_bytes, self.capacity_bytes - self.used_bytes))
+
+    @property
+    def dump_reserve_bytes(self) -> int:
+        """At most half of the disk, so that an undersized disk still takes runs. Health reports the shortfall."""
+        return min(self.required_dump_reserve_bytes, self.capacity_bytes // 2)
+
+    @property
+    def essential_reserve_bytes(self) -> int:
+        return clamp_size(self.capacity_bytes // 32, 128 * KIB, 256 * MIB)
+
+    @property
+    def max_file_bytes(self) -> int:
+        """Space is freed in whole files, and a restart scans the last one."""
+        return clamp_size(self.capacity_bytes // 32, 128 * KIB, 256 * MIB)
+
+    @property
+    def reserve_file_bytes(self) -> int:
+        return clamp_size(self.capacity_bytes // 128, 64 * KIB, 2 * MIB)
+
+    def add_usage(self, byte_count: int) -> None:
+        self.used_bytes += byte_count
+        self.file_system_free_bytes -= byte_count
+        self.update_min_priority()
+
+    def update_min_priority(self) -> None:
+        def has_room(priority: Priority) -> bool:
+            # Readmission needs a margin, or writers would change segments whenever one file is freed.
+            margin_bytes = self.max_file_bytes if priority < self.min_priority else 0
+            return self.free_bytes > self._get_floor_bytes(priority) + margin_bytes
+
+        self.min_priority = next(filter(has_room, (Priority.RUN, Priority.DUMP)), Priority.ESSENTIAL)
+
+    def _get_floor_bytes(self, priority: Priority) -> int:
+        return self.essential_reserve_bytes + (self.dump_reserve_bytes if priority is Priority.RUN else 0)
+
+    def can_admit(self, priority: Priority, payload_bytes: int) -> bool:
+        """`payload_bytes` is the size of the whole commit's chunk data."""
+        if priority is not Priority.ESSENTIAL:
+            return priority >= self.min_priority and payload_bytes <= self.free_bytes
+        # The last reserve file is for fences, and for the checkpoint without which no file can be deleted.
+        return not self.is_exhausted or (self.reserve_file_count > 0 and payload_bytes <= self.reserve_file_bytes // 2)
