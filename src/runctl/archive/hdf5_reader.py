@@ -22,6 +22,13 @@ class UnsupportedFormatError(Exception):
     pass
 
 
+def check_format_version(path: Path, version: int) -> None:
+    if version > FORMAT_VERSION:
+        raise UnsupportedFormatError(
+            f"{path} has format_version={version}, but this release reads at most {FORMAT_VERSION}; upgrade runctl"
+        )
+
+
 class _OpenLog(NamedTuple):
     log: LogId
     fragments: Table
@@ -33,12 +40,7 @@ class Hdf5Reader:
     def __init__(self, path: Path) -> None:
         self._file = h5py.File(path, "r", locking=False, rdcc_nbytes=0)
         self._open_log: _OpenLog | None = None
-        version = self._file.attrs["format_version"]
-        if version > FORMAT_VERSION:
-            self.close()
-            raise UnsupportedFormatError(
-                f"{path} has format_version={version}, but this release reads at most {FORMAT_VERSION}; upgrade runctl"
-            )
+        check_format_version(path, self._file.attrs["format_version"])
 
     def close(self) -> None:
         self._file.close()

@@ -58,6 +58,14 @@ class SavedLog:
         self._layouts = layouts
         self.layout = layout
 
+    def has_available_replica(self, tick: Tick) -> bool:
+        """Return False only if the controller reported every replica of the segment at `tick` as unavailable."""
+        if any(gap.start_tick <= tick < gap.end_tick for gap in self.layout.losses):
+            return True
+        segments = [segment for segment in self.layout.segments if segment.start_tick <= tick < segment.end_tick]
+        nodes = {replica.node for segment in segments for replica in segment.replicas}
+        return not nodes or not nodes.issubset(self._layouts.unavailable_nodes)
+
     async def read_blocks(self, start_tick: Tick, end_tick: Tick) -> list[Block]:
         """Return a non-empty prefix of the saved range [start_tick, end_tick), or raise UnreadableRangeError."""
         log_range = LogRange(self.layout.slot, self.layout.stream, start_tick, end_tick)

@@ -13,7 +13,7 @@ from runctl.model.blocks import Block, LogRange
 from runctl.model.chunks import Blob
 from runctl.model.identifiers import Address, SlotId, Stream
 from runctl.model.ticks import Tick
-from runctl.protocol.base import Message, Request
+from runctl.protocol.base import Done, Message, Request
 
 
 class CopyState(StrEnum):
@@ -66,6 +66,9 @@ class PollArchiver(Request[ArchiverReport], kw_only=True):
     # A new value asks for the full inventory. The controller changes it after every failed poll.
     session: str
     max_bytes_per_s: float
+    disk_capacity_bytes: int | None
+    # The longest that the reply waits for the running task to end.
+    task_wait_s: float
     # Ignored while another task runs.
     task: WriteTask | CopyTask | None = None
     publish_names: list[str] = []
@@ -95,7 +98,7 @@ class ReadArchivedBlocks(Request[ArchivedBlocks]):
     max_bytes: int
 
 
-class ScrubArchiveFile(Message):
+class ScrubArchiveFile(Request[Done]):
     """A reader suspects that the receiver's copy is damaged."""
 
     name: str

@@ -1,0 +1,112 @@
+"""The archiver: runs the tasks that the active controller assigns, and serves its files."""
+
+import asyncio
+import contextlib
+import logging
+import os
+from itertools import islice
+
+import psutil
+
+from runctl.archive.disk import RateLimiter
+from runctl.archive.file_server import FileServer
+from runctl.archive.repository import FileRepository
+from runctl.archive.scrub import Scrubber
+from runctl.archive.source import DataSource
+from runctl.archive.transfers import Transfer
+from runctl.node.context import NodeContext
+from runctl.node.link import ControllerLink
+from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, PollArchiver, WriteTask
+from runctl.transport.connection import Connection, Router
+from runctl.transport.peers import PeerPool
+
+logger = logging.getLogger(__name__)
+
+_MAX_CHANGES_PER_REPORT = 500
+_NICE_INCREMENT = 10
+# The lowest best-effort level. In the idle class, a starved sync could hold up the file system's journal.
+_IO_PRIORITY_LEVEL = 7
+
+
+class Archiver:
+    def __init__(self, repository: FileRepository, source: DataSource) -> None:
+        self._repository = repository
+        self._source = source
+        self._limiter = RateLimiter(float("inf"))
+        self._poll_lock = asyncio.Lock()
+        self._session = ""
+        self._task: WriteTask | CopyTask | None = None
+        self._runner: asyncio.Task[None] | None = None
+        self._error = ""
+
+    async def handle_poll(self, _: Connection, poll: PollArchiver) -> ArchiverReport:
+        repository = self._repository
+        async with self._poll_lock:
+            for name in poll.publish_names:
+                await repository.change_state(name, CopyState.STAGED, CopyState.PUBLISHED)
+            for name in poll.delete_names:
+                await repository.delete_copy(name, is_released=False)
+            for name in poll.release_names:
+                await repository.delete_copy(name, is_released=True)
+            self._limiter.bytes_per_s = poll.max_bytes_per_s
+            if poll.task:
+                self._start_task(poll.task)
+            if self._runner:
+                await asyncio.wait([self._runner], timeout=poll.task_wait_s)
+            return self._build_report(poll)
+
+    def _start_task(self, task: WriteTask | CopyTask) -> None:
+        copy = self._repository.copies.get(task.name)
+        if self._task is None and (copy is None or copy.state is CopyState.DAMAGED):
+            self._task = task
+            self._runner = asyncio.create_task(self._run_task(task))
+
+    async def _run_task(self, task: WriteTask | CopyTask) -> None:
+        transfer = Transfer(self._repository, self._source, self._limiter)
+        try:
+            await transfer.stage_file(task)
+            self._error = str(transfer.read_error or "")
+        except Exception as error:
+            # The controller assigns the work again, and reports the error as a condition.
+            self._error = f"cannot write {task.name}: {error}"
+            logger.warning("%s (%s)", self._error, type(error).__name__)
+        self._task = self._runner = None
+
+    def _build_report(self, poll: PollArchiver) -> ArchiverReport:
+        repository = self._repository
+        capacity_bytes, free_bytes = repository.measure_space(poll.disk_capacity_bytes)
+        is_reset = poll.session != self._session
+        if is_reset:
+            self._session = poll.session
+            repository.changed_names = set(repository.copies)
+        names = list(islice(repository.changed_names, _MAX_CHANGES_PER_REPORT))
+        repository.changed_names.difference_update(names)
+        return ArchiverReport(
+            is_reset=is_reset,
+            changes={name: repository.copies.get(name) for name in names},
+            has_more_changes=bool(repository.changed_names),
+            running_task=self._task,
+            error=self._error,
+            directory=str(repository.directory),
+            capacity_bytes=capacity_bytes,
+            used_bytes=repository.used_bytes,
+            free_bytes=free_bytes,
+        )
+
+
+async def run_daemon(context: NodeContext) -> None:
+    # Threads inherit both priorities, so this precedes the first use of the executor.
+    os.nice(_NICE_INCREMENT)
+    psutil.Process().ionice(psutil.IOPRIO_CLASS_BE, _IO_PRIORITY_LEVEL)
+    repository = FileRepository(context.directory)
+    repository.load_copies()
+    scrubber = Scrubber(repository)
+    controller_router = Router()
+    link = ControllerLink(context, controller_router)
+    peers = PeerPool(context.network)
+    controller_router.add(PollArchiver, Archiver(repository, DataSource(link, peers)).handle_poll)
+    listener = await context.network.listen(context.node.address, FileServer(repository, scrubber))
+    with contextlib.closing(listener), contextlib.closing(peers):
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(link.run())
+            tasks.create_task(scrubber.run())

@@ -1,0 +1,69 @@
+"""Answers reads of an archiver's published files."""
+
+import asyncio
+import contextlib
+import os
+
+from runctl.archive.hdf5_reader import Hdf5Reader, UnsupportedFormatError
+from runctl.archive.repository import FileRepository
+from runctl.archive.scrub import Scrubber
+from runctl.model.archive import ArchiveFile
+from runctl.model.blocks import Block, compute_blocks_checksum, find_corrupt_fragment
+from runctl.model.chunks import Blob
+from runctl.protocol.archive import ArchivedBlocks, FileBytes, ReadArchivedBlocks, ReadArchiveFile, ScrubArchiveFile
+from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError
+
+_MAX_READ_BYTES = 16 * 2**20
+
+
+class FileServer(Router):
+    def __init__(self, repository: FileRepository, scrubber: Scrubber) -> None:
+        super().__init__()
+        self._repository = repository
+        self._scrubber = scrubber
+        self.add(ReadArchiveFile, self._read_bytes)
+        self.add(ReadArchivedBlocks, self._read_blocks)
+        self.add(ScrubArchiveFile, self._start_scrub)
+
+    def _get_file(self, name: str) -> ArchiveFile:
+        if file := self._repository.get_published_file(name):
+            return file
+        raise RefusedError(f"this archiver has no intact copy of {name}")
+
+    def _start_scrub(self, _: Connection, request: ScrubArchiveFile) -> None:
+        self._scrubber.start_check(request.name)
+
+    async def _read_bytes(self, _: Connection, request: ReadArchiveFile) -> FileBytes:
+        path = self._repository.get_path(self._get_file(request.name).name)
+
+        def read_bytes() -> bytes:
+            with path.open("rb", buffering=0) as file:
+                return os.pread(file.fileno(), min(request.max_bytes, _MAX_READ_BYTES), request.offset)
+
+        try:
+            return FileBytes(Blob(await asyncio.to_thread(read_bytes)))
+        except OSError as error:
+            self._scrubber.start_check(request.name)
+            raise RefusedError(f"cannot read {request.name}: {error}") from error
+
+    async def _read_blocks(self, _: Connection, request: ReadArchivedBlocks) -> ArchivedBlocks:
+        path = self._repository.get_path(self._get_file(request.name).name)
+
+        def read_block() -> tuple[Block, bool]:
+            with contextlib.closing(Hdf5Reader(path)) as reader:
+                block = reader.read_block(request.range, min(request.max_bytes, _MAX_READ_BYTES))
+            return block, find_corrupt_fragment(block) is None
+
+        try:
+            block, has_valid_checksums = await asyncio.to_thread(read_block)
+        except (IndexError, UnsupportedFormatError) as error:
+            raise RefusedError(str(error)) from error
+        except Exception as error:
+            # h5py reports damaged metadata with many exception types.
+            self._scrubber.start_check(request.name)
+            raise RefusedError(f"cannot read {request.name}: {error}") from error
+        # If the file is intact, the front-end sent the wrong CRC-32C. That is for `verify` to report.
+        if not has_valid_checksums and not await self._scrubber.start_check(request.name):
+            raise RefusedError(f"this copy of {request.name} is damaged")
+        return ArchivedBlocks([block], compute_blocks_checksum([block]))

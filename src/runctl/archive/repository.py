@@ -1,0 +1,145 @@
+"""The files of one archiver.
+
+A copy is a data file, whose suffix gives its state, and a manifest. The manifest is written only after the data has
+been synced and verified, so a `.writing` file without one is the remainder of a crash.
+"""
+
+import asyncio
+import logging
+import os
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from runctl.archive.hdf5_reader import check_format_version
+from runctl.archive.hdf5_writer import FORMAT_VERSION, WRITING_SUFFIX
+from runctl.model.archive import ArchiveFile
+from runctl.node.files import sync_directory, write_file_atomically
+from runctl.protocol.archive import CopyState, FileCopy
+
+logger = logging.getLogger(__name__)
+
+RELEASE_LOG_NAME = "released.jsonl"
+_SUFFIXES = {CopyState.PUBLISHED: "", CopyState.DAMAGED: ".damaged", CopyState.STAGED: WRITING_SUFFIX}
+# Left free for the other daemons of the server.
+_FILE_SYSTEM_RESERVE_FRACTION = 0.02
+
+
+class _Manifest(msgspec.Struct):
+    format_version: int
+    file: msgspec.Raw
+
+
+class FileRepository:
+    def __init__(self, node_directory: Path) -> None:
+        self.directory = node_directory / "files"
+        self._manifest_directory = node_directory / "manifests"
+        self._release_log_path = node_directory / RELEASE_LOG_NAME
+        self._lock = asyncio.Lock()
+        self.copies: dict[str, FileCopy] = {}
+        # The copies that were added, changed or removed since the controller was last told.
+        self.changed_names: set[str] = set()
+        # For each published copy, its modification time when it was last known to be intact.
+        self.verified_modification_times: dict[str, int | None] = {}
+        self.used_bytes = 0
+
+    def load_copies(self) -> None:
+        for directory in (self.directory, self._manifest_directory):
+            directory.mkdir(parents=True, exist_ok=True)
+        sync_directory(self.directory.parent)
+        for manifest_path in self._manifest_directory.iterdir():
+            if copy := self._load_copy(manifest_path):
+                self._set_copy(copy.file.name, copy)
+            else:
+                manifest_path.unlink()
+        staged_paths = {self.get_path(name, copy.state) for name, copy in self.copies.items()}
+        for path in set(self.directory.glob(f"*{WRITING_SUFFIX}")) - staged_paths:
+            path.unlink()
+
+    def get_path(self, name: str, state: CopyState = CopyState.PUBLISHED) -> Path:
+        return self.directory / (name + _SUFFIXES[state])
+
+    def get_published_file(self, name: str) -> ArchiveFile | None:
+        copy = self.copies.get(name)
+        return copy.file if copy and copy.state is CopyState.PUBLISHED else None
+
+    def read_modification_time(self, name: str) -> int | None:
+        try:
+            return self.get_path(name).stat().st_mtime_ns
+        except OSError:
+            return None
+
+    def measure_space(self, limit_bytes: int | None) -> tuple[int, int]:
+        """Return the capacity and the free bytes, within `limit_bytes` and what the file system has left."""
+        usage = shutil.disk_usage(self.directory)
+        capacity_bytes = self.used_bytes + max(0, usage.free - int(usage.total * _FILE_SYSTEM_RESERVE_FRACTION))
+        capacity_bytes = min(capacity_bytes, limit_bytes or capacity_bytes)
+        return capacity_bytes, max(0, capacity_bytes - self.used_bytes)
+
+    async def stage_copy(self, file: ArchiveFile) -> None:
+        """Record the synced and verified data file at the STAGED path."""
+        manifest = msgspec.json.encode(_Manifest(FORMAT_VERSION, msgspec.Raw(msgspec.json.encode(file))))
+        async with self._lock:
+            await asyncio.to_thread(write_file_atomically, self._get_manifest_path(file.name), manifest)
+            await asyncio.to_thread(self.get_path(file.name, CopyState.DAMAGED).unlink, missing_ok=True)
+            await asyncio.to_thread(sync_directory, self.directory)
+            self._set_copy(file.name, FileCopy(file, CopyState.STAGED))
+
+    async def change_state(self, name: str, old_state: CopyState, new_state: CopyState) -> None:
+        """Rename a copy that is in `old_state`. A copy whose data file has vanished is forgotten."""
+        async with self._lock:
+            copy = self.copies.get(name)
+            if copy is None or copy.state is not old_state:
+                return
+            try:
+                await asyncio.to_thread(os.replace, self.get_path(name, old_state), self.get_path(name, new_state))
+            except FileNotFoundError:
+                await self._forget_copy(name)
+            else:
+                await asyncio.to_thread(sync_directory, self.directory)
+                self._set_copy(name, FileCopy(copy.file, new_state))
+
+    async def delete_copy(self, name: str, *, is_released: bool) -> None:
+        async with self._lock:
+            if copy := self.copies.get(name):
+                if is_released:
+                    await asyncio.to_thread(self._log_release, copy.file)
+                await asyncio.to_thread(self.get_path(name, copy.state).unlink, missing_ok=True)
+                await self._forget_copy(name)
+
+    async def _forget_copy(self, name: str) -> None:
+        self._set_copy(name, None)
+        await asyncio.to_thread(self._get_manifest_path(name).unlink, missing_ok=True)
+
+    def _log_release(self, file: ArchiveFile) -> None:
+        with self._release_log_path.open("ab", buffering=0) as log:
+            log.write(msgspec.json.encode(file) + b"\n")
+            os.fsync(log.fileno())
+
+    def _get_manifest_path(self, name: str) -> Path:
+        return self._manifest_directory / f"{name}.json"
+
+    def _load_copy(self, manifest_path: Path) -> FileCopy | None:
+        try:
+            manifest = msgspec.json.decode(manifest_path.read_bytes(), type=_Manifest)
+            check_format_version(manifest_path, manifest.format_version)
+            file = msgspec.json.decode(manifest.file, type=ArchiveFile)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            logger.warning("discarding the malformed manifest %s: %s", manifest_path, error)
+            return None
+        if manifest_path != self._get_manifest_path(file.name):
+            return None
+        return next((FileCopy(file, state) for state in _SUFFIXES if self.get_path(file.name, state).exists()), None)
+
+    def _set_copy(self, name: str, copy: FileCopy | None) -> None:
+        if old_copy := self.copies.pop(name, None):
+            self.used_bytes -= old_copy.file.size_bytes
+        if copy:
+            self.copies[name] = copy
+            self.used_bytes += copy.file.size_bytes
+        if copy and copy.state is CopyState.PUBLISHED:
+            self.verified_modification_times[name] = self.read_modification_time(name) or 0
+        else:
+            self.verified_modification_times.pop(name, None)
+        self.changed_names.add(name)

@@ -1,0 +1,169 @@
+"""The two ways in which an archiver stages a file: writing it from the logs, and copying it from another archiver.
+
+Both sync the file, evict it from the page cache and read it back before they report it.
+"""
+
+import asyncio
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+from crc32c import crc32c
+
+from runctl.archive.disk import RateLimiter, compute_sha256, sync_and_evict
+from runctl.archive.hdf5_reader import DamagedFileError, Hdf5Reader
+from runctl.archive.hdf5_writer import Hdf5Writer
+from runctl.archive.repository import FileRepository
+from runctl.archive.source import READ_BYTES, DataSource
+from runctl.archive.tables import get_fragment_table
+from runctl.log.reader import READ_TIMEOUT_S, UnreadableRangeError
+from runctl.model.archive import ArchiveFile, build_extents, iterate_log_ranges
+from runctl.model.blocks import Block, LogRange
+from runctl.model.gaps import Gap, GapReason, merge_gaps
+from runctl.model.ticks import TickRange, subtract_ranges
+from runctl.protocol.archive import CopyState, CopyTask, ReadArchiveFile, ScrubArchiveFile, WriteTask
+
+# One large sync at the end of a file would stall every other sync on the same file system.
+_SYNC_INTERVAL_BYTES = 8 * 2**20
+
+
+@dataclass
+class LogDigest:
+    """A summary of consecutive blocks that does not depend on where one block ends and the next starts."""
+
+    range: LogRange
+    table_checksum: int = 0
+    payload_checksum: int = 0
+    gaps: list[Gap] = field(default_factory=list)
+
+    @classmethod
+    def create_empty(cls, log_range: LogRange) -> "LogDigest":
+        return cls(log_range._replace(end_tick=log_range.start_tick))
+
+    def add_block(self, block: Block) -> None:
+        self.range = self.range._replace(end_tick=block.end_tick)
+        if block.gap_reason is not None:
+            self.gaps[-1:] = merge_gaps([*self.gaps[-1:], Gap(block.start_tick, block.end_tick, block.gap_reason)])
+        table = get_fragment_table(block).copy()
+        table["offset"] = 0
+        self.table_checksum = crc32c(table.tobytes(), self.table_checksum)
+        self.payload_checksum = crc32c(block.payload.view, self.payload_checksum)
+
+    def list_requested_ranges(self) -> list[TickRange]:
+        skipped = [(gap.start_tick, gap.end_tick) for gap in self.gaps if gap.reason is GapReason.NOT_REQUESTED]
+        return subtract_ranges([(self.range.start_tick, self.range.end_tick)], skipped)
+
+
+class Transfer:
+    """One task of an archiver."""
+
+    def __init__(self, repository: FileRepository, source: DataSource, limiter: RateLimiter) -> None:
+        self._repository = repository
+        self._source = source
+        self._limiter = limiter
+        self._written_bytes = 0
+        self._synced_bytes = 0
+        # The cause for which the file lacks a part of its task's extents, unless that cause is `max_bytes`.
+        self.read_error: Exception | None = None
+
+    async def stage_file(self, task: WriteTask | CopyTask) -> None:
+        path = self._repository.get_path(task.name, CopyState.STAGED)
+        try:
+            file = await (self._write_file(task, path) if isinstance(task, WriteTask) else self._copy_file(task, path))
+            await self._repository.stage_copy(file)
+        except Exception:
+            path.unlink(missing_ok=True)
+            raise
+
+    async def _write_file(self, task: WriteTask, path: Path) -> ArchiveFile:
+        writer = await asyncio.to_thread(Hdf5Writer, path)
+        try:
+            digests = await self._write_logs(task, path, writer)
+            if not digests:
+                raise self.read_error or UnreadableRangeError(f"the controller knows none of the logs of {task.name}")
+            ranges = [ticks for digest in digests for ticks in digest.list_requested_ranges()]
+            ranges = ranges or [(digest.range.start_tick, digest.range.end_tick) for digest in digests]
+            start_tick, stop_tick = min(start for start, _ in ranges), max(end for _, end in ranges)
+            writer.set_attributes(
+                {
+                    "start_tick": start_tick,
+                    "stop_tick": stop_tick,
+                    "run_numbers": np.array(task.run_numbers, np.int64),
+                    "dump_numbers": np.array(task.dump_numbers, np.int64),
+                }
+            )
+        finally:
+            await asyncio.to_thread(writer.close)
+        await asyncio.to_thread(sync_and_evict, path)
+        await asyncio.to_thread(_verify_digests, path, digests)
+        return ArchiveFile(
+            name=task.name,
+            stream=task.stream,
+            extents=build_extents(digest.range for digest in digests),
+            start_tick=start_tick,
+            stop_tick=stop_tick,
+            size_bytes=path.stat().st_size,
+            sha256=await compute_sha256(path),
+            run_numbers=task.run_numbers,
+            dump_numbers=task.dump_numbers,
+        )
+
+    async def _write_logs(self, task: WriteTask, path: Path, writer: Hdf5Writer) -> list[LogDigest]:
+        ranges = sorted(iterate_log_ranges(task.stream, task.extents))
+        logs = await self._source.open_logs(ranges)
+        digests = []
+        for log_range in ranges:
+            log = logs.get((log_range.slot, log_range.stream))
+            # A log whose replicas are all down would cost a timeout each, and it must not hold up the others.
+            if log is None or not log.has_available_replica(log_range.start_tick):
+                self.read_error = UnreadableRangeError(f"no storage node that holds {log_range} is available")
+                continue
+            end_tick = min(log_range.end_tick, log.layout.saved_tick)
+            digest = LogDigest.create_empty(log_range)
+            try:
+                while digest.range.end_tick < end_tick and self._written_bytes < task.max_bytes:
+                    for block in await log.read_blocks(digest.range.end_tick, end_tick):
+                        digest.add_block(block)
+                        await asyncio.to_thread(writer.append_block, block)
+                        await self._pace_writes(path, block.size_bytes)
+            except UnreadableRangeError as error:
+                self.read_error = error
+            if digest.range.end_tick > log_range.start_tick:
+                await asyncio.to_thread(writer.finish_log, log_range.slot, log_range.stream)
+                digests.append(digest)
+        return digests
+
+    async def _copy_file(self, task: CopyTask, path: Path) -> ArchiveFile:
+        peers = self._source.peers
+        with path.open("wb") as output:
+            for offset in range(0, task.file.size_bytes, READ_BYTES):
+                reply = await peers.call(task.source, ReadArchiveFile(task.name, offset, READ_BYTES), READ_TIMEOUT_S)
+                await asyncio.to_thread(output.write, reply.data.view)
+                await self._pace_writes(path, len(reply.data))
+        await asyncio.to_thread(sync_and_evict, path)
+        if await compute_sha256(path) != task.file.sha256:
+            await peers.call(task.source, ScrubArchiveFile(task.name), READ_TIMEOUT_S)
+            raise DamagedFileError(f"the copy of {task.name} from {task.source} does not match its SHA-256")
+        return task.file
+
+    async def _pace_writes(self, path: Path, byte_count: int) -> None:
+        self._written_bytes += byte_count
+        if self._written_bytes - self._synced_bytes >= _SYNC_INTERVAL_BYTES:
+            self._synced_bytes = self._written_bytes
+            await asyncio.to_thread(sync_and_evict, path)
+        await self._limiter.consume_bytes(byte_count)
+
+
+def _verify_digests(path: Path, expected_digests: list[LogDigest]) -> None:
+    reader = Hdf5Reader(path)
+    try:
+        for expected in expected_digests:
+            actual = LogDigest.create_empty(expected.range)
+            while actual.range.end_tick < expected.range.end_tick:
+                actual.add_block(
+                    reader.read_block(expected.range._replace(start_tick=actual.range.end_tick), READ_BYTES)
+                )
+            if actual != expected:
+                raise DamagedFileError(f"{expected.range} read back from {path} differs from what was written")
+    finally:
+        reader.close()
