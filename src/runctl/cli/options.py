@@ -23,6 +23,10 @@ _DURATION_TERM_PATTERN = rf"({_NUMBER_PATTERN})(ms|s|m|h|d)"
 RequestIdOption = Annotated[
     str | None, typer.Option("--request-id", metavar="ID", help="Repeating an ID returns its first result.")
 ]
+SinceOption = Annotated[
+    str | None, typer.Option("--since", metavar="T", help="An ISO 8601 time (UTC by default), or an age such as 8h.")
+]
+LimitOption = Annotated[int | None, typer.Option("--limit", metavar="N", help="Only the newest N.")]
 PartitionOption = Annotated[
     str | None, typer.Option("--partition", metavar="NAME", help="Optional when there is only one partition.")
 ]
@@ -73,3 +77,7 @@ def parse_time(text: str) -> datetime:
             f"invalid time {text!r}: expected ISO 8601 (2030-01-31T08:00:00Z), Unix seconds, or an age such as 2h"
         ) from error
     return parsed if parsed.tzinfo else parsed.replace(tzinfo=UTC)
+
+
+def parse_optional_time(text: str | None) -> datetime | None:
+    return None if text is None else parse_time(text)

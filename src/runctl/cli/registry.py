@@ -6,12 +6,24 @@ prefix of others, as in `lock` and `lock take`.
 
 COMMANDS = {
     # Status and configuration
+    "get servers": "slots:list_servers",
+    "get slots": "slots:list_slots",
+    "describe server": "slots:describe_server",
+    "describe slot": "slots:describe_slot",
+    "move": "slots:move_slots",
+    "rebalance": "slots:rebalance_slots",
     # Runs and dumps
     # Processes and installation
     # Storage
     # Verification, export and archive
     # The etcd store
     # Shift work
+    "get events": "events:list_events",
+    "logbook": "events:list_notes",
+    "logbook add": "events:add_note",
+    "lock": "locks:list_locks",
+    "lock take": "locks:acquire_lock",
+    "lock release": "locks:release_lock",
     "get tokens": "tokens:list_tokens",
     "token create": "tokens:create_token",
     "token revoke": "tokens:revoke_token",

@@ -29,7 +29,7 @@ from runctl.api.schemas.base import API_PREFIX, CommandRequest, RequestModel
 from runctl.client.settings import ClientSettings, load_client_settings
 
 ResponseT = TypeVar("ResponseT")
-QueryParameters = Mapping[str, str | int | float | bool | None]
+QueryParameters = Mapping[str, object]
 
 DEFAULT_TIMEOUT_S = 60.0
 # No further pass over the endpoints starts later than this after the first failure.
@@ -81,7 +81,7 @@ class ClientBase:
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> ResponseT:
         """Read `path`, which is relative to /api/v1. Parameters that are None are omitted."""
-        query = httpx.QueryParams({name: value for name, value in (parameters or {}).items() if value is not None})
+        query = httpx.QueryParams({name: str(value) for name, value in (parameters or {}).items() if value is not None})
         content = self._send_with_failover("GET", f"{path}?{query}" if query else path, None, timeout_s, True)
         return _decode_response(content, response_type)
 

@@ -68,8 +68,8 @@ class Document:
         node_counts_by_anchor: dict[str | None, int] = {}
         open_collections: list[tuple[str | None, int]] = []
         for event in yaml.parse(content, _Loader):
-            if getattr(event, "tag", None):
-                raise self._build_error(event.start_mark, f"the tag {event.tag!r} is not supported; quote the value")
+            if tag := getattr(event, "tag", None):
+                raise self._build_error(event.start_mark, f"the tag {tag!r} is not supported; quote the value")
             if isinstance(event, yaml.ScalarEvent):
                 # A long scalar counts as several values, which bounds the expanded size in bytes too.
                 node_counts_by_anchor[event.anchor] = 1 + len(event.value) // 32

@@ -86,7 +86,7 @@ def _convert_error(error: ErrorDetails) -> Problem:
     if error["type"] == "value_error":
         return Problem(path, str(error["ctx"]["error"]))
     expectation = "expected a mapping" if error["type"] in ("model_type", "dict_type") else error["msg"]
-    found = {dict: "a mapping", list: "a list"}.get(type(value)) or repr(value)[:100]
+    found = "a mapping" if isinstance(value, dict) else "a list" if isinstance(value, list) else repr(value)[:100]
     return Problem(path, f"{expectation.replace('Input should be', 'must be')}; found {found}")
 
 

@@ -1,0 +1,52 @@
+"""Reading the tables whose keys start with a time in microseconds."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Annotated
+
+from fastapi import Depends, Query
+from pydantic import AwareDatetime
+
+from runctl.api.schemas.events import DEFAULT_ROW_LIMIT, MAX_ROW_LIMIT
+from runctl.etcd.keys import Table, ValueT
+from runctl.etcd.store import Store
+
+_PAGE_SIZE = 2000
+
+
+@dataclass(frozen=True)
+class HistoryRange:
+    """The newest `limit` records in [since_s, until_s), in seconds since the Unix epoch."""
+
+    since_s: float = 0.0
+    until_s: float | None = None
+    limit: int = DEFAULT_ROW_LIMIT
+
+
+async def _parse_history_range(
+    since: AwareDatetime | None = None,
+    until: AwareDatetime | None = None,
+    limit: Annotated[int | None, Query(ge=1, le=MAX_ROW_LIMIT)] = None,
+) -> HistoryRange:
+    limit = limit or (MAX_ROW_LIMIT if since else DEFAULT_ROW_LIMIT)
+    return HistoryRange(since.timestamp() if since else 0.0, until.timestamp() if until else None, limit)
+
+
+HistoryQuery = Annotated[HistoryRange, Depends(_parse_history_range)]
+
+
+async def read_history(
+    store: Store, table: Table[ValueT], selection: HistoryRange, predicate: Callable[[ValueT], bool] | None = None
+) -> list[ValueT]:
+    """Return the selected records that satisfy `predicate`, oldest first."""
+    start_key = table.build_key(int(selection.since_s * 1e6))
+    end_key = table.prefix_end if selection.until_s is None else table.build_key(int(selection.until_s * 1e6))
+    records: list[ValueT] = []
+    while len(records) < selection.limit and start_key < end_key:
+        page_size = _PAGE_SIZE if predicate else min(_PAGE_SIZE, selection.limit)
+        entries, _ = await store.get_range(start_key, end_key, limit=page_size, descending=True)
+        records += filter(predicate, (table.decode(entry.value) for entry in entries if entry.value))
+        if len(entries) < page_size:
+            break
+        end_key = entries[-1].key
+    return records[: selection.limit][::-1]

@@ -1,0 +1,112 @@
+"""Servers, slots and their placement."""
+
+import asyncio
+from collections.abc import Iterable
+
+from fastapi import APIRouter
+from msgspec.structs import asdict
+
+from runctl.api.auth import Operator, Viewer
+from runctl.api.commands import Decision, commit_command
+from runctl.api.context import ApiContext, Context
+from runctl.api.errors import UnavailableError
+from runctl.api.history import HistoryRange, read_history
+from runctl.api.locks import check_control_lock
+from runctl.api.schemas.base import CommandRequest
+from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription, ServerInfo, SlotDescription, SlotInfo
+from runctl.api.schemas.tokens import Principal
+from runctl.api.targets import check_slots_exist, resolve_server
+from runctl.etcd.keys import EVENTS
+from runctl.model.identifiers import SlotId
+from runctl.model.ticks import MIN_TICK
+from runctl.protocol.queries import GetServers, GetSlots, MoveSlots, RebalanceSlots, SlotStatus
+
+router = APIRouter()
+
+_MOVE_TIMEOUT_S = 30.0
+_DESCRIBED_EVENTS = HistoryRange(limit=100)
+
+
+def _build_slot_info(status: SlotStatus) -> SlotInfo:
+    return SlotInfo(**asdict(status), saved_tick=max(status.saved_ticks.values(), default=MIN_TICK))
+
+
+@router.get("/servers")
+async def list_servers(context: Context, _: Viewer) -> list[ServerInfo]:
+    """List the servers as the active controller sees them."""
+    return list(map(ServerInfo.model_validate, (await context.controller.call(GetServers())).servers))
+
+
+@router.get("/slots")
+async def list_slots(context: Context, _: Viewer) -> list[SlotInfo]:
+    """List the slots with their owners, progress and rates."""
+    return list(map(_build_slot_info, (await context.controller.call(GetSlots())).slots))
+
+
+@router.get("/servers/{name}")
+async def describe_server(context: Context, _: Viewer, name: str) -> ServerDescription:
+    """Return a server with its slots and its latest events."""
+    server = resolve_server(context.spec, name)
+    server_list, slot_list, events = await asyncio.gather(
+        context.controller.call(GetServers()),
+        context.controller.call(GetSlots()),
+        read_history(context.store, EVENTS, _DESCRIBED_EVENTS, lambda event: server.name in event.servers),
+    )
+    status = next((status for status in server_list.servers if status.name == server.name), None)
+    if status is None:
+        raise UnavailableError(f"the controller has not observed server {server.name} yet")
+    details = {
+        "owned_slots": [slot.slot for slot in slot_list.slots if slot.server == server.name],
+        "stored_slots": [slot.slot for slot in slot_list.slots if server.name in slot.storage_servers],
+        "events": events,
+    }
+    return ServerDescription.model_validate(asdict(server) | asdict(status) | details)
+
+
+@router.get("/slots/{slot}")
+async def describe_slot(context: Context, _: Viewer, slot: SlotId) -> SlotDescription:
+    """Return a slot with the latest decisions about it and their reasons."""
+    spec = context.spec
+    check_slots_exist(spec, [slot])
+    slot_list, events = await asyncio.gather(
+        context.controller.call(GetSlots()),
+        read_history(context.store, EVENTS, _DESCRIBED_EVENTS, lambda event: slot in event.slots),
+    )
+    status = next((status for status in slot_list.slots if status.slot == slot), None)
+    if status is None:
+        raise UnavailableError(f"the controller has not observed slot {slot} yet")
+    details = {"frontend": str(spec.slots_by_id[slot].frontend), "events": events}
+    return SlotDescription.model_validate(dict(_build_slot_info(status)) | details)
+
+
+@router.post("/slots/move")
+async def move_slots(context: Context, principal: Operator, request: MoveRequest) -> MoveResult:
+    """Hand slots over to another server, with no gap."""
+    check_slots_exist(context.spec, request.slots)
+    target = None if request.target_server is None else resolve_server(context.spec, request.target_server).name
+    message = MoveSlots(sorted(set(request.slots)), target, principal.name)
+    return await _request_moves(context, principal, request, message, request.slots)
+
+
+@router.post("/slots/rebalance")
+async def rebalance_slots(context: Context, principal: Operator, request: CommandRequest) -> MoveResult:
+    """Spread the slots evenly over the usable servers, with no gap."""
+    return await _request_moves(context, principal, request, RebalanceSlots(principal.name), context.spec.slots_by_id)
+
+
+async def _request_moves(
+    context: ApiContext,
+    principal: Principal,
+    request: CommandRequest,
+    message: MoveSlots | RebalanceSlots,
+    slots: Iterable[SlotId],
+) -> MoveResult:
+    """The controller commits the moves. A retry before the result is stored may move a slot again, losing nothing."""
+    modules = {context.spec.slots_by_id[slot].module for slot in slots}
+    partition_names = [partition.name for partition in context.spec.partitions if modules & set(partition.modules)]
+
+    async def decide_moves() -> Decision[MoveResult]:
+        await check_control_lock(context, principal, partition_names)
+        return Decision(MoveResult.model_validate(await context.controller.call(message, _MOVE_TIMEOUT_S)))
+
+    return await commit_command(context, principal, type(message).__name__, request, MoveResult, decide_moves)

@@ -1,0 +1,71 @@
+"""Servers, slots and their placement."""
+
+from pydantic import Field
+
+from runctl.api.schemas.base import CommandRequest, JsonTick, ResponseModel
+from runctl.api.schemas.events import EventInfo
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.names import MAX_SLOT_COUNT
+
+
+class ServerInfo(ResponseModel):
+    """`state` is ready, probation, draining, drained or down."""
+
+    name: str
+    site: str
+    rack: str
+    row: str | None
+    roles: list[str]
+    state: str
+    slot_capacity: int
+    slot_count: int
+
+
+class ServerDescription(ServerInfo):
+    host: str
+    base_port: int
+    labels: dict[str, str]
+    owned_slots: list[SlotId]
+    stored_slots: list[SlotId]
+    events: list[EventInfo]
+
+
+class SlotInfo(ResponseModel):
+    """`saved_tick` is the highest of `saved_ticks`. `server`, `process` and `pid` are null while it is unowned."""
+
+    slot: SlotId
+    module: str
+    epoch: int
+    state: str
+    server: str | None
+    process: str | None
+    pid: int | None
+    storage_servers: list[str]
+    saved_tick: JsonTick
+    saved_ticks: dict[Stream, JsonTick]
+    bytes_per_s: dict[Stream, float]
+    unsaved_age_s: float
+    ring_headroom_s: float
+
+
+class SlotDescription(SlotInfo):
+    frontend: str
+    events: list[EventInfo]
+
+
+class SlotMoveInfo(ResponseModel):
+    slot: SlotId
+    source_server: str | None
+    target_server: str
+    epoch: int
+
+
+class MoveResult(ResponseModel):
+    moves: list[SlotMoveInfo]
+
+
+class MoveRequest(CommandRequest):
+    """Without `target_server`, placement chooses another server."""
+
+    slots: list[SlotId] = Field(min_length=1, max_length=MAX_SLOT_COUNT)
+    target_server: str | None = None

@@ -1,0 +1,32 @@
+"""Resolving the partitions, servers and slots that a request names."""
+
+from collections.abc import Iterable
+from unicodedata import normalize
+
+from runctl.api.errors import BadInputError, NotFoundError
+from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId
+from runctl.model.spec import ClusterSpec, PartitionSpec, ServerSpec
+
+
+def resolve_partition(spec: ClusterSpec, name: str | None) -> PartitionSpec:
+    """A `name` of None means the only partition."""
+    partitions = {partition.name: partition for partition in spec.partitions}
+    if name is None:
+        if len(partitions) != 1:
+            raise BadInputError(f"--partition is required; expected one of: {', '.join(partitions)}")
+        return spec.partitions[0]
+    if partition := partitions.get(normalize("NFC", name)):
+        return partition
+    raise NotFoundError.from_name("partition", name, partitions)
+
+
+def resolve_server(spec: ClusterSpec, name: str) -> ServerSpec:
+    if server := spec.servers_by_name.get(normalize("NFC", name)):
+        return server
+    raise NotFoundError.from_name("server", name, spec.servers_by_name)
+
+
+def check_slots_exist(spec: ClusterSpec, slots: Iterable[SlotId]) -> None:
+    if unknown := [slot for slot in slots if slot not in spec.slots_by_id]:
+        raise NotFoundError(f"unknown slot {format_slots(unknown)}; the slots are {format_slots(spec.slots_by_id)}")

@@ -1,0 +1,33 @@
+"""Client methods for the event log and the logbook."""
+
+from datetime import datetime
+
+from runctl.api.schemas.base import generate_request_id
+from runctl.api.schemas.events import AddNoteRequest, EventInfo, LogbookNote
+from runctl.client.base import ClientBase
+
+
+class EventMethods(ClientBase):
+    def list_events(
+        self,
+        since: datetime | None = None,
+        *,
+        until: datetime | None = None,
+        limit: int | None = None,
+        kind: str | None = None,
+        slot: int | None = None,
+        server: str | None = None,
+        run_number: int | None = None,
+    ) -> list[EventInfo]:
+        """Return the newest `limit` events, oldest first. The default is all since `since`, or else 1,000."""
+        filters = {"kind": kind, "slot": slot, "server": server, "run": run_number}
+        return self.get("/events", list[EventInfo], {"since": since, "until": until, "limit": limit, **filters})
+
+    def list_notes(
+        self, since: datetime | None = None, *, limit: int | None = None, run_number: int | None = None
+    ) -> list[LogbookNote]:
+        return self.get("/logbook", list[LogbookNote], {"since": since, "limit": limit, "run": run_number})
+
+    def add_note(self, text: str, *, run_number: int | None = None, request_id: str | None = None) -> LogbookNote:
+        body = AddNoteRequest(text=text, run_number=run_number, request_id=request_id or generate_request_id())
+        return self.post("/logbook", LogbookNote, body)

@@ -1,0 +1,32 @@
+"""Client methods for servers, slots and their placement."""
+
+from collections.abc import Iterable
+
+from runctl.api.schemas.base import CommandRequest, generate_request_id
+from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription, ServerInfo, SlotDescription, SlotInfo
+from runctl.client.base import ClientBase, quote_segment
+from runctl.model.identifiers import SlotId
+
+
+class SlotMethods(ClientBase):
+    def list_servers(self) -> list[ServerInfo]:
+        return self.get("/servers", list[ServerInfo])
+
+    def list_slots(self) -> list[SlotInfo]:
+        return self.get("/slots", list[SlotInfo])
+
+    def describe_server(self, name: str) -> ServerDescription:
+        return self.get(f"/servers/{quote_segment(name)}", ServerDescription)
+
+    def describe_slot(self, slot: int) -> SlotDescription:
+        return self.get(f"/slots/{slot:d}", SlotDescription)
+
+    def move_slots(
+        self, slots: Iterable[int], target_server: str | None = None, *, request_id: str | None = None
+    ) -> MoveResult:
+        request_id = request_id or generate_request_id()
+        body = MoveRequest(slots=list(map(SlotId, slots)), target_server=target_server, request_id=request_id)
+        return self.post("/slots/move", MoveResult, body)
+
+    def rebalance_slots(self, *, request_id: str | None = None) -> MoveResult:
+        return self.post("/slots/rebalance", MoveResult, CommandRequest(request_id=request_id or generate_request_id()))
