@@ -9,6 +9,8 @@ import uvicorn
 
 from runctl.api.app import create_app, list_service_types
 from runctl.api.context import ApiContext
+from runctl.etcd.client import open_store
+from runctl.node.context import NodeContext
 from runctl.node.credentials import API_IDENTITY_FILE
 
 # Longer than a client's idle timeout, so that the server never closes a connection as a command is sent on it.
@@ -20,6 +22,13 @@ class _Server(uvicorn.Server):
     def capture_signals(self) -> Iterator[None]:
         """Leave signals to the process's entry point."""
         yield
+
+
+async def run_daemon(context: NodeContext) -> None:
+    address = context.node.address
+    with socket.create_server(address, family=socket.AF_INET6 if ":" in address.host else socket.AF_INET) as listener:
+        async with open_store(context) as store:
+            await serve_api(ApiContext(context, store), listener)
 
 
 async def serve_api(context: ApiContext, listener: socket.socket) -> None:

@@ -21,7 +21,34 @@ class TokenRecord(Struct, frozen=True, kw_only=True):
     revoked_time: float | None = None
 
 
+class LockRecord(Struct, frozen=True):
+    holder: str
+    acquired_time: float
+    reason: str
+
+
+class LogbookRecord(Struct, frozen=True, kw_only=True):
+    time: float
+    author: str
+    text: str
+    run_number: int | None
+
+
+class ConfigRecord(Struct, frozen=True, kw_only=True):
+    generation: int
+    time: float
+    operator: str
+    changes: list[str]
+
+
 # Keyed by a digest of the request ID.
 COMMANDS = Table(HISTORY_PREFIX + "commands/", CommandRecord)
 # One record that maps the SHA-256 digest of each token to its attributes.
 TOKENS = Table(STATE_PREFIX + "tokens", dict[str, TokenRecord])
+# Keyed by partition.
+LOCKS = Table(STATE_PREFIX + "locks/", LockRecord)
+# Keyed like EVENTS.
+LOGBOOK = Table(HISTORY_PREFIX + "logbook/", LogbookRecord)
+# Both are keyed by generation. A file is UTF-8 text, compressed with zlib.
+CONFIGS = Table(HISTORY_PREFIX + "configs/", ConfigRecord)
+CONFIG_FILES = Table(HISTORY_PREFIX + "config-files/", bytes)
