@@ -20,12 +20,13 @@ from runctl.etcd.store import (
     TransactionResult,
     compute_prefix_end,
 )
-from runctl.node.signals import Broadcast
+from runctl.node.signals import Broadcast, Signal
 
 logger = logging.getLogger(__name__)
 
 RETRY_INTERVAL_S = 0.1
 LIST_TIMEOUT_S = 10.0
+WATCH_DELAY_LIMIT_S = 0.02
 
 
 class TableView(Generic[ValueT]):
@@ -67,6 +68,7 @@ class Mirror:
         # Every change up to this revision is applied. It is 0 until the first listing.
         self.revision = 0
         self.changed = Broadcast()
+        self._restart_requested = Signal()
 
     def get_view(self, table: Table[ValueT]) -> TableView[ValueT]:
         if table.prefix not in self._views:
@@ -98,7 +100,20 @@ class Mirror:
         self.changed.notify()
         return result
 
+    async def catch_up(self, revision: int) -> None:
+        """Wait for `revision`. If the watch is late, its member may be dead, and listing again is quicker."""
+        if not await self.wait_for_revision(revision, WATCH_DELAY_LIMIT_S):
+            self._restart_requested.notify()
+            await self.wait_for_revision(revision)
+
     async def run(self) -> None:
+        while True:
+            async with asyncio.TaskGroup() as group:
+                follower = group.create_task(self._follow_store())
+                await self._restart_requested.wait()
+                follower.cancel()
+
+    async def _follow_store(self) -> None:
         while True:
             try:
                 await self._list_keys()

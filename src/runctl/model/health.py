@@ -1,6 +1,6 @@
 """Health, and the conditions that explain it."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from itertools import groupby
 
@@ -36,6 +36,11 @@ class Condition(Struct, frozen=True, kw_only=True):
 
 def compute_health(conditions: Iterable[Condition]) -> Health:
     return max((condition.health for condition in conditions), key=list(Health).index, default=Health.HEALTHY)
+
+
+def format_names(names: Sequence[str], limit: int = 6) -> str:
+    listed = ", ".join(names[:limit]) or "none"
+    return f"{listed} and {len(names) - limit} more" if len(names) > limit else listed
 
 
 def format_slots(slots: Iterable[int]) -> str:

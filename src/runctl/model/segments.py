@@ -47,6 +47,11 @@ class Chain(Struct, frozen=True, omit_defaults=True):
     # The most recent `not_requested` records before `open_segment`. A late alert may overlap them.
     skipped: tuple[Gap, ...] = ()
 
+    @property
+    def linked_segment(self) -> Segment:
+        """The last segment that is part of the log."""
+        return self.unlinked[0] if self.unlinked else self.open_segment
+
 
 class Owner(Struct, frozen=True, array_like=True, gc=False):
     node: str

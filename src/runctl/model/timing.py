@@ -56,5 +56,5 @@ def derive_timing(spec: ClusterSpec) -> Timing:
         append_timeout_s=failure_timeout_s,
         progress_interval_s=max(0.25, server_count / 700),
         seal_timeout_s=3 * failure_timeout_s,
-        lag_timeout_s=max(2.0, 4 * failure_timeout_s),
+        lag_timeout_s=max(1.5, 4 * failure_timeout_s),
     )

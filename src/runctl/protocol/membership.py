@@ -53,8 +53,15 @@ class Heartbeat(Message, array_like=True):
     sequence: int
     # From a storage node: the writers that appended since its previous heartbeat.
     writers: tuple[WriterStatus, ...] = ()
-    # From the active controller: its term.
+
+
+class ControllerHeartbeat(Heartbeat):
+    # The sender's term if it is active and reaches etcd, otherwise 0.
     active_term: int = 0
+    # The term of the active controller that the sender hears, otherwise 0.
+    heard_term: int = 0
+    # The number of daemons that the sender hears.
+    alive_count: int = 0
 
 
 class NodeExit(Message):

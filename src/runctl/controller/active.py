@@ -1,0 +1,35 @@
+"""The reconcilers that the active controller runs."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Protocol
+
+from runctl.controller.assignments import AssignmentPublisher
+from runctl.controller.chains import ChainService
+from runctl.controller.context import ActiveContext
+from runctl.controller.leases import LeaseReconciler
+from runctl.controller.queries import add_query_handlers
+
+
+class Reconciler(Protocol):
+    async def run(self) -> None: ...
+
+
+# Each constructor adds its handlers and listeners before any daemon is greeted.
+RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
+    AssignmentPublisher,
+    LeaseReconciler,
+    ChainService,
+]
+
+
+async def run_reconcilers(context: ActiveContext, activate: Callable[[], None]) -> None:
+    """An exception in any reconciler ends the process, and a standby takes over."""
+    add_query_handlers(context)
+    reconcilers = [create_reconciler(context) for create_reconciler in RECONCILERS]
+    activate()
+    async with asyncio.TaskGroup() as group:
+        group.create_task(context.batches.run())
+        group.create_task(context.monitor_store())
+        for reconciler in reconcilers:
+            group.create_task(reconciler.run())

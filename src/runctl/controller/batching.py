@@ -1,0 +1,82 @@
+"""Group commit of independent transactions: etcd takes about as long for 100 keys as for one."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable
+
+from runctl.etcd.store import Outcome, Transaction, TransactionResult
+from runctl.node.signals import Broadcast
+
+MAX_BATCH_KEYS = 300
+CONCURRENT_BATCHES = 4
+
+QueuedTransaction = tuple[Transaction, asyncio.Future[Outcome]]
+
+
+def merge_transactions(transactions: Iterable[Transaction]) -> Transaction:
+    compares: dict[str, int] = {}
+    puts: dict[str, bytes] = {}
+    deletes: list[str] = []
+    for transaction in transactions:
+        compares.update(transaction.compares)
+        puts.update(transaction.puts)
+        deletes.extend(transaction.deletes)
+    return Transaction(compares, puts, deletes)
+
+
+class BatchCommitter:
+    def __init__(self, commit: Callable[[Transaction], Awaitable[TransactionResult]]) -> None:
+        self._commit = commit
+        self._queue: deque[QueuedTransaction] = deque()
+        self._queued = Broadcast()
+        self._unfinished: dict[asyncio.Future[Outcome], None] = {}
+        self._is_stopped = False
+
+    def submit(self, transaction: Transaction) -> asyncio.Future[Outcome]:
+        """`transaction` is refused only if one of its own compares fails, or the term has ended."""
+        future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
+        if self._is_stopped:
+            future.set_result(Outcome.REFUSED)
+            return future
+        self._unfinished[future] = None
+        self._queue.append((transaction, future))
+        self._queued.notify()
+        return future
+
+    async def run(self) -> None:
+        try:
+            await asyncio.gather(*(self._commit_batches() for _ in range(CONCURRENT_BATCHES)))
+        finally:
+            self._is_stopped = True
+            for future in list(self._unfinished):
+                self._finish(future, Outcome.UNKNOWN)
+
+    async def _commit_batches(self) -> None:
+        while True:
+            await self._queued.wait_until(lambda: self._queue)
+            batch = self._take_batch()
+            merged = merge_transactions(transaction for transaction, _ in batch)
+            result = await self._commit(merged)
+            conflicts = {key for key, _, revision in result.current if merged.compares.get(key, revision) != revision}
+            for transaction, future in batch:
+                if result.outcome is Outcome.REFUSED and conflicts and conflicts.isdisjoint(transaction.compares):
+                    self._queue.append((transaction, future))
+                else:
+                    self._finish(future, result.outcome)
+
+    def _take_batch(self) -> list[QueuedTransaction]:
+        batch: list[QueuedTransaction] = []
+        batch_keys: set[str] = set()
+        while self._queue and len(batch_keys) < MAX_BATCH_KEYS:
+            transaction = self._queue[0][0]
+            keys = {*transaction.compares, *transaction.puts, *transaction.deletes}
+            if not batch_keys.isdisjoint(keys):
+                break
+            batch_keys |= keys
+            batch.append(self._queue.popleft())
+        return batch
+
+    def _finish(self, future: asyncio.Future[Outcome], outcome: Outcome) -> None:
+        self._unfinished.pop(future, None)
+        if not future.done():
+            future.set_result(outcome)

@@ -1,0 +1,57 @@
+"""Commits the segment changes that owners ask for."""
+
+import asyncio
+
+from runctl.controller.batching import merge_transactions
+from runctl.controller.context import STORE_PROBE_TIMEOUT_S, ActiveContext
+from runctl.etcd.keys import SEGMENTS, SLOTS, build_segment_key
+from runctl.etcd.store import Transaction
+from runctl.node.signals import Broadcast, Signal
+from runctl.protocol.leases import ChainChange, ChangeChains, ChangeChainsReply, CheckStore, RecordVersion
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
+
+
+class ChainService:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._probe_requested = Signal()
+        self._probe_succeeded = Broadcast()
+        self._started_probe_index = self._successful_probe_index = 0
+        context.router.add(ChangeChains, self._change_chains)
+        context.router.add(CheckStore, self._check_store)
+
+    async def run(self) -> None:
+        """Serve all concurrent CheckStore requests with one read."""
+        while True:
+            await self._probe_requested.wait()
+            self._started_probe_index += 1
+            if await self._context.probe_store():
+                self._successful_probe_index = self._started_probe_index
+                self._probe_succeeded.notify()
+
+    async def _check_store(self, _connection: Connection, _request: CheckStore) -> None:
+        index = self._started_probe_index
+        self._probe_requested.notify()
+        if not await self._probe_succeeded.wait_until(
+            lambda: self._successful_probe_index > index, STORE_PROBE_TIMEOUT_S
+        ):
+            raise RefusedError("the controller cannot reach a quorum of etcd")
+
+    async def _change_chains(self, _: Connection, request: ChangeChains) -> ChangeChainsReply:
+        undecided = [change for change in request.changes if self._find_later_version(change) is None]
+        await asyncio.gather(*(self._context.batches.submit(self._build_transaction(change)) for change in undecided))
+        return ChangeChainsReply([self._find_later_version(change) for change in request.changes])
+
+    def _find_later_version(self, change: ChainChange) -> RecordVersion | None:
+        record = self._context.slot_records.get(change.record.slot)
+        revision = self._context.slots.get_revision(change.record.slot)
+        return RecordVersion(record, revision) if record and revision > change.revision else None
+
+    def _build_transaction(self, change: ChainChange) -> Transaction:
+        slot = change.record.slot
+        key = SLOTS.build_key(slot)
+        puts = {build_segment_key(segment): SEGMENTS.encode(segment) for segment in change.sealed}
+        update = Transaction({key: change.revision}, {key: SLOTS.encode(change.record), **puts})
+        insertions = [self._context.losses.build_insertion(slot, *item) for item in change.losses.items() if item[1]]
+        return merge_transactions([update, *insertions])

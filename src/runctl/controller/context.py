@@ -1,0 +1,171 @@
+"""What the reconcilers of one term share. Listeners that they add are removed when the term ends."""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from runctl.controller.batching import BatchCommitter
+from runctl.controller.log_index import LogIndex, LossIndex
+from runctl.controller.membership import Member, Membership
+from runctl.controller.progress import ProgressTable
+from runctl.etcd.keys import DIRECTIVES, EVENTS, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, build_event_key
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult
+from runctl.frontend.clock import DetectorClock
+from runctl.model.directives import Directives
+from runctl.model.events import Event
+from runctl.model.health import Condition
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.schedule import Schedule
+from runctl.model.segments import SlotRecord
+from runctl.model.spec import ClusterSpec
+from runctl.model.timing import Timing
+from runctl.node.context import NodeContext
+from runctl.protocol.base import Message
+from runctl.protocol.leases import ReportProgress
+from runctl.protocol.membership import GetLeadership, Leadership, ScheduleUpdate
+from runctl.transport.connection import Router
+
+logger = logging.getLogger(__name__)
+
+STORE_PROBE_INTERVAL_S = 0.25
+# Longer than an etcd election.
+STORE_PROBE_TIMEOUT_S = 1.0
+SCHEDULE_RECEIVERS = (NodeKind.READOUT, NodeKind.AGENT)
+
+
+class ActiveContext:
+    def __init__(
+        self, node: NodeContext, term: int, mirror: Mirror, membership: Membership, clock: DetectorClock
+    ) -> None:
+        self.node = node
+        self.term = term
+        self.mirror = mirror
+        self.store = mirror.store
+        self.membership = membership
+        self.clock = clock
+        # Receives every request and notification that reaches this controller.
+        self.router = Router()
+        self.batches = BatchCommitter(self.commit)
+        self.slots = mirror.get_view(SLOTS)
+        self.slot_records: dict[SlotId, SlotRecord] = {}
+        # The slots whose record names a readout node, in any of its incarnations.
+        self.slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
+        self.segments = LogIndex(mirror.get_view(SEGMENTS))
+        self.losses = LossIndex(mirror.get_view(LOSSES))
+        self.progress = ProgressTable(self.slot_records, self.losses, self.batches, membership.clock)
+        # None until the first `publish_schedule` of this term.
+        self.schedule: Schedule | None = None
+        self.is_store_reachable = True
+        self.condition_sources: list[Callable[[], Iterable[Condition]]] = []
+        # Each sends a connected member its full desired state: at the start of the term, when the member registers,
+        # and when the spec changes.
+        self.greeting_listeners: list[Callable[[Member], None]] = []
+        self._term_revision = mirror.get_view(TERM).get_revision()
+        self._has_seen_higher_term = False
+        self.slots.listeners.append(self._index_slot_record)
+        for key, record in self.slots.values.items():
+            self._index_slot_record(key, None, record)
+        mirror.get_view(SPEC).listeners.append(lambda *_: self.greet_members())
+        self.router.add(ReportProgress, self.progress.handle_report)
+        self.router.add(GetLeadership, lambda *_: self._build_leadership())
+
+    @property
+    def spec(self) -> ClusterSpec:
+        """The applied spec, or the one that this process started with if none has been applied."""
+        return self.membership.spec
+
+    @property
+    def timing(self) -> Timing:
+        return self.membership.timing
+
+    @property
+    def directives(self) -> Directives:
+        return self.mirror.get_view(DIRECTIVES).get() or Directives()
+
+    async def commit(self, transaction: Transaction) -> TransactionResult:
+        """Commit under the guard of this term. The mirror shows the result when this returns."""
+        compares = {**transaction.compares, TERM.prefix: self._term_revision}
+        return await self.mirror.commit(Transaction(compares, transaction.puts, transaction.deletes))
+
+    def record_event(self, kind: str, message: str, *, actor: str | None = None, **subjects: Any) -> None:
+        """Add to the event log in the background. `subjects` are the optional fields of Event."""
+        logger.info("%s: %s", kind, message)
+        event = Event(time=time.time(), kind=kind, actor=actor or self.node.node.name, message=message, **subjects)
+        key = build_event_key(event)
+        self.batches.submit(Transaction({key: ABSENT_REVISION}, {key: EVENTS.encode(event)}))
+
+    def find_owner(self, slot: SlotId) -> Member | None:
+        record = self.slot_records.get(slot)
+        return self.membership.members.get(record.owner.node) if record and record.owner else None
+
+    def list_conditions(self) -> list[Condition]:
+        return [condition for source in self.condition_sources for condition in source()]
+
+    def publish_schedule(self, schedule: Schedule) -> None:
+        if schedule != self.schedule:
+            self.schedule = schedule
+            update = ScheduleUpdate(schedule, self.clock.get_present_tick())
+            for kind in SCHEDULE_RECEIVERS:
+                self.broadcast(kind, update)
+
+    def broadcast(self, kind: NodeKind, message: Message) -> None:
+        for member in self.membership.list_members(kind):
+            if member.connection:
+                member.connection.send(message)
+
+    def greet_members(self) -> None:
+        for member in self.membership.members.values():
+            self.greet_member(member)
+
+    def greet_member(self, member: Member) -> None:
+        self._has_seen_higher_term |= member.marks.term > self.term
+        if member.connection is None or member.connection.is_closed or self._has_seen_higher_term:
+            return
+        member.connection.send(self._build_leadership())
+        if self.schedule and member.node.kind in SCHEDULE_RECEIVERS:
+            member.connection.send(ScheduleUpdate(self.schedule, self.clock.get_present_tick()))
+        for listener in self.greeting_listeners:
+            listener(member)
+
+    def is_replaced(self) -> bool:
+        return self._has_seen_higher_term or self.mirror.get_view(TERM).get_revision() != self._term_revision
+
+    def is_claiming_term(self) -> bool:
+        """A controller resigns by ceasing to claim its term. It answers queries until a standby has taken over."""
+        node = self.node.node
+        if node.server.name in self.directives.draining_servers or node.name not in self.membership.members:
+            controllers = self.membership.list_members(NodeKind.CONTROLLER)
+            if any(other.is_alive and other.node.name != node.name for other in controllers):
+                return False
+        return self.is_store_reachable
+
+    async def monitor_store(self) -> None:
+        while True:
+            await asyncio.sleep(STORE_PROBE_INTERVAL_S)
+            self.is_store_reachable = await self.probe_store()
+
+    async def probe_store(self) -> bool:
+        """Return whether etcd has a quorum and still records this term."""
+        try:
+            snapshot = await self.store.get_keys([TERM.prefix], STORE_PROBE_TIMEOUT_S)
+        except StoreUnavailableError:
+            return False
+        return snapshot.entries[0].revision == self._term_revision
+
+    def _build_leadership(self) -> Leadership:
+        controllers = self.membership.list_members(NodeKind.CONTROLLER)
+        return Leadership(self.term, self.timing, [member.node.address for member in controllers])
+
+    def _index_slot_record(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
+        if old:
+            del self.slot_records[old.slot]
+            if old.owner:
+                self.slots_by_node[old.owner.node].discard(old.slot)
+        if new:
+            self.slot_records[new.slot] = new
+            if new.owner:
+                self.slots_by_node[new.owner.node].add(new.slot)

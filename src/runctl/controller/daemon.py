@@ -1,0 +1,180 @@
+"""The controller process: it observes the cluster all the time, and reconciles it while it holds the term."""
+
+import asyncio
+import itertools
+import logging
+
+from runctl.controller.active import run_reconcilers
+from runctl.controller.context import ActiveContext
+from runctl.controller.election import HANDICAP_S, Election, PeerReport
+from runctl.controller.membership import Membership
+from runctl.etcd.client import open_store
+from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TermRecord
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import Store, Transaction
+from runctl.frontend.clock import DetectorClock
+from runctl.model.directives import Directives
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec
+from runctl.node.context import NodeContext
+from runctl.node.signals import Broadcast
+from runctl.protocol.base import Message
+from runctl.protocol.membership import NOT_ACTIVE, ControllerHeartbeat, Heartbeat, NodeExit, Register, StorageReport
+from runctl.transport.connection import Connection, HandlerResult, Router
+from runctl.transport.errors import RefusedError
+from runctl.transport.network import DatagramListener
+
+logger = logging.getLogger(__name__)
+
+CHECKS_PER_HEARTBEAT = 4
+
+
+class Controller(Router):
+    def __init__(self, node: NodeContext, store: Store) -> None:
+        super().__init__()
+        self._node = node
+        self._mirror = Mirror(store, LIVE_PREFIX)
+        self._terms = self._mirror.get_view(TERM)
+        self._membership = Membership(node.spec)
+        self._clock = DetectorClock(node.frontend_network, node.spec)
+        self._election = Election()
+        self._checked = Broadcast()
+        self._served_term = 0
+        self.active: ActiveContext | None = None
+        # A standby decodes the large tables as they change, so that taking over does not have to.
+        self._mirror.get_view(SLOTS)
+        self._mirror.get_view(SEGMENTS)
+        self._mirror.get_view(LOSSES)
+        self._reset_listeners()
+        self.add(Register, self._register_member)
+        self.add(NodeExit, self._membership.record_exit)
+        self.add(StorageReport, self._membership.record_storage_report)
+
+    async def run(self) -> None:
+        listener = await self._node.network.listen(self._node.node.address, self)
+        datagrams = self._node.network.listen_datagrams(self._node.node.address)
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._mirror.run())
+                group.create_task(self._clock.run())
+                group.create_task(self._observe_heartbeats(datagrams))
+                while True:
+                    await self._serve_term(await self._acquire_term())
+        finally:
+            listener.close()
+            datagrams.close()
+
+    def handle_unrouted(self, connection: Connection, message: Message, /) -> HandlerResult:
+        if self.active is None:
+            raise RefusedError(f"{self._node.node.name} is a standby", NOT_ACTIVE)
+        return self.active.router.dispatch_message(connection, message)
+
+    def _reset_listeners(self) -> None:
+        self._mirror.clear_listeners()
+        self._membership.change_listeners.clear()
+        self._mirror.get_view(SPEC).listeners.append(self._apply_spec)
+
+    def _apply_spec(self, _key: str, _old: ClusterSpec | None, spec: ClusterSpec | None) -> None:
+        if spec:
+            self._membership.set_spec(spec)
+            self._clock.set_spec(spec)
+
+    def _register_member(self, connection: Connection, registration: Register) -> None:
+        if member := self._membership.record_registration(connection, registration):
+            if self.active:
+                self.active.greet_member(member)
+            self._membership.notify_change(member)
+
+    async def _observe_heartbeats(self, datagrams: DatagramListener) -> None:
+        membership = self._membership
+        for check_index in itertools.count():
+            interval_s = membership.timing.heartbeat_interval_s
+            membership.clock.advance(asyncio.get_running_loop().time(), max_step_s=interval_s)
+            for message in datagrams.receive_datagrams():
+                if isinstance(message, Heartbeat):
+                    membership.record_heartbeat(message)
+            membership.expire_silent_members()
+            if check_index % CHECKS_PER_HEARTBEAT == 0:
+                self._send_heartbeat(check_index)
+            self._checked.notify()
+            await asyncio.sleep(interval_s / CHECKS_PER_HEARTBEAT)
+
+    def _send_heartbeat(self, sequence: int) -> None:
+        heartbeat = ControllerHeartbeat(
+            self._node.node.name,
+            self._node.incarnation,
+            sequence,
+            active_term=self.active.term if self.active and self.active.is_claiming_term() else 0,
+            heard_term=0 if self.active else self._election.heard_term,
+            alive_count=self._membership.alive_count,
+        )
+        controllers = self._membership.list_members(NodeKind.CONTROLLER)
+        self._node.network.send_datagram([member.node.address for member in controllers], heartbeat)
+
+    def _list_peer_reports(self) -> list[PeerReport]:
+        return [
+            PeerReport(member.heartbeat, member.heard_time)
+            for member in self._membership.list_members(NodeKind.CONTROLLER)
+            if isinstance(member.heartbeat, ControllerHeartbeat)
+            and member.is_alive
+            and member.node.name != self._node.node.name
+        ]
+
+    def _find_won_term(self) -> int | None:
+        record = self._terms.get()
+        is_won = record and record.incarnation == self._node.incarnation and record.term > self._served_term
+        return record.term if record and is_won else None
+
+    def _should_campaign(self) -> bool:
+        record, membership = self._terms.get(), self._membership
+        server = self._node.node.server.name
+        directives = self._mirror.get_view(DIRECTIVES).get() or Directives()
+        return self._node.node.name in membership.members and self._election.decide_campaign(
+            membership.clock.time,
+            record.term if record else 0,
+            self._list_peer_reports(),
+            membership.alive_count,
+            membership.timing.failure_timeout_s + (HANDICAP_S if server in directives.draining_servers else 0),
+        )
+
+    async def _acquire_term(self) -> int:
+        await self._mirror.wait_for_revision(1)
+        while True:
+            await self._checked.wait_until(lambda: self._find_won_term() or self._should_campaign())
+            if term := self._find_won_term():
+                # Assignments are complete lists, so they must include everything that earlier terms committed.
+                await self._mirror.catch_up(self._terms.get_revision())
+                if term == self._find_won_term():
+                    return term
+                continue
+            stored = self._terms.get()
+            seen_terms = [member.marks.term for member in self._membership.members.values()]
+            term = max(stored.term if stored else 0, self._served_term, *seen_terms) + 1
+            value = TERM.encode(TermRecord(term, self._node.node.name, self._node.incarnation))
+            await self._mirror.commit(Transaction({TERM.prefix: self._terms.get_revision()}, {TERM.prefix: value}))
+
+    async def _serve_term(self, term: int) -> None:
+        logger.info("became the active controller with term=%d", term)
+        self._served_term = term
+        context = ActiveContext(self._node, term, self._mirror, self._membership, self._clock)
+
+        def activate() -> None:
+            self.active = context
+            context.greet_members()
+
+        def is_replaced() -> bool:
+            return context.is_replaced() or any(peer.heartbeat.active_term > term for peer in self._list_peer_reports())
+
+        async with asyncio.TaskGroup() as group:
+            reconcilers = group.create_task(run_reconcilers(context, activate))
+            await self._checked.wait_until(is_replaced)
+            self.active = None
+            self._reset_listeners()
+            reconcilers.cancel()
+        self._election.record_deposition(self._membership.clock.time)
+        logger.info("term=%d has ended", term)
+
+
+async def run_daemon(context: NodeContext) -> None:
+    async with open_store(context) as store:
+        await Controller(context, store).run()

@@ -1,0 +1,62 @@
+"""Silence detection and readmission backoff. Time is passed in; nothing here does I/O."""
+
+from collections import OrderedDict
+
+FIRST_PROBATION_S = 3.0
+MAX_PROBATION_S = 300.0
+# A server that works for this long after its probation starts again from FIRST_PROBATION_S.
+STABLE_PERIOD_S = 20.0
+
+
+class ObserverClock:
+    """Time during which this process was running. Its own stalls do not count as others' silence."""
+
+    def __init__(self) -> None:
+        self.time = 0.0
+        self._previous_reading: float | None = None
+
+    def advance(self, monotonic_time: float, max_step_s: float) -> None:
+        if self._previous_reading is not None:
+            self.time += min(monotonic_time - self._previous_reading, max_step_s)
+        self._previous_reading = monotonic_time
+
+
+class SilenceDetector:
+    """Nodes ordered by their latest heartbeat, so that a check costs time only for the nodes that it expires."""
+
+    def __init__(self) -> None:
+        self._heard_times: OrderedDict[str, float] = OrderedDict()
+
+    def record_heartbeat(self, node: str, now: float) -> None:
+        self._heard_times[node] = now
+        self._heard_times.move_to_end(node)
+
+    def expire_nodes(self, now: float, timeout_s: float) -> list[str]:
+        """Return and forget the nodes that have been silent for longer than `timeout_s`."""
+        expired = []
+        while self._heard_times and now - next(iter(self._heard_times.values())) > timeout_s:
+            expired.append(self._heard_times.popitem(last=False)[0])
+        return expired
+
+
+class Probation:
+    """A server that fails is avoided after it returns, for three times longer after each repeat."""
+
+    def __init__(self) -> None:
+        self._duration_s = 0.0
+        self._end_time = float("-inf")
+        self._is_down = False
+
+    def record_failure(self, now: float) -> None:
+        if not self._is_down:
+            is_repeat = now < self._end_time + STABLE_PERIOD_S
+            self._duration_s = min(3 * self._duration_s, MAX_PROBATION_S) if is_repeat else FIRST_PROBATION_S
+            self._is_down = True
+
+    def record_return(self, now: float) -> None:
+        if self._is_down:
+            self._end_time = now + self._duration_s
+            self._is_down = False
+
+    def is_active(self, now: float) -> bool:
+        return now < self._end_time

@@ -1,0 +1,57 @@
+"""When a standby should try to raise the term. The compare-and-swap makes any answer safe; this one avoids duels."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from runctl.protocol.membership import ControllerHeartbeat
+
+# A controller that has just started must first hear the daemons, or it would take them all for dead.
+WARM_UP_S = 1.0
+# Extra wait of a controller that hears few daemons, or that was itself replaced recently.
+HANDICAP_S = 1.5
+DEPOSITION_MEMORY_S = 5.0
+# A controller that hears less than this fraction of what another hears is partly cut off.
+MIN_VISIBILITY_RATIO = 0.75
+
+
+class PeerReport(NamedTuple):
+    heartbeat: ControllerHeartbeat
+    heard_time: float
+
+
+class Election:
+    """Times are on the observer's clock, which starts at 0."""
+
+    def __init__(self) -> None:
+        self._term = 0
+        self._confirmed_time = 0.0
+        self._deposed_time = float("-inf")
+        self.heard_term = 0
+
+    def record_deposition(self, now: float) -> None:
+        self._deposed_time = self._confirmed_time = now
+
+    def decide_campaign(
+        self, now: float, stored_term: int, peers: Sequence[PeerReport], alive_count: int, timeout_s: float
+    ) -> bool:
+        if stored_term != self._term:
+            self._term, self._confirmed_time = stored_term, now
+        self.heard_term = 0
+        is_partly_cut_off = alive_count <= 1
+        for heartbeat, heard_time in peers:
+            if now - heard_time > timeout_s / 2:
+                continue
+            is_partly_cut_off |= alive_count < MIN_VISIBILITY_RATIO * heartbeat.alive_count
+            if heartbeat.active_term >= max(1, stored_term):
+                # Hearing the successor shows that the two are not in a duel.
+                self._deposed_time = float("-inf")
+                if heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count:
+                    self.heard_term = heartbeat.active_term
+                    self._confirmed_time = max(self._confirmed_time, heard_time)
+        is_heard_by_peer = any(
+            heartbeat.heard_term >= max(1, stored_term) and now - heard_time < timeout_s / 2
+            for heartbeat, heard_time in peers
+        )
+        if is_partly_cut_off or now - self._deposed_time < DEPOSITION_MEMORY_S:
+            timeout_s += HANDICAP_S
+        return now > WARM_UP_S and now - self._confirmed_time > timeout_s and not is_heard_by_peer

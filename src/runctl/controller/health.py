@@ -1,0 +1,130 @@
+"""The conditions that follow from the state of slots, servers and spare capacity."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from runctl.controller.capacity import CapacitySnapshot
+from runctl.controller.context import ActiveContext
+from runctl.controller.placement import find_unabsorbable_rack
+from runctl.model.health import Condition, Health, format_names, format_slots
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MAX_TICK
+from runctl.protocol.leases import CaptureState
+
+CAPACITY_REMEDY = "restore or undrain servers, raise slot_capacity, or `runctl exclude` slots"
+SLOT_CONDITIONS = {
+    CaptureState.UNOWNED: (Health.DEGRADED, "have no owner", "apply the configuration, and start readout servers"),
+    CaptureState.NO_CAPACITY: (Health.DEGRADED, "fit on no server, so their data is lost", CAPACITY_REMEDY),
+    CaptureState.FRONTEND_UNREACHABLE: (
+        Health.DEGRADED,
+        "get no data from their front-end",
+        "check the front-end and its network, or `runctl exclude` the slots",
+    ),
+    CaptureState.STORAGE_UNREACHABLE: (
+        Health.DEGRADED,
+        "cannot reach enough storage nodes",
+        "restore storage servers in replica_count different racks",
+    ),
+    CaptureState.STORAGE_FULL: (
+        Health.DEGRADED,
+        "have no storage space for runs",
+        "restore archiving or add disk space; see `runctl get storage`",
+    ),
+    CaptureState.SPOOLING: (
+        Health.AT_RISK,
+        "are saving to a spool because the replicas of their previous segment are down",
+        "restore those storage servers, or `runctl declare-lost` them",
+    ),
+    CaptureState.RECOVERING: (Health.AT_RISK, "are changing owner", "none, unless it lasts more than a few seconds"),
+}
+MONITORED_KINDS = (NodeKind.AGENT, NodeKind.CONTROLLER, NodeKind.STORAGE, NodeKind.READOUT)
+
+
+def get_slot_state(context: ActiveContext, slot: SlotId) -> CaptureState:
+    """Return the reported state, unless the owner has failed and no process could replace it."""
+    member, membership = context.find_owner(slot), context.membership
+    if member is None:
+        return CaptureState.UNOWNED
+    if member.is_alive or (context.schedule and membership.is_writing(member, context.schedule.version, 0.0)):
+        return context.progress.get_state(slot)
+    is_recent = membership.clock.time - member.heard_time < context.timing.lag_timeout_s
+    return CaptureState.RECOVERING if is_recent else CaptureState.UNOWNED
+
+
+def list_live_servers(context: ActiveContext) -> set[str]:
+    return {member.node.server.name for member in context.membership.members.values() if member.is_alive}
+
+
+def list_cluster_conditions(context: ActiveContext) -> Iterator[Condition]:
+    live_servers = list_live_servers(context)
+    if not context.is_store_reachable:
+        yield Condition(
+            key="store_unavailable",
+            health=Health.AT_RISK,
+            cause="the controller cannot reach a quorum of etcd: capture goes on, but a failure would not heal",
+            remedy="restore the servers that have the etcd role",
+        )
+    yield from _list_slot_conditions(context)
+    yield from _list_server_conditions(context, live_servers)
+    if shortages := list(_list_redundancy_shortages(context, live_servers)):
+        cause = "; ".join(shortages)
+        remedy = "restore or undrain servers, or add capacity in another rack"
+        yield Condition(key="no_spare_capacity", health=Health.AT_RISK, cause=cause, remedy=remedy)
+
+
+def _list_slot_conditions(context: ActiveContext) -> Iterator[Condition]:
+    exclusions = context.schedule.exclusions if context.schedule else ()
+    excluded_slots = {slot for exclusion in exclusions if exclusion.stop_tick == MAX_TICK for slot in exclusion.slots}
+    slots_by_state: defaultdict[CaptureState, list[SlotSpec]] = defaultdict(list)
+    for spec in context.spec.slots:
+        if spec.slot not in excluded_slots:
+            slots_by_state[get_slot_state(context, spec.slot)].append(spec)
+    for state, (health, description, remedy) in SLOT_CONDITIONS.items():
+        if slots := tuple(spec.slot for spec in slots_by_state[state]):
+            yield Condition(
+                key=f"slots_{state}",
+                health=health,
+                cause=f"slots {format_slots(slots)} {description}",
+                remedy=remedy,
+                modules=tuple(sorted({spec.module for spec in slots_by_state[state]})),
+                slots=slots,
+            )
+
+
+def _list_server_conditions(context: ActiveContext, live_servers: set[str]) -> Iterator[Condition]:
+    """Yield at most one notice per rack, so that a lost rack raises one alarm."""
+    failed_nodes: defaultdict[str, list[str]] = defaultdict(list)
+    for kind in MONITORED_KINDS:
+        for member in context.membership.list_members(kind):
+            if not member.is_alive:
+                failed_nodes[member.node.server.rack].append(member.node.name)
+    for rack, nodes in failed_nodes.items():
+        servers = [server.name for server in context.spec.servers if server.rack == rack]
+        down_servers = [server for server in servers if server not in live_servers]
+        remedy = f"check the power and network of rack {rack}; when it is back, `runctl rebalance`"
+        if down_servers == servers:
+            cause = f"rack {rack} is down ({len(servers)} servers)"
+        elif down_servers:
+            cause = f"in rack {rack}, servers {format_names(down_servers)} are down"
+        else:
+            cause = f"in rack {rack}, processes {format_names(nodes)} do not respond"
+            remedy = "if they do not restart by themselves, read their logs with `runctl logs`"
+        yield Condition(key=f"rack_down/{rack}", health=Health.HEALTHY, cause=cause, remedy=remedy)
+
+
+def _list_redundancy_shortages(context: ActiveContext, live_servers: set[str]) -> Iterator[str]:
+    spec, membership = context.spec, context.membership
+    if shortage := find_unabsorbable_rack(CapacitySnapshot(context).list_candidates()):
+        yield f"losing rack {shortage[0]} would leave no capacity for slots {format_slots(shortage[1])}"
+    storage_racks = {
+        member.node.server.rack for member in membership.list_members(NodeKind.STORAGE) if member.is_serving_storage
+    }
+    if len(storage_racks) <= spec.replica_count:
+        yield f"storage works in only {len(storage_racks)} racks, and replica_count is {spec.replica_count}"
+    etcd_nodes = [member.node for member in membership.list_members(NodeKind.ETCD)]
+    etcd_racks = Counter(node.server.rack for node in etcd_nodes if node.server.name in live_servers)
+    if etcd_racks and etcd_racks.total() - max(etcd_racks.values()) <= len(etcd_nodes) // 2:
+        yield f"only {etcd_racks.total()} of {len(etcd_nodes)} etcd servers are up, so losing one would end the quorum"
+    if sum(member.is_alive for member in membership.list_members(NodeKind.CONTROLLER)) < 2:
+        yield "no standby controller is up"

@@ -1,0 +1,55 @@
+"""Sealed segments and losses, grouped by the log that they belong to."""
+
+from typing import Generic
+
+from runctl.etcd.keys import LOSSES, ValueT, parse_log_key
+from runctl.etcd.mirror import TableView
+from runctl.etcd.store import ABSENT_REVISION, Transaction
+from runctl.model.gaps import Gap, clip_gaps, merge_gaps
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges
+
+
+class LogIndex(Generic[ValueT]):
+    def __init__(self, view: TableView[ValueT]) -> None:
+        self.view = view
+        self._logs: dict[tuple[SlotId, Stream], dict[str, ValueT]] = {}
+        view.listeners.append(self._update_entry)
+        for key, value in view.values.items():
+            self._update_entry(key, None, value)
+
+    def list_values(self, slot: SlotId, stream: Stream) -> list[ValueT]:
+        """Return the log's values in tick order."""
+        entries = self._logs.get((slot, stream))
+        return [entries[key] for key in sorted(entries)] if entries else []
+
+    def _update_entry(self, key: str, _old: ValueT | None, value: ValueT | None) -> None:
+        entries = self._logs.setdefault(parse_log_key(self.view.table, key), {})
+        if value is None:
+            entries.pop(key, None)
+        else:
+            entries[key] = value
+
+
+class LossIndex(LogIndex[Gap]):
+    """The losses of one log never overlap."""
+
+    def list_losses(
+        self, slot: SlotId, stream: Stream, start_tick: Tick = MIN_TICK, end_tick: Tick = MAX_TICK
+    ) -> list[Gap]:
+        losses = self.list_values(slot, stream)
+        return losses and clip_gaps(losses, start_tick, end_tick)
+
+    def build_insertion(self, slot: SlotId, stream: Stream, losses: list[Gap]) -> Transaction:
+        """Return the transaction that adds the ticks of `losses`. It has no puts if all are indexed."""
+        indexed = merged = self.list_values(slot, stream)
+        for loss in losses:
+            covered = [(gap.start_tick, gap.end_tick) for gap in merged]
+            new_ranges = subtract_ranges([(loss.start_tick, loss.end_tick)], covered)
+            merged = merge_gaps([*merged, *(Gap(start, end, loss.reason) for start, end in new_ranges)])
+        old = {LOSSES.build_key(slot, stream, gap.start_tick): gap for gap in indexed}
+        new = {LOSSES.build_key(slot, stream, gap.start_tick): gap for gap in merged}
+        puts = {key: LOSSES.encode(gap) for key, gap in new.items() if old.get(key) != gap}
+        deletes = [key for key in old if key not in new]
+        compares = {key: self.view.revisions.get(key, ABSENT_REVISION) for key in [*puts, *deletes]}
+        return Transaction(compares, puts, deletes)

@@ -1,0 +1,131 @@
+"""Which readout process gets which slot: pure functions of a snapshot."""
+
+import heapq
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+
+from runctl.model.identifiers import SlotId
+
+
+@dataclass(frozen=True, slots=True)
+class Demand:
+    slot: SlotId
+    dump_bytes_per_s: float = 0.0
+    # The slot's share of the load. It grows with the measured rate.
+    weight: float = 1.0
+    ring_headroom_s: float = 0.0
+    # The slot crashes its owners, so it needs a process of its own.
+    is_isolated: bool = False
+    excluded_server: str | None = None
+
+
+@dataclass(slots=True)
+class Candidate:
+    node: str
+    server: str
+    rack: str
+    slot_capacity: int
+    bandwidth_bytes_per_s: float = float("inf")
+    is_on_probation: bool = False
+    demands: list[Demand] = field(default_factory=list)
+
+    def compute_load(self, extra_weight: float = 0.0) -> float:
+        return (sum([demand.weight for demand in self.demands]) + extra_weight) / self.slot_capacity
+
+    def can_accept(self, demand: Demand) -> bool:
+        used_bytes_per_s = sum([other.dump_bytes_per_s for other in self.demands])
+        return (
+            len(self.demands) < (1 if demand.is_isolated else self.slot_capacity)
+            and used_bytes_per_s + demand.dump_bytes_per_s <= self.bandwidth_bytes_per_s
+            and self.server != demand.excluded_server
+        )
+
+
+def place_slots(demands: Sequence[Demand], candidates: Sequence[Candidate]) -> dict[SlotId, str]:
+    """Return a node for each slot that fits. When not all fit, those with the least ring headroom are placed."""
+    by_urgency = sorted(demands, key=lambda item: (item.is_isolated, item.ring_headroom_s, -item.weight, item.slot))
+    placement = _place_in_order(by_urgency, candidates)
+    if len(placement) == len(demands):
+        return placement
+    # Small slots may have fragmented the bandwidth that a large one needs.
+    by_size = sorted(by_urgency, key=lambda item: (item.is_isolated, -item.dump_bytes_per_s))
+    return max(placement, _place_in_order(by_size, candidates), key=len)
+
+
+def _place_in_order(demands: Sequence[Demand], candidates: Sequence[Candidate]) -> dict[SlotId, str]:
+    candidates = [candidate for candidate in candidates if len(candidate.demands) < candidate.slot_capacity]
+    # Equally loaded processes are taken from each rack in turn.
+    rack_sizes: Counter[str] = Counter()
+    rack_positions = []
+    for candidate in candidates:
+        rack_sizes[candidate.rack] += 1
+        rack_positions.append(rack_sizes[candidate.rack])
+
+    def rank_candidate(index: int) -> tuple[bool, bool, float, int, int]:
+        candidate = candidates[index]
+        has_isolated_slot = any(demand.is_isolated for demand in candidate.demands)
+        return has_isolated_slot, candidate.is_on_probation, candidate.compute_load(), rack_positions[index], index
+
+    heap = sorted(map(rank_candidate, range(len(candidates))))
+    placement = {}
+    for demand in demands:
+        unsuitable = []
+        while heap and not candidates[heap[0][-1]].can_accept(demand):
+            unsuitable.append(heapq.heappop(heap))
+        if heap:
+            index = heapq.heappop(heap)[-1]
+            chosen = candidates[index] = replace(candidates[index], demands=[*candidates[index].demands, demand])
+            placement[demand.slot] = chosen.node
+            if len(chosen.demands) < chosen.slot_capacity:
+                heapq.heappush(heap, rank_candidate(index))
+        for rank in unsuitable:
+            heapq.heappush(heap, rank)
+    return placement
+
+
+def plan_rebalance(candidates: Sequence[Candidate]) -> dict[SlotId, str]:
+    """Return moves to the least loaded processes, each of which lowers the higher load of the two involved."""
+    candidates = [
+        replace(candidate, demands=list(candidate.demands))
+        for candidate in candidates
+        if not any(demand.is_isolated for demand in candidate.demands)
+    ]
+    targets = [candidate for candidate in candidates if not candidate.is_on_probation]
+    moves: dict[SlotId, str] = {}
+    loads = {candidate.node: candidate.compute_load() for candidate in candidates}
+    while targets := [target for target in targets if len(target.demands) < target.slot_capacity]:
+        target = min(targets, key=lambda candidate: loads[candidate.node])
+        # The margin of a fifth of the slot's weight keeps noise in the measured rates from causing moves.
+        useful_moves = (
+            (source, demand)
+            for source in sorted(candidates, key=lambda candidate: -loads[candidate.node])
+            for demand in source.demands
+            if target.compute_load(1.2 * demand.weight) < loads[source.node]
+            and demand.slot not in moves
+            and target.can_accept(demand)
+        )
+        move = next(useful_moves, None)
+        if move is None:
+            break
+        source, demand = move
+        source.demands.remove(demand)
+        target.demands.append(demand)
+        loads.update({changed.node: changed.compute_load() for changed in (source, target)})
+        moves[demand.slot] = target.node
+    return moves
+
+
+def find_unabsorbable_rack(candidates: Sequence[Candidate]) -> tuple[str, list[SlotId]] | None:
+    """Return a rack whose loss would leave slots unplaced, with those slots. Only the largest racks are tried."""
+    capacities: Counter[str] = Counter()
+    bandwidths: Counter[str] = Counter()
+    for candidate in candidates:
+        capacities[candidate.rack] += candidate.slot_capacity
+        bandwidths[candidate.rack] += int(sum([demand.dump_bytes_per_s for demand in candidate.demands]))
+    for rack in dict(capacities.most_common(1) + bandwidths.most_common(1)):
+        orphans = [demand for candidate in candidates if candidate.rack == rack for demand in candidate.demands]
+        placement = place_slots(orphans, [candidate for candidate in candidates if candidate.rack != rack])
+        if unplaced := [demand.slot for demand in orphans if demand.slot not in placement]:
+            return rack, sorted(unplaced)
+    return None

@@ -1,0 +1,149 @@
+"""Answers to questions about health, slots, servers and logs."""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from runctl.controller.capacity import list_captured_slots
+from runctl.controller.context import ActiveContext
+from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
+from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
+from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
+from runctl.model.ticks import MIN_TICK, Tick
+from runctl.protocol.leases import CaptureState
+from runctl.protocol.queries import (
+    GetHealth,
+    GetLogLayouts,
+    GetServers,
+    GetSlots,
+    HealthReport,
+    LogLayout,
+    LogLayoutList,
+    ServerState,
+    ServerStatus,
+    ServerStatusList,
+    SlotStatus,
+    SlotStatusList,
+)
+
+
+def add_query_handlers(context: ActiveContext) -> None:
+    context.condition_sources.append(partial(list_cluster_conditions, context))
+    context.router.add(GetHealth, lambda *_: build_health_report(context))
+    context.router.add(
+        GetSlots, lambda *_: SlotStatusList([describe_slot(context, slot) for slot in context.spec.slots])
+    )
+    context.router.add(GetServers, lambda *_: list_servers(context))
+    context.router.add(GetLogLayouts, lambda _, request: list_log_layouts(context, request))
+
+
+def estimate_lag(context: ActiveContext, slot: SlotId) -> tuple[float, float]:
+    """Return the unsaved age and the ring headroom. While a report is overdue, both are assumed to get worse."""
+    report = context.progress.reports.get(slot)
+    if report is None:
+        return 0.0, context.spec.ring_depth_s
+    report_age_s = context.membership.clock.time - context.progress.report_times[slot]
+    if report_age_s > 2 * context.timing.progress_interval_s and context.schedule and context.schedule.windows:
+        return report.unsaved_age_s + report_age_s, max(0.0, report.ring_headroom_s - report_age_s)
+    return report.unsaved_age_s, report.ring_headroom_s
+
+
+def build_health_report(context: ActiveContext) -> HealthReport:
+    spec = context.spec
+    lags = [estimate_lag(context, slot) for slot in spec.slots_by_id]
+    storage_reports = [member.storage_report for member in context.membership.list_members(NodeKind.STORAGE)]
+    return HealthReport(
+        controller_server=context.node.node.server.name,
+        term=context.term,
+        observed_generation=spec.generation,
+        present_tick=context.clock.get_present_tick(),
+        conditions=context.list_conditions(),
+        bytes_per_s=sum(map(context.progress.get_rate, spec.slots_by_id)),
+        max_unsaved_age_s=max((age_s for age_s, _ in lags), default=0.0),
+        min_ring_headroom_s=min((headroom_s for _, headroom_s in lags), default=spec.ring_depth_s),
+        stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
+    )
+
+
+def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
+    slot = spec.slot
+    record, report = context.slot_records.get(slot), context.progress.reports.get(slot)
+    state = get_slot_state(context, slot)
+    owner = None if state is CaptureState.UNOWNED else context.find_owner(slot)
+    chains = record.chains.values() if record else ()
+    nodes = [context.spec.nodes_by_name.get(item.node) for chain in chains for item in chain.open_segment.replicas]
+    unsaved_age_s, ring_headroom_s = estimate_lag(context, slot)
+    return SlotStatus(
+        slot=slot,
+        module=spec.module,
+        epoch=record.epoch if record else Epoch(0),
+        state=state,
+        server=owner.node.server.name if owner else None,
+        process=owner.node.name if owner else None,
+        pid=owner.pid if owner else None,
+        storage_servers=sorted({node.server.name for node in nodes if node}),
+        saved_ticks={stream: context.progress.get_saved_tick(slot, stream) for stream in spec.streams},
+        bytes_per_s={stream.stream: stream.bytes_per_s for stream in report.streams} if report else {},
+        unsaved_age_s=unsaved_age_s,
+        ring_headroom_s=ring_headroom_s,
+    )
+
+
+def list_servers(context: ActiveContext) -> ServerStatusList:
+    live_servers = list_live_servers(context)
+    return ServerStatusList(
+        [describe_server(context, item, item.name in live_servers) for item in context.spec.servers]
+    )
+
+
+def describe_server(context: ActiveContext, server: ServerSpec, is_live: bool) -> ServerStatus:
+    nodes = iterate_server_nodes(server)
+    readouts = [context.membership.members[node.name] for node in nodes if node.kind is NodeKind.READOUT]
+    slot_count = sum(len(list_captured_slots(context, member)) for member in readouts)
+    if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
+        state = ServerState.DOWN
+    elif server.name in context.directives.draining_servers:
+        state = ServerState.DRAINING if slot_count else ServerState.DRAINED
+    else:
+        state = ServerState.PROBATION if context.membership.is_on_probation(server.name) else ServerState.READY
+    return ServerStatus(
+        name=server.name,
+        site=server.site,
+        rack=server.rack,
+        row=server.row,
+        roles=list(server.roles),
+        state=state,
+        slot_capacity=server.slot_capacity,
+        slot_count=slot_count,
+    )
+
+
+def list_log_layouts(context: ActiveContext, request: GetLogLayouts) -> LogLayoutList:
+    """Slots that have left the spec are included, because their data may still be stored."""
+    layouts = []
+    for slot in sorted({*context.spec.slots_by_id, *context.slot_records}) if request.slots is None else request.slots:
+        spec, record = context.spec.slots_by_id.get(slot), context.slot_records.get(slot)
+        for stream in Stream:
+            exists = (spec and stream in spec.streams) or (record and stream in record.chains)
+            if exists and request.stream in (None, stream):
+                layouts.append(build_log_layout(context, slot, stream, request.start_tick, request.end_tick))
+    members = context.membership.list_members(NodeKind.STORAGE)
+    addresses = {member.node.name: member.node.address for member in members}
+    return LogLayoutList(layouts, addresses, [member.node.name for member in members if not member.is_alive])
+
+
+def build_log_layout(
+    context: ActiveContext, slot: SlotId, stream: Stream, start_tick: Tick, end_tick: Tick
+) -> LogLayout:
+    saved_tick = context.progress.get_saved_tick(slot, stream)
+    segments = context.segments.list_values(slot, stream)
+    if (record := context.slot_records.get(slot)) and stream in record.chains:
+        segments.append(replace(record.chains[stream].linked_segment, end_tick=saved_tick))
+    return LogLayout(
+        slot=slot,
+        stream=stream,
+        trimmed_tick=MIN_TICK,
+        saved_tick=saved_tick,
+        segments=[item for item in segments if max(item.start_tick, start_tick) < min(item.end_tick, end_tick)],
+        losses=context.losses.list_losses(slot, stream, start_tick, end_tick),
+    )
