@@ -1,0 +1,180 @@
+"""The control record, and the records of runs, dumps and alerts."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.identifiers import DumpNumber, RunNumber, Stream
+from runctl.model.schedule import Exclusion, Window
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
+
+DEFAULT_RUN_TYPE = "physics"
+
+
+class PartitionState(StrEnum):
+    INITIAL = "initial"
+    CONFIGURING = "configuring"
+    CONFIGURED = "configured"
+    RUNNING = "running"
+    PAUSED = "paused"
+    STOPPING = "stopping"
+
+
+class RunState(StrEnum):
+    RUNNING = "running"
+    PAUSED = "paused"
+    STOPPING = "stopping"
+    STOPPED = "stopped"
+
+
+class DeferredAction(StrEnum):
+    STOP = "stop"
+    PAUSE = "pause"
+
+
+class SlotGroup(Struct, frozen=True):
+    """Slots of one module that have the same streams. A record keeps them, so it outlives the configuration."""
+
+    module: str
+    streams: tuple[Stream, ...]
+    # Range notation, such as "0-149".
+    slots: str
+
+
+class RunSettings(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    run_type: str = DEFAULT_RUN_TYPE
+    is_raw: bool = False
+    duration_s: float | None = None
+    # Whether a timed run is followed by another like it when the queue is empty.
+    rolls_over: bool = True
+    comment: str = ""
+    operator: str = ""
+
+
+class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    number: RunNumber
+    partition: str
+    state: RunState
+    settings: RunSettings
+    start_tick: Tick
+    # MAX_TICK until a stop takes effect. It never changes afterwards.
+    stop_tick: Tick = MAX_TICK
+    pauses: tuple[TickRange, ...] = ()
+    # The command that takes effect when the dump in progress ends.
+    deferred_action: DeferredAction | None = None
+    slot_groups: tuple[SlotGroup, ...]
+    exclusions: tuple[Exclusion, ...] = ()
+    pretrigger_ticks: int
+    config_generation: int
+    software_version: str
+    end_reason: str = ""
+    stopped_by: str = ""
+    # One message for each declared process that failed a transition of this run.
+    process_failures: tuple[str, ...] = ()
+    # No tick is pending, and the record is final.
+    is_settled: bool = False
+
+
+class Alert(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """An accepted alert. The API server that accepts it fixes every field."""
+
+    id: str
+    source: str
+    is_drill: bool = False
+    # The trigger time that the source gave. If `is_clamped`, `start_tick` derives from a nearer one.
+    trigger_tick: Tick
+    is_clamped: bool = False
+    accepted_tick: Tick
+    start_tick: Tick
+    stop_tick: Tick
+
+    def build_window(self) -> Window:
+        return Window(
+            stream=Stream.RAW,
+            start_tick=self.start_tick,
+            stop_tick=self.stop_tick,
+            accepted_tick=self.accepted_tick,
+            is_dump=True,
+        )
+
+
+class AlertRecord(Struct, frozen=True):
+    alert: Alert
+    dump_number: DumpNumber
+
+
+class DumpRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    number: DumpNumber
+    start_tick: Tick
+    stop_tick: Tick
+    is_drill: bool = False
+    # The first alerts; `alert_count` counts all.
+    alerts: tuple[Alert, ...]
+    alert_count: int
+    # They tile [start_tick, stop_tick).
+    windows: tuple[Window, ...]
+    slot_groups: tuple[SlotGroup, ...]
+    exclusions: tuple[Exclusion, ...] = ()
+    # The run type of each module at the first alert, or None outside a run.
+    run_types: dict[str, str | None] = {}
+    cancelled_by: str = ""
+    # The window has ended and can no longer be extended. Ticks may still be pending.
+    is_closed: bool = False
+    is_settled: bool = False
+
+
+CaptureRecord = RunRecord | DumpRecord
+
+
+class ProcessTarget(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The state that a partition's declared processes must reach: initial, configured, running or paused."""
+
+    state: PartitionState = PartitionState.INITIAL
+    run_number: RunNumber | None = None
+
+
+class PartitionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    state: PartitionState = PartitionState.INITIAL
+    # Set while the state is running, paused or stopping.
+    run_number: RunNumber | None = None
+    target: ProcessTarget = ProcessTarget()
+    # `sequence` increases when `target` changes. `finished_sequence` follows when the processes have finished.
+    sequence: int = 0
+    finished_sequence: int = 0
+    # The cause of the latest return from configuring to initial.
+    configure_failure: str = ""
+    queue: tuple[RunSettings, ...] = ()
+
+
+class ControlRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Every transition is one compare-and-swap on this record. An absent key means `ControlRecord()`."""
+
+    schedule_version: int = 0
+    last_run_number: int = 0
+    last_dump_number: int = 0
+    # No later transition has an earlier tick.
+    last_tick: Tick = MIN_TICK
+    partitions: dict[str, PartitionRecord] = {}
+    # The unsettled runs and dumps.
+    runs: dict[RunNumber, RunRecord] = {}
+    dumps: dict[DumpNumber, DumpRecord] = {}
+    exclusions: tuple[Exclusion, ...] = ()
+    # They start when the dump in progress ends.
+    deferred_exclusions: tuple[Exclusion, ...] = ()
+    # The reason for each muted alert source.
+    muted_sources: dict[str, str] = {}
+
+    @property
+    def is_dump_in_progress(self) -> bool:
+        """Whether rollouts and drains must wait. A drill does not count."""
+        return any(not dump.is_drill and not dump.is_closed for dump in self.dumps.values())
+
+    def get_partition(self, name: str) -> PartitionRecord:
+        return self.partitions.get(name) or PartitionRecord()
+
+    def get_current_run(self, partition: str) -> RunRecord | None:
+        number = self.get_partition(partition).run_number
+        return None if number is None else self.runs[number]
+
+    def list_records(self) -> list[CaptureRecord]:
+        return [*self.runs.values(), *self.dumps.values()]

@@ -1,0 +1,132 @@
+"""What a run or dump requests from each slot.
+
+Invariant: every tick that `compute_coverage` gives as requested is requested by `derive_schedule` until the record is
+settled. Both derive from the record's windows and exclusions.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import lru_cache
+
+from msgspec import Struct
+
+from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord, SlotGroup
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.names import parse_slots
+from runctl.model.schedule import Schedule, Window
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import Tick, TickRange, clip_ranges, subtract_ranges
+
+
+class Coverage(Struct, frozen=True):
+    """For one stream of one slot, sorted ranges that together tile the record's [start_tick, stop_tick)."""
+
+    requested: list[TickRange]
+    # `paused` and `excluded` ranges.
+    intended_gaps: list[Gap]
+
+
+def build_slot_groups(slots: Iterable[SlotSpec]) -> tuple[SlotGroup, ...]:
+    members: dict[tuple[str, tuple[Stream, ...]], list[SlotId]] = defaultdict(list)
+    for slot in slots:
+        members[slot.module, slot.streams].append(slot.slot)
+    return tuple(SlotGroup(module, streams, format_slots(ids)) for (module, streams), ids in members.items())
+
+
+@lru_cache(maxsize=1024)
+def get_group_slots(group: SlotGroup) -> frozenset[SlotId]:
+    return frozenset(parse_slots(group.slots))
+
+
+def list_record_slots(record: CaptureRecord, module: str | None = None) -> list[SlotId]:
+    """Return the slots of `record` in order, including excluded ones and ones that have left the configuration."""
+    groups = [group for group in record.slot_groups if module in (None, group.module)]
+    return sorted(slot for group in groups for slot in get_group_slots(group))
+
+
+def list_record_modules(record: CaptureRecord) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(group.module for group in record.slot_groups))
+
+
+def compute_coverage(record: CaptureRecord, slot: SlotId) -> dict[Stream, Coverage]:
+    """Return the coverage of each stream that `record` captures on `slot`. An open run extends to MAX_TICK."""
+    group = next((group for group in record.slot_groups if slot in get_group_slots(group)), None)
+    if group is None:
+        return {}
+    whole = [(record.start_tick, record.stop_tick)]
+    exclusion_ranges = [(item.start_tick, item.stop_tick) for item in record.exclusions if slot in item.slots]
+    included = subtract_ranges(whole, exclusion_ranges)
+    requested = subtract_ranges(included, record.pauses) if isinstance(record, RunRecord) else included
+    gaps = [Gap(*item, GapReason.EXCLUDED) for item in subtract_ranges(whole, included)]
+    gaps += [Gap(*item, GapReason.PAUSED) for item in subtract_ranges(included, requested)]
+    streams = group.streams if len(group.streams) == 1 else _list_requested_streams(record)
+    return dict.fromkeys(streams, Coverage(requested, sorted(gaps)))
+
+
+def group_equivalent_slots(record: CaptureRecord) -> list[tuple[SlotGroup, list[SlotId]]]:
+    """Partition the slots of `record` into classes that have the same module and coverage."""
+    result = []
+    for group in record.slot_groups:
+        classes = [get_group_slots(group)]
+        for item in record.exclusions:
+            classes = [part for slots in classes for part in (slots & item.slots, slots - item.slots) if part]
+        result += [(group, sorted(slots)) for slots in classes]
+    return result
+
+
+def compute_gaps(
+    coverage: Coverage, losses: Iterable[Gap], skipped: Iterable[Gap], saved_tick: Tick, end_tick: Tick
+) -> list[Gap]:
+    """Return the lost and pending parts of `coverage.requested` before `end_tick`.
+
+    `skipped` are `not_requested` records of the log. Where one overlaps requested ticks, the request came too late.
+    """
+    remaining = clip_ranges(coverage.requested, Tick(0), end_tick)
+    gaps: list[Gap] = []
+    for gap in [*losses, *skipped]:
+        if overlap := clip_ranges(remaining, gap.start_tick, gap.end_tick):
+            gaps += [Gap(*item, gap.reason if gap.reason.is_loss else GapReason.ALERT_LATE) for item in overlap]
+            remaining = subtract_ranges(remaining, overlap)
+    return gaps + [Gap(*item, GapReason.PENDING) for item in clip_ranges(remaining, saved_tick, end_tick)]
+
+
+def derive_schedule(control: ControlRecord) -> Schedule:
+    windows = [window for _, run in sorted(control.runs.items()) for window in _build_run_windows(run)]
+    windows += [window for _, dump in sorted(control.dumps.items()) for window in dump.windows]
+    return Schedule(
+        version=control.schedule_version,
+        windows=tuple(windows),
+        exclusions=control.exclusions,
+        last_run_number=control.last_run_number,
+        last_dump_number=control.last_dump_number,
+    )
+
+
+def _list_requested_streams(record: CaptureRecord) -> tuple[Stream, ...]:
+    if isinstance(record, DumpRecord):
+        return (Stream.RAW,)
+    return (Stream.REDUCED, Stream.RAW) if record.settings.is_raw else (Stream.REDUCED,)
+
+
+def _build_run_windows(run: RunRecord) -> list[Window]:
+    """A stream that serves dumps starts early, or its `not_requested` record would block an alert's look-back."""
+    modules = list_record_modules(run)
+    has_lookback = run.settings.is_raw or any(len(group.streams) == 1 for group in run.slot_groups)
+    windows = []
+    for start, stop in subtract_ranges([(run.start_tick, run.stop_tick)], run.pauses):
+        windows.append(
+            Window(stream=Stream.REDUCED, start_tick=start, stop_tick=stop, accepted_tick=start, modules=modules)
+        )
+        if has_lookback:
+            raw_window = Window(
+                stream=Stream.RAW,
+                start_tick=Tick(max(0, start - run.pretrigger_ticks)),
+                stop_tick=stop,
+                accepted_tick=start,
+                modules=modules,
+                is_single_stream_only=not run.settings.is_raw,
+            )
+            windows.append(raw_window)
+    return windows

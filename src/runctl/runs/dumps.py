@@ -1,0 +1,137 @@
+"""Alerts, and the dumps that they start or extend. Nothing here shortens a dump that is not a drill."""
+
+from msgspec.structs import replace
+
+from runctl.model.control import Alert, AlertRecord, DumpRecord
+from runctl.model.identifiers import DumpNumber
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import Tick, ceil_to_grid, floor_to_grid, to_ticks
+from runctl.runs.change import ControlChange
+from runctl.runs.coverage import build_slot_groups, list_record_modules
+from runctl.transport.errors import RefusedError
+
+# An older trigger time is clamped to this age, or to the ring's depth if that is greater.
+MAX_TRIGGER_AGE_S = 60.0
+MAX_LISTED_ALERT_COUNT = 20
+
+
+def build_alert(
+    spec: ClusterSpec, alert_id: str, source: str, trigger_tick: Tick | None, present_tick: Tick, is_drill: bool
+) -> Alert:
+    """`trigger_tick=None` means `present_tick`."""
+    trigger_tick = present_tick if trigger_tick is None else trigger_tick
+    oldest_tick = present_tick - to_ticks(max(MAX_TRIGGER_AGE_S, spec.ring_depth_s))
+    clamped_tick = min(max(trigger_tick, oldest_tick), present_tick)
+    return Alert(
+        id=alert_id,
+        source=source,
+        is_drill=is_drill,
+        trigger_tick=trigger_tick,
+        # The estimate of the present tick lags slightly, so a difference within one grid interval is not flagged.
+        is_clamped=abs(clamped_tick - trigger_tick) > spec.grid_ticks,
+        accepted_tick=present_tick,
+        start_tick=floor_to_grid(max(0, clamped_tick - to_ticks(spec.dump.pretrigger_s)), spec.grid_ticks),
+        stop_tick=ceil_to_grid(present_tick + to_ticks(spec.dump.duration_s), spec.grid_ticks),
+    )
+
+
+def is_duplicate(alert: Alert, recorded: AlertRecord) -> bool:
+    """An earlier acceptance of a recorded ID, which only the agents knew of, must still be recorded."""
+    return recorded.alert.accepted_tick <= alert.accepted_tick
+
+
+def record_alert(change: ControlChange, alert: Alert) -> DumpNumber:
+    """Extend the open dump of the same kind that `alert` overlaps, or else start a dump."""
+    overlapping = [
+        dump
+        for _, dump in sorted(change.control.dumps.items())
+        if dump.is_drill == alert.is_drill
+        and not (dump.is_closed or dump.cancelled_by)
+        and max(dump.start_tick, alert.start_tick) < min(dump.stop_tick, alert.stop_tick)
+    ]
+    dump = _extend_dump(overlapping[-1], alert) if overlapping else _start_dump(change, alert)
+    change.put_record(dump)
+    change.alert_records.append(AlertRecord(alert, dump.number))
+    verb = "extended" if overlapping else "started"
+    message = f"alert {alert.id} {verb} {'drill' if alert.is_drill else 'dump'} {dump.number}"
+    if alert.is_clamped:
+        message += f"; its trigger_tick={alert.trigger_tick} was clamped"
+    change.add_event(f"dump_{verb}", message, actor=alert.source, dump_number=dump.number)
+    return dump.number
+
+
+def cancel_drill(change: ControlChange, number: DumpNumber) -> None:
+    dump = change.control.dumps.get(number)
+    if dump is None or dump.is_closed or dump.cancelled_by:
+        raise RefusedError(f"dump {number} is not in progress; see `runctl get dumps`")
+    if not dump.is_drill:
+        raise RefusedError(f"dump {number} is not a drill, and only a drill can be cancelled")
+    stop_tick = min(dump.stop_tick, change.take_tick(min_tick=dump.start_tick + 1))
+    windows = tuple(
+        replace(window, stop_tick=min(window.stop_tick, stop_tick))
+        for window in dump.windows
+        if window.start_tick < stop_tick
+    )
+    change.put_record(replace(dump, stop_tick=stop_tick, windows=windows, cancelled_by=change.actor))
+    change.add_event("drill_cancelled", f"cancelled drill {number}", dump_number=number)
+
+
+def close_dump(change: ControlChange, number: DumpNumber, is_settled: bool) -> None:
+    dump = change.control.dumps[number]
+    if (dump.is_closed, dump.is_settled) != (True, is_settled):
+        change.put_record(replace(dump, is_closed=True, is_settled=is_settled))
+        outcome = "no pending ticks" if is_settled else f"pending ticks; `runctl get gaps --dump {number}` lists them"
+        kind = "dump_settled" if dump.is_closed else "dump_ended"
+        change.add_event(kind, f"dump {number} has ended with {outcome}", dump_number=number)
+
+
+def mute_source(change: ControlChange, source: str, reason: str) -> None:
+    change.update_control(muted_sources={**change.control.muted_sources, source: reason})
+    change.add_event("source_muted", f"muted the alerts of {source}: {reason}")
+
+
+def unmute_source(change: ControlChange, source: str) -> None:
+    muted_sources = dict(change.control.muted_sources)
+    if muted_sources.pop(source, None) is None:
+        raise RefusedError(f"alert source {source!r} is not muted; muted sources: {', '.join(muted_sources) or 'none'}")
+    change.update_control(muted_sources=muted_sources)
+    change.add_event("source_unmuted", f"unmuted the alerts of {source}")
+
+
+def _start_dump(change: ControlChange, alert: Alert) -> DumpRecord:
+    number = DumpNumber(change.control.last_dump_number + 1)
+    change.update_control(last_dump_number=number)
+    slot_groups = build_slot_groups(change.spec.slots)
+    run_types: dict[str, str | None] = dict.fromkeys(group.module for group in slot_groups)
+    for run in change.control.runs.values():
+        if run.start_tick <= ceil_to_grid(alert.accepted_tick, change.spec.grid_ticks) < run.stop_tick:
+            run_types |= dict.fromkeys(list_record_modules(run), run.settings.run_type)
+    return DumpRecord(
+        number=number,
+        start_tick=alert.start_tick,
+        stop_tick=alert.stop_tick,
+        is_drill=alert.is_drill,
+        alerts=(alert,),
+        alert_count=1,
+        windows=(alert.build_window(),),
+        slot_groups=slot_groups,
+        run_types=run_types,
+    )
+
+
+def _extend_dump(dump: DumpRecord, alert: Alert) -> DumpRecord:
+    windows = list(dump.windows)
+    if alert.start_tick < dump.start_tick:
+        windows.insert(0, replace(alert.build_window(), stop_tick=dump.start_tick))
+    if alert.accepted_tick > dump.stop_tick:
+        windows.append(replace(alert.build_window(), start_tick=dump.stop_tick))
+    elif alert.stop_tick > dump.stop_tick:
+        windows[-1] = replace(windows[-1], stop_tick=alert.stop_tick)
+    return replace(
+        dump,
+        start_tick=windows[0].start_tick,
+        stop_tick=windows[-1].stop_tick,
+        alerts=(*dump.alerts, alert)[:MAX_LISTED_ALERT_COUNT],
+        alert_count=dump.alert_count + 1,
+        windows=tuple(windows),
+    )

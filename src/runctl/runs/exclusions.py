@@ -1,0 +1,82 @@
+"""Excluding slots from runs and dumps, and including them again."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from runctl.model.control import ControlRecord
+from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId
+from runctl.model.schedule import Exclusion
+from runctl.model.ticks import MAX_TICK, Tick
+from runctl.runs.change import ControlChange
+from runctl.transport.errors import RefusedError
+
+# The reason of the exclusion, without an operator, that covers a slot before its addition and after its removal.
+NOT_IN_CONFIGURATION = "not in the configuration"
+MAX_EXCLUSION_COUNT = 500
+
+
+def list_active_exclusions(control: ControlRecord) -> list[Exclusion]:
+    """Return the exclusions that operators have made and not ended."""
+    return [item for item in control.exclusions if item.stop_tick == MAX_TICK and item.operator]
+
+
+def exclude_slots(change: ControlChange, slots: frozenset[SlotId], applies_to_dumps: bool, reason: str) -> None:
+    """Replaces any earlier exclusion of `slots`."""
+    if len(change.control.exclusions) + len(change.control.deferred_exclusions) >= MAX_EXCLUSION_COUNT:
+        raise RefusedError(f"the limit of {MAX_EXCLUSION_COUNT} recent exclusions is reached; exclude slots in groups")
+    exclusion = Exclusion(
+        slots=slots, start_tick=MAX_TICK, applies_to_dumps=applies_to_dumps, operator=change.actor, reason=reason
+    )
+    _cancel_deferred_exclusions(change, slots)
+    if change.must_defer:
+        change.update_control(deferred_exclusions=(*change.control.deferred_exclusions, exclusion))
+    else:
+        begin_exclusion(change, replace(exclusion, start_tick=change.take_tick()))
+    scope = ("runs and dumps" if applies_to_dumps else "runs") + (" after the dump" if change.must_defer else "")
+    message = f"excluded slots {format_slots(slots)} from {scope}: {reason}"
+    change.add_event("slots_excluded", message, slots=tuple(sorted(slots)))
+
+
+def include_slots(change: ControlChange, slots: frozenset[SlotId], reason: str) -> None:
+    exclusions = [*list_active_exclusions(change.control), *change.control.deferred_exclusions]
+    excluded_slots = slots & collect_slots(exclusions)
+    if not excluded_slots:
+        raise RefusedError(f"slots {format_slots(slots)} are not excluded; see `runctl get exclusions`")
+    end_exclusions(change, excluded_slots, change.take_tick())
+    message = f"included slots {format_slots(excluded_slots)}" + (f": {reason}" if reason else "")
+    change.add_event("slots_included", message, slots=tuple(sorted(excluded_slots)))
+
+
+def apply_deferred_exclusions(change: ControlChange) -> None:
+    if change.present_tick is not None and not change.must_defer:
+        for exclusion in change.control.deferred_exclusions:
+            begin_exclusion(change, replace(exclusion, start_tick=change.take_tick(change.get_dump_stop_tick())))
+
+
+def begin_exclusion(change: ControlChange, exclusion: Exclusion) -> None:
+    end_exclusions(change, exclusion.slots, exclusion.start_tick)
+    change.update_control(exclusions=(*change.control.exclusions, exclusion))
+
+
+def end_exclusions(change: ControlChange, slots: frozenset[SlotId], stop_tick: Tick) -> None:
+    """End the open and deferred exclusions of `slots`. An exclusion that also lists other slots is split."""
+    parts: list[Exclusion] = []
+    for item in change.control.exclusions:
+        if item.stop_tick == MAX_TICK:
+            parts.append(replace(item, slots=item.slots & slots, stop_tick=stop_tick))
+            parts.append(replace(item, slots=item.slots - slots))
+        else:
+            parts.append(item)
+    change.update_control(exclusions=tuple(item for item in parts if item.slots and item.start_tick < item.stop_tick))
+    _cancel_deferred_exclusions(change, slots)
+
+
+def collect_slots(exclusions: Iterable[Exclusion]) -> frozenset[SlotId]:
+    return frozenset(slot for exclusion in exclusions for slot in exclusion.slots)
+
+
+def _cancel_deferred_exclusions(change: ControlChange, slots: frozenset[SlotId]) -> None:
+    remaining = (replace(item, slots=item.slots - slots) for item in change.control.deferred_exclusions)
+    change.update_control(deferred_exclusions=tuple(item for item in remaining if item.slots))

@@ -1,0 +1,105 @@
+"""What `apply` does to the control record, so that every tick of every run and dump stays accounted for."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from runctl.model.control import RunRecord
+from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.schedule import Exclusion
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.runs.change import ControlChange
+from runctl.runs.coverage import build_slot_groups, compute_coverage, list_record_slots
+from runctl.runs.exclusions import NOT_IN_CONFIGURATION, begin_exclusion, collect_slots, end_exclusions
+from runctl.runs.transitions import find_partition, scrap_partition
+from runctl.transport.errors import RefusedError
+
+SavedTicks = Mapping[SlotId, Mapping[Stream, Tick]]
+
+
+def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks: SavedTicks) -> None:
+    """Adapt the control record to `change.spec`. `saved_ticks` is read only for removed slots.
+
+    Commit the change with the new spec even if it is empty: its compare orders `apply` against starts and alerts.
+    """
+    old_slots, new_slots = old_spec.slots_by_id, change.spec.slots_by_id
+    _change_partitions(change, old_spec)
+    if removed := frozenset(old_slots.keys() - new_slots.keys()):
+        _remove_slots(change, removed, saved_ticks)
+    if added := frozenset(new_slots.keys() - old_slots.keys()):
+        _add_slots(change, added)
+    altered = frozenset(
+        slot
+        for slot, new in new_slots.items()
+        if (old := old_slots.get(slot)) and (old.module, set(old.streams)) != (new.module, set(new.streams))
+    )
+    if altered:
+        _check_slots_idle(change, altered)
+
+
+def _change_partitions(change: ControlChange, old_spec: ClusterSpec) -> None:
+    old_modules = {partition.name: set(partition.modules) for partition in old_spec.partitions}
+    new_modules = {partition.name: set(partition.modules) for partition in change.spec.partitions}
+    kept_modules = {slot.module for slot in old_spec.slots} & {slot.module for slot in change.spec.slots}
+    for name, modules in old_modules.items():
+        moved_modules = (modules ^ new_modules.get(name, set())) & kept_modules
+        if name in new_modules and not moved_modules:
+            continue
+        if run := change.control.get_current_run(name):
+            action = f"move modules {', '.join(sorted(moved_modules))}" if name in new_modules else "remove it"
+            raise RefusedError(f"run {run.number} is {run.state} in partition {name}; stop the run before you {action}")
+        scrap_partition(change, name)
+        if name not in new_modules:
+            change.update_partition(name, queue=())
+
+
+def _remove_slots(change: ControlChange, slots: frozenset[SlotId], saved_ticks: SavedTicks) -> None:
+    unsaved_slots = {
+        slot
+        for record in change.control.list_records()
+        for slot in slots
+        for stream, coverage in compute_coverage(record, slot).items()
+        if coverage.requested and saved_ticks.get(slot, {}).get(stream, MIN_TICK) < coverage.requested[-1][1]
+    }
+    if unsaved_slots:
+        listed = format_slots(unsaved_slots)
+        raise RefusedError(
+            f"cannot remove slots {listed}: a run or dump requests ticks from them that are not saved yet; "
+            f"use `runctl exclude {listed}`, wait for any dump to end, and apply again"
+        )
+    start_tick = change.control.last_tick if change.present_tick is None else change.take_tick()
+    begin_exclusion(change, Exclusion(slots=slots, start_tick=start_tick, reason=NOT_IN_CONFIGURATION))
+
+
+def _add_slots(change: ControlChange, slots: frozenset[SlotId]) -> None:
+    is_tick_needed = change.present_tick is not None or change.control.list_records()
+    tick = change.take_tick() if is_tick_needed else change.control.last_tick
+    # A slot that was removed earlier has been excluded since its removal.
+    new_slots = slots - collect_slots(item for item in change.control.exclusions if item.stop_tick == MAX_TICK)
+    end_exclusions(change, slots, tick)
+    if new_slots:
+        exclusion = Exclusion(slots=new_slots, start_tick=MIN_TICK, stop_tick=tick, reason=NOT_IN_CONFIGURATION)
+        change.update_control(exclusions=(*change.control.exclusions, exclusion))
+    for record in change.control.list_records():
+        if record.stop_tick > tick:
+            specs = [change.spec.slots_by_id[slot] for slot in sorted(slots.difference(list_record_slots(record)))]
+            if isinstance(record, RunRecord):
+                modules = find_partition(change.spec, record.partition).modules
+                specs = [slot for slot in specs if slot.module in modules]
+            change.put_record(replace(record, slot_groups=record.slot_groups + build_slot_groups(specs)))
+
+
+def _check_slots_idle(change: ControlChange, slots: frozenset[SlotId]) -> None:
+    """Refuse a change of module or streams while a record covers the old or the new module of `slots`."""
+    new_modules = {change.spec.slots_by_id[slot].module for slot in slots}
+    new_partitions = {item.name for item in change.spec.partitions if new_modules.intersection(item.modules)}
+    for record in change.control.list_records():
+        is_run = isinstance(record, RunRecord)
+        is_target = not isinstance(record, RunRecord) or record.partition in new_partitions
+        if is_target or slots.intersection(list_record_slots(record)):
+            raise RefusedError(
+                f"cannot change the module or streams of slots {format_slots(slots)} during "
+                f"{'run' if is_run else 'dump'} {record.number}; apply again when it has ended with no pending ticks"
+            )

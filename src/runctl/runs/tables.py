@@ -1,0 +1,18 @@
+"""The etcd tables of run control."""
+
+import hashlib
+
+from runctl.etcd.keys import HISTORY_PREFIX, STATE_PREFIX, Table
+from runctl.model.control import AlertRecord, ControlRecord, DumpRecord, RunRecord
+
+CONTROL = Table(STATE_PREFIX + "control", ControlRecord)
+# Keyed by number. They are written with every change, so they hold open runs and dumps too.
+RUNS = Table(HISTORY_PREFIX + "runs/", RunRecord)
+DUMPS = Table(HISTORY_PREFIX + "dumps/", DumpRecord)
+# Keyed by a digest of the alert's ID.
+ALERTS = Table(HISTORY_PREFIX + "alerts/", AlertRecord)
+
+
+def build_alert_key(alert_id: str, is_drill: bool) -> str:
+    """Drills have their own keys, so that a drill never suppresses a real alert with the same ID."""
+    return ALERTS.build_key("drill" if is_drill else "real", hashlib.sha256(alert_id.encode()).hexdigest()[:32])

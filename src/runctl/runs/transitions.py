@@ -1,0 +1,285 @@
+"""The state machine of a partition and its runs."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from runctl import __version__
+from runctl.model.control import DeferredAction, PartitionState, ProcessTarget, RunRecord, RunSettings, RunState
+from runctl.model.health import Condition, Health
+from runctl.model.identifiers import RunNumber
+from runctl.model.names import describe_unknown_name
+from runctl.model.spec import ClusterSpec, PartitionSpec
+from runctl.model.ticks import MAX_TICK, Tick, ceil_to_grid, clip_ranges, to_ticks
+from runctl.runs.change import ControlChange
+from runctl.runs.coverage import build_slot_groups
+from runctl.transport.errors import RefusedError
+
+# These bound the size of the control record.
+MAX_UNSETTLED_RUN_COUNT = 100
+MAX_QUEUE_LENGTH = 50
+NOT_CONFIGURED = "not_configured"
+
+
+def find_partition(spec: ClusterSpec, name: str | None) -> PartitionSpec:
+    """`name` may be None if there is one partition."""
+    partitions = {partition.name: partition for partition in spec.partitions}
+    if name is None:
+        if len(partitions) != 1:
+            raise RefusedError(f"--partition is required; expected one of: {', '.join(partitions)}", "bad_input")
+        return spec.partitions[0]
+    if name not in partitions:
+        raise RefusedError(describe_unknown_name("partition", name, partitions), "not_found")
+    return partitions[name]
+
+
+def describe_degradation(partition: PartitionSpec, conditions: Sequence[Condition]) -> str:
+    """Return why health forbids a new run in `partition`, or an empty string."""
+    causes = [
+        f"{condition.cause} ({condition.remedy})"
+        for condition in conditions
+        if condition.health is Health.DEGRADED and condition.affects_partition(partition)
+    ]
+    return f"partition {partition.name} is degraded: {'; '.join(causes)}" if causes else ""
+
+
+def configure_partition(change: ControlChange, name: str) -> None:
+    _check_no_run(change, name, "configure")
+    if change.control.get_partition(name).state is PartitionState.INITIAL:
+        target = ProcessTarget(state=PartitionState.CONFIGURED)
+        change.update_partition(name, target, state=PartitionState.CONFIGURING, configure_failure="")
+        change.add_event("partition_configuring", f"configuring partition {name}")
+
+
+def finish_configuring(change: ControlChange, name: str, failures: Sequence[str]) -> None:
+    """`failures` has one message for each required process that did not become ready."""
+    if failures:
+        cause = "; ".join(failures)
+        change.update_partition(name, ProcessTarget(), state=PartitionState.INITIAL, configure_failure=cause)
+        change.add_event("configure_failed", f"partition {name} returned to initial: {cause}")
+    else:
+        change.update_partition(name, state=PartitionState.CONFIGURED)
+
+
+def scrap_partition(change: ControlChange, name: str) -> None:
+    _check_no_run(change, name, "scrap")
+    if change.control.get_partition(name).state is not PartitionState.INITIAL:
+        change.update_partition(name, ProcessTarget(), state=PartitionState.INITIAL)
+        change.add_event("partition_scrapped", f"scrapped partition {name}")
+
+
+def start_run(
+    change: ControlChange, name: str, settings: RunSettings | None, conditions: Sequence[Condition]
+) -> RunNumber:
+    """With `settings=None`, start the first run of the queue."""
+    _check_no_run(change, name, "start a run")
+    _check_new_run_allowed(change, name, conditions)
+    settings = settings or _pop_queue(change, name)
+    if settings is None:
+        raise RefusedError(f"the queue of partition {name} is empty; add a run with `runctl queue add`")
+    partition = change.control.get_partition(name)
+    if partition.state is not PartitionState.CONFIGURED:
+        cause = partition.configure_failure or f"its state is {partition.state}; repeat the command"
+        raise RefusedError(f"cannot start a run: partition {name} is not configured: {cause}", NOT_CONFIGURED)
+    return _open_run(change, name, settings, change.take_tick())
+
+
+def stop_run(change: ControlChange, name: str, expected_number: int | None) -> RunNumber:
+    """A run that is already stopping is left as it is."""
+    run = _get_expected_run(change, name, expected_number, "stop")
+    if run.state is not RunState.STOPPING:
+        _request_stop(change, run, "stop", None)
+    return run.number
+
+
+def start_next_run(
+    change: ControlChange, name: str, expected_number: int | None, conditions: Sequence[Condition]
+) -> RunNumber:
+    run = _get_expected_run(change, name, expected_number, "roll over")
+    if run.state is RunState.STOPPING:
+        raise RefusedError(
+            f"cannot roll over: run {run.number} is stopping; use `runctl run start` when it has stopped"
+        )
+    _check_new_run_allowed(change, name, conditions)
+    settings = _pop_queue(change, name) or replace(run.settings, operator=change.actor)
+    return _roll_over_run(change, run, settings, "next", None)
+
+
+def pause_run(change: ControlChange, name: str, expected_number: int | None) -> RunNumber:
+    run = _get_expected_run(change, name, expected_number, "pause")
+    if run.state is not RunState.RUNNING:
+        raise RefusedError(f"cannot pause: run {run.number} is already {run.state}")
+    if not change.must_defer:
+        _begin_pause(change, run, change.take_tick())
+    elif run.deferred_action is None:
+        change.put_record(replace(run, deferred_action=DeferredAction.PAUSE))
+        change.add_event("pause_deferred", f"run {run.number} pauses when the dump ends", run_number=run.number)
+    return run.number
+
+
+def resume_run(change: ControlChange, name: str, expected_number: int | None) -> RunNumber:
+    """Also cancels a deferred pause."""
+    run = _get_expected_run(change, name, expected_number, "resume")
+    if run.deferred_action is DeferredAction.PAUSE:
+        change.put_record(replace(run, deferred_action=None))
+    elif run.state is RunState.PAUSED:
+        pauses = tuple(clip_ranges(run.pauses, run.start_tick, change.take_tick()))
+        _put_current_run(change, replace(run, state=RunState.RUNNING, pauses=pauses))
+    else:
+        raise RefusedError(f"cannot resume: run {run.number} is {run.state}, not paused")
+    change.add_event("run_resumed", f"resumed run {run.number}", run_number=run.number)
+    return run.number
+
+
+def enqueue_run(change: ControlChange, name: str, settings: RunSettings) -> None:
+    queue = change.control.get_partition(name).queue
+    if len(queue) >= MAX_QUEUE_LENGTH:
+        raise RefusedError(f"the queue of partition {name} has reached the limit of {MAX_QUEUE_LENGTH} runs")
+    change.update_partition(name, queue=(*queue, settings))
+    change.add_event("run_queued", f"queued a {settings.run_type} run of {settings.duration_s} s in partition {name}")
+
+
+def clear_queue(change: ControlChange, name: str) -> None:
+    if change.control.get_partition(name).queue:
+        change.update_partition(name, queue=())
+        change.add_event("queue_cleared", f"cleared the run queue of partition {name}")
+
+
+def compute_due_tick(run: RunRecord, grid_ticks: int) -> Tick:
+    """Return the tick at which the duration of `run` ends, or MAX_TICK if it has none or is stopping."""
+    if run.settings.duration_s is None or run.state not in (RunState.RUNNING, RunState.PAUSED):
+        return MAX_TICK
+    return ceil_to_grid(run.start_tick + to_ticks(run.settings.duration_s), grid_ticks)
+
+
+def apply_due_transitions(change: ControlChange, name: str, conditions: Sequence[Condition]) -> None:
+    """Apply a deferred command whose dump has ended, or end a timed run."""
+    run = change.control.get_current_run(name)
+    if run is None or change.present_tick is None:
+        return
+    if run.deferred_action:
+        if change.must_defer:
+            return
+        if run.deferred_action is DeferredAction.STOP:
+            _end_run(change, run, change.get_dump_stop_tick())
+        else:
+            _begin_pause(change, run, change.take_tick(change.get_dump_stop_tick()))
+        return
+    due_tick = compute_due_tick(run, change.spec.grid_ticks)
+    if change.present_tick < due_tick:
+        return
+    if not run.settings.rolls_over and not change.control.get_partition(name).queue:
+        _request_stop(change, run, "duration", due_tick)
+    # A rollover would undo an operator's pause, so it waits for the resume.
+    elif run.state is RunState.RUNNING and not _describe_new_run_refusal(change, name, conditions):
+        _roll_over_run(change, run, _pop_queue(change, name) or run.settings, "duration", due_tick)
+
+
+def close_run(change: ControlChange, number: RunNumber, is_settled: bool) -> None:
+    """Finish the stop of run `number`. Unless `is_settled`, its windows stay in the schedule."""
+    run = change.control.runs[number]
+    change.put_record(replace(run, state=RunState.STOPPED, is_settled=is_settled))
+    if change.control.get_partition(run.partition).run_number == number:
+        change.update_partition(run.partition, state=PartitionState.CONFIGURED, run_number=None)
+    if run.state is not RunState.STOPPED:
+        suffix = "" if is_settled else f" with pending ticks; `runctl get gaps --run {number}` lists them"
+        change.add_event("run_stopped", f"run {number} stopped{suffix}", run_number=number)
+    elif is_settled:
+        change.add_event("run_settled", f"run {number} has no pending ticks any more", run_number=number)
+
+
+def _check_no_run(change: ControlChange, name: str, action: str) -> None:
+    if run := change.control.get_current_run(name):
+        remedy = "wait until it has stopped" if run.state is RunState.STOPPING else "stop it first"
+        raise RefusedError(
+            f"cannot {action}: run {run.number}, started by {run.settings.operator}, is {run.state} "
+            f"in partition {name}; {remedy}"
+        )
+
+
+def _describe_new_run_refusal(change: ControlChange, name: str, conditions: Sequence[Condition]) -> str:
+    if len(change.control.runs) >= MAX_UNSETTLED_RUN_COUNT:
+        return f"{len(change.control.runs)} runs have pending ticks; restore their storage or use `runctl declare-lost`"
+    return describe_degradation(find_partition(change.spec, name), conditions)
+
+
+def _check_new_run_allowed(change: ControlChange, name: str, conditions: Sequence[Condition]) -> None:
+    if cause := _describe_new_run_refusal(change, name, conditions):
+        raise RefusedError(f"cannot start a run: {cause}")
+
+
+def _get_expected_run(change: ControlChange, name: str, expected_number: int | None, action: str) -> RunRecord:
+    run = change.control.get_current_run(name)
+    if run is not None and expected_number in (None, run.number):
+        return run
+    subject = "" if expected_number is None else f" run {expected_number}"
+    cause = f"the current run of partition {name} is {run.number}" if run else f"partition {name} has no open run"
+    raise RefusedError(f"cannot {action}{subject}: {cause}; see `runctl get runs`")
+
+
+def _pop_queue(change: ControlChange, name: str) -> RunSettings | None:
+    queue = change.control.get_partition(name).queue
+    if not queue:
+        return None
+    change.update_partition(name, queue=queue[1:])
+    return queue[0]
+
+
+def _put_current_run(change: ControlChange, run: RunRecord) -> None:
+    state = PartitionState(run.state)
+    change.put_record(run)
+    target = ProcessTarget(state=state, run_number=run.number)
+    change.update_partition(run.partition, target, state=state, run_number=run.number)
+
+
+def _open_run(change: ControlChange, name: str, settings: RunSettings, start_tick: Tick) -> RunNumber:
+    spec = change.spec
+    modules = find_partition(spec, name).modules
+    run = RunRecord(
+        number=RunNumber(change.control.last_run_number + 1),
+        partition=name,
+        state=RunState.RUNNING,
+        settings=settings,
+        start_tick=start_tick,
+        slot_groups=build_slot_groups(slot for slot in spec.slots if slot.module in modules),
+        pretrigger_ticks=ceil_to_grid(to_ticks(spec.dump.pretrigger_s), spec.grid_ticks) + spec.grid_ticks,
+        config_generation=spec.generation,
+        software_version=__version__,
+    )
+    change.update_control(last_run_number=run.number)
+    _put_current_run(change, run)
+    message = f"started {settings.run_type} run {run.number} in partition {name} at tick {start_tick}"
+    change.add_event("run_started", message, run_number=run.number)
+    return run.number
+
+
+def _begin_pause(change: ControlChange, run: RunRecord, tick: Tick) -> None:
+    pauses = (*run.pauses, (tick, MAX_TICK))
+    _put_current_run(change, replace(run, state=RunState.PAUSED, pauses=pauses, deferred_action=None))
+    change.add_event("run_paused", f"paused run {run.number} at tick {tick}", run_number=run.number)
+
+
+def _request_stop(change: ControlChange, run: RunRecord, end_reason: str, due_tick: Tick | None) -> None:
+    run = replace(run, state=RunState.STOPPING, end_reason=end_reason, stopped_by=change.actor)
+    change.update_partition(run.partition, state=PartitionState.STOPPING)
+    if change.must_defer:
+        change.put_record(replace(run, deferred_action=DeferredAction.STOP))
+        change.add_event("stop_deferred", f"run {run.number} stops when the dump ends", run_number=run.number)
+    else:
+        _end_run(change, run, due_tick)
+
+
+def _end_run(change: ControlChange, run: RunRecord, due_tick: Tick | None) -> Tick:
+    stop_tick = change.take_tick(due_tick, min_tick=run.start_tick + 1)
+    pauses = tuple(clip_ranges(run.pauses, run.start_tick, stop_tick))
+    change.put_record(replace(run, state=RunState.STOPPING, stop_tick=stop_tick, pauses=pauses, deferred_action=None))
+    change.update_partition(run.partition, ProcessTarget(state=PartitionState.CONFIGURED))
+    change.add_event("run_stopping", f"run {run.number} ends at tick {stop_tick}", run_number=run.number)
+    return stop_tick
+
+
+def _roll_over_run(
+    change: ControlChange, run: RunRecord, settings: RunSettings, end_reason: str, due_tick: Tick | None
+) -> RunNumber:
+    stop_tick = _end_run(change, replace(run, end_reason=end_reason, stopped_by=change.actor), due_tick)
+    return _open_run(change, run.partition, settings, stop_tick)
