@@ -60,6 +60,13 @@ def generate_credentials(directory: Path, spec: ClusterSpec) -> None:
     _issue_identities(directory, _read_authority(directory), spec)
 
 
+def read_keys(path: Path) -> list[bytes]:
+    content = path.read_bytes()
+    if not content or len(content) % KEY_SIZE:
+        raise CredentialsError(f"{path} has {len(content)} bytes; expected one or more keys of {KEY_SIZE} bytes")
+    return [content[offset : offset + KEY_SIZE] for offset in range(0, len(content), KEY_SIZE)]
+
+
 def read_expert_token(directory: Path) -> str:
     return (directory / EXPERT_TOKEN_FILE).read_text().strip()
 

@@ -1,0 +1,1 @@
+"""The synthetic front-end: a stand-in for the detector hardware, with its own ledger."""

@@ -1,0 +1,33 @@
+"""The generators' detector clock: the monotonic clock plus an offset that is fixed once per boot of the machine."""
+
+import fcntl
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from runctl.model.ticks import TICKS_PER_SECOND, Tick, to_seconds
+
+NANOSECONDS_PER_TICK = 10**9 // TICKS_PER_SECOND
+
+
+class GeneratorClock(NamedTuple):
+    offset_ticks: int
+
+    def get_present_tick(self) -> Tick:
+        return Tick(time.monotonic_ns() // NANOSECONDS_PER_TICK + self.offset_ticks)
+
+    def to_monotonic_time(self, tick: int) -> float:
+        return to_seconds(tick - self.offset_ticks)
+
+
+def open_clock(directory: Path) -> GeneratorClock:
+    """Return the clock that all users of `directory` share. Only the first one reads the wall clock."""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    with (directory / f"clock-{boot_id}").open("a+") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        file.seek(0)
+        if text := file.read():
+            return GeneratorClock(int(text))
+        offset_ticks = (time.time_ns() - time.monotonic_ns()) // NANOSECONDS_PER_TICK
+        file.write(str(offset_ticks))
+        return GeneratorClock(offset_ticks)

@@ -1,0 +1,84 @@
+"""One front-end process, which serves the rings of many slots."""
+
+import asyncio
+import gc
+from pathlib import Path
+
+import uvloop
+
+from runctl.model.chunks import Chunk, build_gap_chunk
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.ticks import Tick, floor_to_grid
+from runctl.node.credentials import FRONTEND_KEY_FILE, read_keys
+from runctl.protocol.frontend import ReadRings, RingData, RingRead
+from runctl.sim.frontend.clock import open_clock
+from runctl.sim.frontend.generator import StreamGenerator
+from runctl.sim.frontend.ledger import Seek, SessionWriter
+from runctl.sim.frontend.settings import FrontendPlan, StreamKey, index_traffic, read_plan
+from runctl.transport.connection import Router
+from runctl.transport.frames import MAX_FRAME_BYTES
+from runctl.transport.tcp import TcpNetwork
+
+# Reads after this many bytes of a reply get no chunks, so the reply always fits in a frame.
+MAX_REPLY_BYTES = MAX_FRAME_BYTES // 2
+LEDGER_INTERVAL_S = 0.1
+
+
+class Rings:
+    """The rings advance with the clock, whether or not anything reads them."""
+
+    def __init__(self, plan: FrontendPlan, session: SessionWriter) -> None:
+        self._plan = plan
+        self._session = session
+        self._generators = {key: StreamGenerator(traffic) for key, traffic in index_traffic([plan]).items()}
+        self._served_ticks: dict[StreamKey, Tick] = {}
+
+    def read_rings(self, reads: list[RingRead], present_tick: Tick) -> RingData:
+        newest_tick = floor_to_grid(present_tick, self._plan.grid_ticks)
+        oldest_tick = Tick(newest_tick - self._plan.ring_depth_ticks)
+        self._session.record_production(newest_tick)
+        results: list[list[Chunk] | None] = []
+        free_bytes = MAX_REPLY_BYTES
+        for read in reads:
+            chunks = self._read_ring(read, oldest_tick, newest_tick, free_bytes)
+            results.append(chunks)
+            for chunk in chunks or ():
+                free_bytes -= len(chunk.data.view)
+        return RingData(present_tick, oldest_tick, newest_tick, results)
+
+    def _read_ring(self, read: RingRead, oldest_tick: Tick, newest_tick: Tick, free_bytes: int) -> list[Chunk] | None:
+        key = read.slot, read.stream
+        generator = self._generators.get(key)
+        if generator is None:
+            return None
+        start_tick, end_tick = max(read.start_tick, oldest_tick), min(read.end_tick, newest_tick)
+        if start_tick >= end_tick or free_bytes <= 0:
+            return []
+        boot_tick = self._session.start_tick
+        chunks = generator.build_chunks(max(start_tick, boot_tick), end_tick, min(read.max_bytes, free_bytes))
+        if chunks:
+            served_tick, readable_tick = chunks[0].start_tick, max(oldest_tick, boot_tick)
+            if served_tick != self._served_ticks.get(key) or served_tick == readable_tick:
+                self._session.record_seek(Seek(read.slot, read.stream.code, served_tick, readable_tick))
+            self._served_ticks[key] = chunks[-1].end_tick
+        if start_tick < boot_tick:
+            chunks.insert(0, build_gap_chunk(Gap(start_tick, min(end_tick, boot_tick), GapReason.FRONTEND_DOWN)))
+        return chunks
+
+
+async def serve_frontend(frontend_directory: Path, credentials_directory: Path) -> None:
+    plan = read_plan(frontend_directory)
+    clock = open_clock(frontend_directory.parent)
+    router = Router()
+    # A process that cannot bind must leave no session in the ledger.
+    await TcpNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE)).listen(plan.address, router)
+    rings = Rings(plan, SessionWriter(frontend_directory, floor_to_grid(clock.get_present_tick(), plan.grid_ticks)))
+    router.add(ReadRings, lambda _, request: rings.read_rings(request.reads, clock.get_present_tick()))
+    gc.freeze()
+    while True:
+        rings.read_rings([], clock.get_present_tick())
+        await asyncio.sleep(LEDGER_INTERVAL_S)
+
+
+def run_frontend(frontend_directory: Path, credentials_directory: Path) -> None:
+    uvloop.run(serve_frontend(frontend_directory, credentials_directory))

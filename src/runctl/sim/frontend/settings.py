@@ -1,0 +1,155 @@
+"""The `simulation` section of a configuration file, and the plan that each front-end process follows."""
+
+from collections import defaultdict
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from runctl.model.identifiers import Address, SlotId, Stream
+from runctl.model.names import parse_slots
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import ceil_to_grid, to_ticks
+from runctl.node.files import write_file_atomically
+from runctl.sim.frontend.clock import open_clock
+
+PLAN_FILE = "plan.json"
+
+Rate = Annotated[float, Meta(ge=0, le=1e11)]
+Duration = Annotated[float, Meta(gt=0, le=86400)]
+StreamKey = tuple[SlotId, Stream]
+
+
+class TrafficError(ValueError):
+    """The `simulation` section is invalid, or contradicts an existing ledger."""
+
+
+class Burst(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Once in each `interval_s`, at a random time, the rate is `factor` times the base rate for `duration_s`."""
+
+    factor: Annotated[float, Meta(ge=1, le=1000)]
+    duration_s: Duration
+    interval_s: Duration
+
+    def __post_init__(self) -> None:
+        if self.duration_s >= self.interval_s:
+            raise ValueError(f"duration_s={self.duration_s} must be less than interval_s={self.interval_s}")
+
+
+class TrafficClass(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Rates are means per slot, bursts included."""
+
+    name: str
+    # None means every slot that no other class lists.
+    slots: str | int | None = None
+    reduced_bytes_per_s: Rate = 0.0
+    raw_bytes_per_s: Rate = 0.0
+    burst: Burst | None = None
+
+
+class TrafficSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    seed: Annotated[int, Meta(ge=0, lt=2**63 - 1)] = 0
+    max_fragment_bytes: Annotated[int, Meta(ge=4096, le=16 * 2**20)] = 2**20
+    traffic_classes: tuple[TrafficClass, ...] = ()
+
+
+class StreamTraffic(Struct, frozen=True, kw_only=True):
+    """Determines every byte that one stream carries at any tick."""
+
+    slot: SlotId
+    stream: Stream
+    seed: int
+    grid_ticks: int
+    bytes_per_s: float
+    burst: Burst | None = None
+    max_fragment_bytes: int = 2**20
+
+
+class FrontendPlan(Struct, frozen=True, kw_only=True):
+    address: Address
+    grid_ticks: int
+    ring_depth_ticks: int
+    streams: tuple[StreamTraffic, ...]
+
+
+def parse_traffic_settings(section: object) -> TrafficSettings:
+    try:
+        return msgspec.convert({} if section is None else section, TrafficSettings, strict=False)
+    except msgspec.ValidationError as error:
+        raise TrafficError(f"invalid simulation section: {str(error).replace('`$', '`simulation')}") from error
+
+
+def assign_traffic_classes(spec: ClusterSpec, settings: TrafficSettings) -> dict[SlotId, TrafficClass]:
+    default_classes = [traffic_class for traffic_class in settings.traffic_classes if traffic_class.slots is None]
+    if len(default_classes) > 1:
+        raise TrafficError(f"only one traffic class may omit slots, but {default_classes[1].name!r} is a second one")
+    classes: dict[SlotId, TrafficClass] = {}
+    for traffic_class in settings.traffic_classes:
+        try:
+            slots = [] if traffic_class.slots is None else parse_slots(str(traffic_class.slots))
+        except ValueError as error:
+            raise TrafficError(f"traffic class {traffic_class.name!r}: {error}") from error
+        for slot in slots:
+            if classes.setdefault(slot, traffic_class) is not traffic_class:
+                raise TrafficError(
+                    f"slot {slot} is in traffic classes {classes[slot].name!r} and {traffic_class.name!r}"
+                )
+    return {slot: default for default in default_classes for slot in spec.slots_by_id} | classes
+
+
+def build_frontend_plans(spec: ClusterSpec, settings: TrafficSettings) -> list[FrontendPlan]:
+    """Return one plan per front-end address. A slot that is in no traffic class carries its declared rates."""
+    classes = assign_traffic_classes(spec, settings)
+    streams: dict[Address, list[StreamTraffic]] = defaultdict(list)
+    for slot in spec.slots:
+        traffic_class = classes.get(slot.slot)
+        rates = traffic_class or slot
+        streams[slot.frontend] += (
+            StreamTraffic(
+                slot=slot.slot,
+                stream=stream,
+                seed=settings.seed,
+                grid_ticks=spec.grid_ticks,
+                bytes_per_s=rates.raw_bytes_per_s if stream is Stream.RAW else rates.reduced_bytes_per_s,
+                burst=traffic_class.burst if traffic_class else None,
+                max_fragment_bytes=settings.max_fragment_bytes,
+            )
+            for stream in slot.streams
+        )
+    depth_ticks = ceil_to_grid(to_ticks(spec.ring_depth_s), spec.grid_ticks)
+    return [
+        FrontendPlan(address=address, grid_ticks=spec.grid_ticks, ring_depth_ticks=depth_ticks, streams=tuple(traffic))
+        for address, traffic in streams.items()
+    ]
+
+
+def index_traffic(plans: list[FrontendPlan]) -> dict[StreamKey, StreamTraffic]:
+    return {(traffic.slot, traffic.stream): traffic for plan in plans for traffic in plan.streams}
+
+
+def read_plan(frontend_directory: Path) -> FrontendPlan:
+    return msgspec.json.decode((frontend_directory / PLAN_FILE).read_bytes(), type=FrontendPlan)
+
+
+def prepare_frontends(spec: ClusterSpec, settings: TrafficSettings, directory: Path) -> dict[Address, Path]:
+    """Create the shared clock and one directory per front-end under `directory`. A second call may add slots."""
+    return write_plans(build_frontend_plans(spec, settings), directory)
+
+
+def write_plans(plans: list[FrontendPlan], directory: Path) -> dict[Address, Path]:
+    previous_traffic = index_traffic([read_plan(path.parent) for path in directory.glob(f"*/{PLAN_FILE}")])
+    for key, traffic in index_traffic(plans).items():
+        if previous_traffic.get(key, traffic) != traffic:
+            raise TrafficError(
+                f"the traffic of slot {traffic.slot} differs from the one recorded in {directory}, which would "
+                "invalidate the audit; restore the seed and rates, or start a new cluster in a new directory"
+            )
+    frontend_directories = {}
+    for plan in plans:
+        frontend_directory = directory / f"frontend-{plan.address.host}-{plan.address.port}"
+        frontend_directory.mkdir(parents=True, exist_ok=True)
+        open_clock(directory)
+        write_file_atomically(frontend_directory / PLAN_FILE, msgspec.json.encode(plan))
+        frontend_directories[plan.address] = frontend_directory
+    return frontend_directories
