@@ -1,0 +1,63 @@
+"""The service on real files, and the offline reader."""
+
+import errno
+import os
+from contextlib import closing
+
+import pytest
+
+from runctl.protocol.storage import AppendResult
+from runctl.storage.file_disk import STAGING_BYTES, FileDisk
+from runctl.storage.offline import iterate_stored_chunks, list_log_files
+from tests.support.storage_node import build_chunk, build_fragments, run_in_loop, start_storage
+
+
+@pytest.fixture
+def disk(tmp_path):
+    with closing(FileDisk(tmp_path / "log")) as file_disk:
+        yield file_disk
+
+
+def raise_enospc(*arguments):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+@run_in_loop
+async def test_commits_of_any_size_are_read_back_online_and_offline(disk, tmp_path):
+    sizes = [0, 1, 4096, 2 * STAGING_BYTES + 12_345, 77]
+    chunks = [build_chunk(tick, tick + 1, size) for tick, size in enumerate(sizes)]
+    node = await start_storage(disk)
+    for chunk in chunks:
+        assert await node.append_chunks(chunk) is AppendResult.SYNCED
+    assert [stored.chunk for stored in iterate_stored_chunks(tmp_path)] == chunks
+    await node.restart()
+    await node.service.maintain_files()
+    await node.scrub_files()
+    assert not node.service.log.index.damaged_ranges
+    assert (await node.fence_segment(epoch=2)).tail == chunks
+    assert await node.read_fragments(4, 5) == build_fragments(4, 5, 77)
+    await node.trim_log(5)
+    assert not list(iterate_stored_chunks(tmp_path))
+
+
+@pytest.mark.parametrize("size", [100, 2 * STAGING_BYTES])
+@pytest.mark.parametrize(
+    ("system_call", "expected"), [("pwrite", AppendResult.NO_SPACE), ("fdatasync", AppendResult.DISK_FAILED)]
+)
+@run_in_loop
+async def test_enospc_fails_the_disk_only_in_a_sync(disk, monkeypatch, system_call, expected, size):
+    node = await start_storage(disk)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, system_call, raise_enospc)
+        assert await node.append_chunks(build_chunk(0, 1, size)) is expected
+    await node.service.maintain_files()
+    is_synced = await node.append_chunks(build_chunk(0, 1)) is AppendResult.SYNCED
+    assert is_synced == (expected is AppendResult.NO_SPACE)
+
+
+@run_in_loop
+async def test_append_to_a_deleted_file_is_not_acknowledged(disk, tmp_path):
+    node = await start_storage(disk)
+    await node.append_chunks(build_chunk(0, 1))
+    list_log_files(tmp_path)[0].unlink()
+    assert await node.append_chunks(build_chunk(1, 2)) is AppendResult.DISK_FAILED
