@@ -13,7 +13,7 @@ from runctl.api.context import ApiContext
 from runctl.api.errors import ApiError, BadInputError, NotFoundError, TooLargeError, describe_validation_errors
 from runctl.api.middleware import RequestGuard, build_error_response
 from runctl.api.routes import load_route_modules
-from runctl.api.schemas.base import API_PREFIX, ErrorBody
+from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, ErrorBody
 from runctl.api.token_registry import TokenRegistry
 
 # First path segments that need no token. Only static files that hold no cluster data belong here.
@@ -50,7 +50,11 @@ def create_app(context: ApiContext) -> FastAPI:
     app.add_middleware(RequestGuard, tokens=context.get_service(TokenRegistry), public_roots=PUBLIC_ROOTS)
     # Any origin is safe: there are no cookies, so a page can use only a token that it was given.
     app.add_middleware(
-        CORSMiddleware, allow_origins=["*"], allow_methods=["GET", "POST"], allow_headers=["Authorization"]
+        CORSMiddleware,
+        allow_origins=["*"],
+        allow_methods=["GET", "POST"],
+        allow_headers=["Authorization"],
+        expose_headers=[PARTIAL_HEADER],
     )
     return app
 

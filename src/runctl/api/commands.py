@@ -13,7 +13,7 @@ from runctl.api.errors import ApiError, BadInputError, OutcomeUnknownError, Unav
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
 from runctl.etcd.keys import EVENTS, build_event_key
-from runctl.etcd.shift_tables import COMMANDS, CommandRecord
+from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS, CommandRecord
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.events import Event
 
@@ -66,8 +66,9 @@ async def commit_command(
         except StoreUnavailableError as error:
             raise UnavailableError(describe_store_outage(error)) from error
         now = time.time()
-        record = CommandRecord(now, fingerprint, decision.response.model_dump_json())
+        record = CommandRecord(fingerprint, decision.response.model_dump_json())
         puts = {**decision.puts, key: COMMANDS.encode(record)}
+        puts[COMMAND_INDEX.build_key(int(now * 1e6), key_part)] = COMMAND_INDEX.encode(kind)
         if decision.event_message is not None:
             event = Event(time=now, kind=kind, actor=principal.name, message=decision.event_message)
             puts[build_event_key(event)] = EVENTS.encode(event)

@@ -6,6 +6,12 @@ prefix of others, as in `lock` and `lock take`.
 
 COMMANDS = {
     # Status and configuration
+    "status": "status:show_status",
+    "apply": "config:apply_config",
+    "get config": "config:print_config",
+    "config check": "config:check_config",
+    "config history": "config:list_config_versions",
+    "config schema": "config:print_schema",
     "get servers": "slots:list_servers",
     "get slots": "slots:list_slots",
     "describe server": "slots:describe_server",
@@ -18,6 +24,10 @@ COMMANDS = {
     # Verification, export and archive
     # The etcd store
     # Shift work
+    "get alarms": "alarms:list_alarms",
+    "alarm acknowledge": "alarms:acknowledge_alarm",
+    "alarm shelve": "alarms:shelve_alarm",
+    "alarm unshelve": "alarms:unshelve_alarm",
     "get events": "events:list_events",
     "logbook": "events:list_notes",
     "logbook add": "events:add_note",
@@ -37,6 +47,8 @@ GROUP_HELP = {
     "run": "Start, stop, pause and resume runs.",
     "report": "Compute reports.",
     "store": "Back up and restore the etcd store.",
+    "config": "Check configuration files, and list the applied ones.",
+    "alarm": "Acknowledge and shelve alarms.",
     "token": "Create and revoke API tokens.",
     "sim": "Run a simulated lab on this machine.",
 }

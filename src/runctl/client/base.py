@@ -25,7 +25,7 @@ from runctl.api.errors import (
     OutcomeUnknownError,
     UnavailableError,
 )
-from runctl.api.schemas.base import API_PREFIX, CommandRequest, RequestModel
+from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, CommandRequest, RequestModel
 from runctl.client.settings import ClientSettings, load_client_settings
 
 ResponseT = TypeVar("ResponseT")
@@ -112,6 +112,7 @@ class ClientBase:
         content = body.model_dump_json() if body else None
         failures: dict[str, str] = {}
         may_have_applied = False
+        partial_content = b""
         probe_timeout_s = _INITIAL_PROBE_TIMEOUT_S
         deadline = float("inf")
         while time.monotonic() < deadline:
@@ -127,6 +128,9 @@ class ClientBase:
                     is_unknown = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout)
                 else:
                     self._preferred_index = self._endpoints.index(endpoint)
+                    if response.is_success and PARTIAL_HEADER in response.headers:
+                        partial_content = partial_content or response.content
+                        continue
                     if response.is_success:
                         return response.content
                     api_error = _decode_error(response)
@@ -138,6 +142,8 @@ class ClientBase:
                 if may_have_applied and not can_resend:
                     raise OutcomeUnknownError(failures[endpoint])
                 deadline = min(deadline, time.monotonic() + self.failover_timeout_s)
+            if partial_content:
+                return partial_content
             probe_timeout_s = min(2 * probe_timeout_s, _MAX_PROBE_TIMEOUT_S)
             time.sleep(_RETRY_INTERVAL_S)
         message = "; ".join(dict.fromkeys(failures.values()))

@@ -1,15 +1,19 @@
 """The typed client: one base class per topic."""
 
+from runctl.client.config import ConfigMethods
 from runctl.client.events import EventMethods
 from runctl.client.locks import LockMethods
 from runctl.client.slots import SlotMethods
+from runctl.client.status import StatusMethods
 from runctl.client.tokens import TokenMethods
 
 
 class Client(
+    ConfigMethods,
     EventMethods,
     LockMethods,
     SlotMethods,
+    StatusMethods,
     TokenMethods,
 ):
     """A synchronous client of the HTTP API. Its methods raise the errors of `runctl.api.errors`."""

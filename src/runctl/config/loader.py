@@ -103,7 +103,7 @@ def _find_section(path: KeyPath) -> type[Section]:
 def _resolve_config(config: ConfigFile) -> ClusterSpec:
     fields = config.model_dump(exclude={"sites", "modules", "simulation"})
     fields["servers"] = [
-        {**server.model_dump(), "site": site.name, "rack": rack.name, "row": rack.row}
+        {**server.model_dump(), "roles": sorted(server.roles), "site": site.name, "rack": rack.name, "row": rack.row}
         for site in config.sites
         for rack in site.racks
         for server in rack.servers

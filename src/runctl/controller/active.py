@@ -4,9 +4,11 @@ import asyncio
 from collections.abc import Callable
 from typing import Protocol
 
+from runctl.controller.alarms import AlarmReconciler
 from runctl.controller.assignments import AssignmentPublisher
 from runctl.controller.chains import ChainService
 from runctl.controller.context import ActiveContext
+from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.leases import LeaseReconciler
 from runctl.controller.queries import add_query_handlers
 
@@ -20,6 +22,8 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     AssignmentPublisher,
     LeaseReconciler,
     ChainService,
+    AlarmReconciler,
+    HistoryPruner,
 ]
 
 

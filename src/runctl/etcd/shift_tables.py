@@ -3,10 +3,10 @@
 from msgspec import Struct
 
 from runctl.etcd.keys import HISTORY_PREFIX, STATE_PREFIX, Table
+from runctl.model.alarms import Alarm
 
 
 class CommandRecord(Struct, frozen=True):
-    time: float
     # A digest of the caller and the request, which exposes a request ID that is reused for another command.
     fingerprint: str
     response: str
@@ -43,6 +43,8 @@ class ConfigRecord(Struct, frozen=True, kw_only=True):
 
 # Keyed by a digest of the request ID.
 COMMANDS = Table(HISTORY_PREFIX + "commands/", CommandRecord)
+# Keyed by time in microseconds and that digest, so that the oldest results can be found.
+COMMAND_INDEX = Table(HISTORY_PREFIX + "command-index/", str)
 # One record that maps the SHA-256 digest of each token to its attributes.
 TOKENS = Table(STATE_PREFIX + "tokens", dict[str, TokenRecord])
 # Keyed by partition.
@@ -52,3 +54,7 @@ LOGBOOK = Table(HISTORY_PREFIX + "logbook/", LogbookRecord)
 # Both are keyed by generation. A file is UTF-8 text, compressed with zlib.
 CONFIGS = Table(HISTORY_PREFIX + "configs/", ConfigRecord)
 CONFIG_FILES = Table(HISTORY_PREFIX + "config-files/", bytes)
+# Keyed by the condition's key.
+ALARMS = Table(STATE_PREFIX + "alarms/", Alarm)
+# Keyed by the time of clearing in microseconds, and the condition's key.
+ALARM_HISTORY = Table(HISTORY_PREFIX + "alarms/", Alarm)

@@ -8,6 +8,8 @@ from pydantic import BaseModel, ConfigDict, Field, PlainSerializer, WithJsonSche
 from runctl.model.ticks import MAX_TICK, Tick
 
 API_PREFIX = "/api/v1"
+# Marks a response of a server that cannot reach etcd or the controller. Another server may know more.
+PARTIAL_HEADER = "Runctl-Partial"
 MAX_TEXT_LENGTH = 4000
 
 _DECIMAL_SERIALIZER = PlainSerializer(str, when_used="json")

@@ -1,0 +1,88 @@
+"""Listing, acknowledging and shelving alarms. The active controller raises and clears them."""
+
+import time
+from typing import Any
+
+from fastapi import APIRouter, Response
+from msgspec.structs import asdict, replace
+
+from runctl.api.auth import Operator, Viewer
+from runctl.api.commands import Decision, commit_command
+from runctl.api.context import ApiContext, Context
+from runctl.api.errors import NotFoundError
+from runctl.api.history import HistoryQuery, read_history
+from runctl.api.outage_alarm import OutageAlarm
+from runctl.api.schemas.alarms import AlarmInfo, AlarmRequest, ShelveAlarmRequest
+from runctl.api.schemas.base import PARTIAL_HEADER
+from runctl.api.schemas.tokens import Principal
+from runctl.api.status_cache import StatusCache
+from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
+from runctl.model.alarms import Alarm, get_severity
+
+router = APIRouter()
+SERVICES = [OutageAlarm]
+
+
+def _build_alarm_info(alarm: Alarm) -> AlarmInfo:
+    derived = {"state": alarm.get_state(time.time()), "severity": get_severity(alarm.condition)}
+    return AlarmInfo.model_validate(asdict(alarm) | asdict(alarm.condition) | derived)
+
+
+@router.get("/alarms")
+async def list_alarms(context: Context, _: Viewer, response: Response) -> list[AlarmInfo]:
+    """List the alarms that are raised, shelved, or cleared but not acknowledged. This needs no etcd quorum."""
+    snapshot = await context.get_service(StatusCache).get_snapshot()
+    alarms = list(context.mirror.get_view(ALARMS).values.values())
+    if snapshot.status.is_store_available:
+        entries = (await context.store.get_range(ALARMS.prefix, ALARMS.prefix_end)).entries
+        alarms = [ALARMS.decode(entry.value) for entry in entries if entry.value]
+    if outage_alarm := context.get_service(OutageAlarm).update_alarm(snapshot.outage):
+        alarms.append(outage_alarm)
+        response.headers[PARTIAL_HEADER] = "1"
+    now = time.time()
+    listed = (alarm for alarm in alarms if alarm.is_shelved(now) or not (alarm.cleared_time and alarm.acknowledged_by))
+    return sorted(map(_build_alarm_info, listed), key=lambda alarm: alarm.raised_time)
+
+
+@router.get("/alarms/history")
+async def list_alarm_history(context: Context, _: Viewer, selection: HistoryQuery) -> list[AlarmInfo]:
+    """List past alarms, in the order in which they cleared."""
+    return list(map(_build_alarm_info, await read_history(context.store, ALARM_HISTORY, selection)))
+
+
+@router.post("/alarms/acknowledge")
+async def acknowledge_alarm(context: Context, principal: Operator, request: AlarmRequest) -> AlarmInfo:
+    """Acknowledge an alarm, until it recurs or becomes more severe."""
+    return await _change_alarm(context, principal, request, "acknowledged", "", acknowledged_by=principal.name)
+
+
+@router.post("/alarms/shelve")
+async def shelve_alarm(context: Context, principal: Operator, request: ShelveAlarmRequest) -> AlarmInfo:
+    """Suppress an alarm and its recurrences for `duration_s`. Health is not affected."""
+    detail = f" for {request.duration_s:.0f} s: {request.reason}"
+    fields = {"shelved_by": principal.name, "shelved_until": time.time() + request.duration_s}
+    return await _change_alarm(context, principal, request, "shelved", detail, shelve_reason=request.reason, **fields)
+
+
+@router.post("/alarms/unshelve")
+async def unshelve_alarm(context: Context, principal: Operator, request: AlarmRequest) -> AlarmInfo:
+    """End an alarm's suppression."""
+    fields = {"shelved_by": None, "shelved_until": None, "shelve_reason": ""}
+    return await _change_alarm(context, principal, request, "unshelved", "", **fields)
+
+
+async def _change_alarm(
+    context: ApiContext, principal: Principal, request: AlarmRequest, action: str, detail: str, **fields: Any
+) -> AlarmInfo:
+    key = ALARMS.build_key(request.key)
+
+    async def decide_change() -> Decision[AlarmInfo]:
+        alarm, revision = await context.read_record(ALARMS, request.key)
+        if alarm is None:
+            known_keys = (known.condition.key for known in context.mirror.get_view(ALARMS).values.values())
+            raise NotFoundError.from_name("alarm", request.key, known_keys)
+        alarm = replace(alarm, **fields)
+        message = f"{action} alarm {request.key}{detail}"
+        return Decision(_build_alarm_info(alarm), message, {key: revision}, {key: ALARMS.encode(alarm)})
+
+    return await commit_command(context, principal, f"alarm_{action}", request, AlarmInfo, decide_change)

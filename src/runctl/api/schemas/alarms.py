@@ -1,0 +1,36 @@
+"""Alarms."""
+
+from datetime import datetime
+
+from pydantic import Field
+
+from runctl.api.schemas.base import CommandRequest, NonBlankText, ResponseModel
+from runctl.model.identifiers import SlotId
+
+MAX_SHELVE_DURATION_S = 30 * 86400
+
+
+class AlarmInfo(ResponseModel):
+    """`state` is active, acknowledged, shelved or cleared. `severity` is notice, warning or critical."""
+
+    key: str
+    state: str
+    severity: str
+    cause: str
+    remedy: str
+    slots: list[SlotId]
+    raised_time: datetime
+    cleared_time: datetime | None
+    acknowledged_by: str | None
+    shelved_by: str | None
+    shelved_until: datetime | None
+    shelve_reason: str
+
+
+class AlarmRequest(CommandRequest):
+    key: NonBlankText
+
+
+class ShelveAlarmRequest(AlarmRequest):
+    duration_s: float = Field(gt=0, le=MAX_SHELVE_DURATION_S)
+    reason: NonBlankText

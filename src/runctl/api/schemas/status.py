@@ -1,0 +1,59 @@
+"""The cluster's status."""
+
+from runctl.api.schemas.base import JsonTick, ResponseModel
+from runctl.model.health import Health
+from runctl.model.identifiers import SlotId
+
+
+class ConditionInfo(ResponseModel):
+    key: str
+    health: Health
+    cause: str
+    remedy: str
+    slots: list[SlotId]
+
+
+class ExclusionStatus(ResponseModel):
+    slots: list[SlotId]
+    applies_to_dumps: bool
+    operator: str
+    reason: str
+
+
+class PartitionStatus(ResponseModel):
+    """`state` is "unknown" on an API server that has not reached etcd since it started."""
+
+    name: str
+    state: str
+    health: Health
+    run_number: int | None
+    modules: list[str]
+
+
+class ClusterStatus(ResponseModel):
+    """`health` is the worst partition's. `reasons` are the `conditions` that lower it, as sentences.
+
+    Figures are null without an active controller. If `is_store_available` is false, run state is the last known.
+    """
+
+    name: str
+    health: Health
+    reasons: list[str]
+    conditions: list[ConditionInfo]
+    excluded: list[SlotId]
+    exclusions: list[ExclusionStatus]
+    partitions: list[PartitionStatus]
+    dump_number: int | None
+    active_controller: str | None
+    store_leader: str | None
+    is_store_available: bool
+    api_server: str
+    generation: int
+    observed_generation: int | None = None
+    term: int | None = None
+    present_tick: JsonTick | None = None
+    bytes_per_s: float | None = None
+    max_unsaved_age_s: float | None = None
+    min_ring_headroom_s: float | None = None
+    stale_write_count: int | None = None
+    unacknowledged_alarm_count: int

@@ -1,0 +1,61 @@
+"""Commands for the configuration file."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+import yaml
+
+from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
+from runctl.cli.output import escape_controls, print_json, print_result, print_table
+from runctl.config import build_json_schema, load_config_file, read_config_text
+
+_FileOption = Annotated[Path, typer.Option("--file", "-f", metavar="FILE", help="The cluster's YAML file.")]
+
+
+def apply_config(
+    path: _FileOption,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Show the changes without making them.")] = False,
+    request_id: RequestIdOption = None,
+) -> None:
+    """Validate a configuration file and make it the declared state."""
+    result = create_client().apply_config(read_config_text(path), str(path), dry_run=dry_run, request_id=request_id)
+    if not result.changes:
+        summary = f"No changes. The generation is still {result.generation}."
+    elif dry_run:
+        summary = f"Dry run: nothing was applied. The generation is still {result.generation}."
+    else:
+        summary = f"Applied generation {result.generation}."
+    print_result(result, "\n".join([*result.changes, summary]))
+
+
+def print_config(
+    generation: Annotated[int | None, typer.Option(metavar="N", help="Default: the current generation.")] = None,
+) -> None:
+    """Print the applied file, as YAML that `apply` accepts."""
+    text = create_client().get_config(generation).text
+    if GLOBAL_OPTIONS.is_json:
+        print_json(yaml.load(text, yaml.CSafeLoader))
+    elif sys.stdout.isatty():
+        print(escape_controls(text.replace("\r\n", "\n").rstrip()))
+    else:
+        sys.stdout.buffer.write(text.encode())
+
+
+def list_config_versions() -> None:
+    """List the applied generations and their changes."""
+    versions = create_client().list_config_versions()
+    print_table(versions, ["generation", "time", "operator", ("changes", lambda version: "; ".join(version.changes))])
+
+
+def check_config(path: _FileOption) -> None:
+    """Validate a configuration file without a cluster."""
+    spec = load_config_file(path)
+    result = {"name": spec.name, "server_count": len(spec.servers), "slot_count": len(spec.slots)}
+    print_result(result, f"{path} is valid: {len(spec.servers)} servers and {len(spec.slots)} slots.")
+
+
+def print_schema() -> None:
+    """Print the configuration file's JSON Schema."""
+    print_json(build_json_schema())

@@ -1,0 +1,32 @@
+"""Client methods for status and alarms."""
+
+from datetime import datetime
+
+from runctl.api.schemas.alarms import AlarmInfo, AlarmRequest, ShelveAlarmRequest
+from runctl.api.schemas.base import generate_request_id
+from runctl.api.schemas.status import ClusterStatus
+from runctl.client.base import ClientBase
+
+
+class StatusMethods(ClientBase):
+    def get_status(self) -> ClusterStatus:
+        return self.get("/status", ClusterStatus)
+
+    def list_alarms(self) -> list[AlarmInfo]:
+        return self.get("/alarms", list[AlarmInfo])
+
+    def list_alarm_history(self, since: datetime | None = None, *, limit: int | None = None) -> list[AlarmInfo]:
+        return self.get("/alarms/history", list[AlarmInfo], {"since": since, "limit": limit})
+
+    def acknowledge_alarm(self, key: str, *, request_id: str | None = None) -> AlarmInfo:
+        body = AlarmRequest(key=key, request_id=request_id or generate_request_id())
+        return self.post("/alarms/acknowledge", AlarmInfo, body)
+
+    def shelve_alarm(self, key: str, duration_s: float, reason: str, *, request_id: str | None = None) -> AlarmInfo:
+        request_id = request_id or generate_request_id()
+        body = ShelveAlarmRequest(key=key, duration_s=duration_s, reason=reason, request_id=request_id)
+        return self.post("/alarms/shelve", AlarmInfo, body)
+
+    def unshelve_alarm(self, key: str, *, request_id: str | None = None) -> AlarmInfo:
+        body = AlarmRequest(key=key, request_id=request_id or generate_request_id())
+        return self.post("/alarms/unshelve", AlarmInfo, body)

@@ -1,0 +1,102 @@
+"""The differences between two specs, and those that a running cluster cannot make safely."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from typing import TypeVar
+
+from msgspec import Struct
+
+from runctl.model.health import format_slots
+from runctl.model.identifiers import Address, NodeKind, SlotId
+from runctl.model.spec import ClusterSpec, NodeSpec
+
+KeyT = TypeVar("KeyT")
+
+_SEPARATELY_COMPARED_FIELDS = ("generation", "servers", "slots", "partitions", "processes")
+# Their values may hold secrets, and every viewer can read the changes.
+_CONFIDENTIAL_FIELDS = ("command", "environment", "readiness", "liveness", "alarm_webhook_url")
+
+
+def describe_changes(old: ClusterSpec | None, new: ClusterSpec) -> list[str]:
+    """Return one line per difference. The order of a file's entries is not a difference."""
+    if old is None:
+        return [f"cluster {new.name} created with {len(new.servers)} servers and {len(new.slots)} slots"]
+    changes = list(_compare_fields(old, new))
+    for noun, field in {"server": "servers", "partition": "partitions", "process": "processes"}.items():
+        old_items, new_items = ({item.name: item for item in getattr(spec, field)} for spec in (old, new))
+        changes += (f"{noun} {name}{change}" for name, change in _compare_items(old_items, new_items))
+    slots_by_change: dict[str, list[SlotId]] = defaultdict(list)
+    for slot, change in _compare_items(old.slots_by_id, new.slots_by_id):
+        slots_by_change[change].append(slot)
+    return changes + [f"slot {format_slots(slots)}{change}" for change, slots in slots_by_change.items()]
+
+
+def _compare_items(old: Mapping[KeyT, Struct], new: Mapping[KeyT, Struct]) -> Iterator[tuple[KeyT, str]]:
+    for key in {**old, **new}:
+        if key not in new:
+            yield key, " removed"
+        elif key not in old:
+            yield key, " added"
+        elif old[key] != new[key]:
+            yield key, f": {'; '.join(_compare_fields(old[key], new[key]))}"
+
+
+def _compare_fields(old: Struct, new: Struct) -> Iterator[str]:
+    for field in old.__struct_fields__:
+        old_value, new_value = getattr(old, field), getattr(new, field)
+        if field in _SEPARATELY_COMPARED_FIELDS or old_value == new_value:
+            continue
+        if field in _CONFIDENTIAL_FIELDS:
+            yield f"{field} changed"
+        elif isinstance(old_value, Struct) and isinstance(new_value, Struct):
+            yield from (f"{field}.{change}" for change in _compare_fields(old_value, new_value))
+        else:
+            yield f"{field} {_format_value(old_value)} -> {_format_value(new_value)}"
+
+
+def _format_value(value: object) -> str:
+    if isinstance(value, tuple) and not isinstance(value, Address):
+        return f"[{', '.join(map(str, value))}]"
+    return "null" if value is None else str(value)
+
+
+def list_unsafe_changes(old: ClusterSpec, new: ClusterSpec) -> Iterator[str]:
+    """Yield the cause and the remedy of each change that is unsafe in any state of the cluster."""
+    if new.name != old.name:
+        yield f"the file describes cluster {new.name!r}, but this is cluster {old.name!r}; check --config and the file"
+    if new.grid_ticks != old.grid_ticks:
+        yield f"grid_ticks must stay {old.grid_ticks}, because stored fragments and windows are aligned to it"
+    kept_slots = ((slot, new.slots_by_id[slot.slot]) for slot in old.slots if slot.slot in new.slots_by_id)
+    if slots := [before.slot for before, after in kept_slots if before.streams != after.streams]:
+        yield f"the streams of slot {format_slots(slots)} cannot change, because each has a log; use new slot numbers"
+    old_members, new_members = (_list_endpoints(spec, NodeKind.ETCD) for spec in (old, new))
+    removed, added = dict(old_members - new_members), dict(new_members - old_members)
+    for name in sorted(removed.keys() & added.keys()):
+        yield f"the address of {name} cannot change; remove the etcd role, apply, and add it again"
+    if len(removed) > 1 or (removed and 2 * len(old_members & new_members) < len(old_members)):
+        yield "this change could cost etcd its quorum; add members first, and remove one member per apply"
+    for kind in (NodeKind.CONTROLLER, NodeKind.API):
+        if not _list_endpoints(old, kind) & _list_endpoints(new, kind):
+            yield f"at least one {kind} must keep its server and address; replace them in separate applies"
+
+
+def _list_endpoints(spec: ClusterSpec, kind: NodeKind) -> set[tuple[str, Address]]:
+    return {(node.name, node.address) for node in spec.list_nodes(kind)}
+
+
+def list_removed_data_nodes(old: ClusterSpec, new: ClusterSpec) -> list[NodeSpec]:
+    nodes = old.list_nodes(NodeKind.STORAGE) + old.list_nodes(NodeKind.ARCHIVER)
+    return [node for node in nodes if node.name not in new.nodes_by_name]
+
+
+def is_truncated_copy(applied_text: str, applied: ClusterSpec, text: str, spec: ClusterSpec) -> bool:
+    """Return whether `text`, although valid, is evidently the applied file without its end.
+
+    Deleting the last process is an ordinary edit that also gives a prefix, so a prefix alone is not evidence.
+    """
+    applied_text, text = (content.replace("\r\n", "\n").rstrip() for content in (applied_text, text))
+    if text == applied_text or not applied_text.startswith(text):
+        return False
+    ends_inside_line = bool(applied_text[len(text) :].partition("\n")[0].strip())
+    removes_hardware = len(spec.slots) < len(applied.slots) or len(spec.nodes_by_name) < len(applied.nodes_by_name)
+    return ends_inside_line or removes_hardware or applied_text.endswith("\n...")

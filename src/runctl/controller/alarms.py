@@ -1,0 +1,98 @@
+"""Keeps one alarm record per health condition, and delivers their changes to the webhook."""
+
+import asyncio
+import time
+
+from msgspec.structs import replace
+
+from runctl.controller.context import ActiveContext
+from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
+from runctl.etcd.store import Outcome, Transaction
+from runctl.model.alarms import Alarm, advance_alarm, group_conditions
+from runctl.model.health import Condition
+from runctl.node.webhook import post_alarm
+
+POLL_INTERVAL_S = 0.5
+# A condition must be present, or absent, in this many consecutive polls. An ordinary handover is shorter.
+RAISE_POLL_COUNT = 3
+CLEAR_POLL_COUNT = 3
+# A cause that contains a changing figure is rewritten only once in this many polls.
+TEXT_UPDATE_POLL_COUNT = 10
+# While a new cluster boots for the first time, its conditions are not alarms.
+FIRST_BOOT_TIMEOUT_S = 60.0
+WEBHOOK_RETRY_INTERVAL_S = 5.0
+
+
+class AlarmReconciler:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._alarms = context.mirror.get_view(ALARMS)
+        # For each key, the number of consecutive polls in which the record differed from the condition.
+        self._mismatch_counts: dict[str, int] = {}
+
+    async def run(self) -> None:
+        await self._wait_for_first_boot()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._deliver_notifications())
+            while True:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                await self._reconcile_alarms()
+
+    async def _wait_for_first_boot(self) -> None:
+        if not self._context.slot_records:
+            for _ in range(round(FIRST_BOOT_TIMEOUT_S / POLL_INTERVAL_S)):
+                await asyncio.sleep(POLL_INTERVAL_S)
+                if self._context.progress.reports.keys() >= self._context.spec.slots_by_id.keys():
+                    break
+
+    async def _reconcile_alarms(self) -> None:
+        conditions = {item.key: item for item in group_conditions(self._context.list_conditions())}
+        keys = sorted(conditions.keys() | {alarm.condition.key for alarm in self._alarms.values.values()})
+        self._mismatch_counts = {key: self._mismatch_counts.get(key, 0) + 1 for key in keys}
+        if self._context.is_store_reachable:
+            await asyncio.gather(*(self._reconcile_alarm(key, conditions.get(key)) for key in keys))
+
+    async def _reconcile_alarm(self, key: str, condition: Condition | None) -> None:
+        now = time.time()
+        old = self._alarms.get(key)
+        new = advance_alarm(old, condition, now, self._context.spec.alarm_webhook_url is not None)
+        is_transition = new is not None and (old is None or new.change_count != old.change_count)
+        required_count = CLEAR_POLL_COUNT
+        if condition:
+            required_count = RAISE_POLL_COUNT if is_transition else TEXT_UPDATE_POLL_COUNT
+        if new == old:
+            self._mismatch_counts[key] = 0
+        if self._mismatch_counts[key] < required_count:
+            return
+        history = {}
+        if new and is_transition and not condition:
+            history[ALARM_HISTORY.build_key(int(now * 1e6), key)] = ALARM_HISTORY.encode(new)
+        if await self._store_alarm(key, new, history):
+            self._mismatch_counts[key] = 0
+            if new and is_transition:
+                kind = "alarm_raised" if condition else "alarm_cleared"
+                self._context.record_event(kind, f"{key}: {new.condition.cause}")
+
+    async def _store_alarm(self, key: str, alarm: Alarm | None, other_puts: dict[str, bytes]) -> bool:
+        store_key = ALARMS.build_key(key)
+        puts = {store_key: ALARMS.encode(alarm), **other_puts} if alarm else {}
+        transaction = Transaction({store_key: self._alarms.get_revision(key)}, puts, [] if alarm else [store_key])
+        return (await self._context.commit(transaction)).outcome is Outcome.APPLIED
+
+    async def _deliver_notifications(self) -> None:
+        """Delivery is recorded in the alarm, so a successor sends whatever this controller did not."""
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            spec = self._context.spec
+            has_failed = False
+            for alarm in list(self._alarms.values.values()):
+                if spec.alarm_webhook_url is None or not alarm.needs_notification(time.time()):
+                    continue
+                key = alarm.condition.key
+                is_sent = await post_alarm(spec.alarm_webhook_url, spec.name, alarm)
+                if is_sent and (current := self._alarms.get(key)):
+                    notified = replace(current, notified_change_count=alarm.change_count)
+                    is_sent = await self._store_alarm(key, notified, {})
+                has_failed |= not is_sent
+            if has_failed:
+                await asyncio.sleep(WEBHOOK_RETRY_INTERVAL_S)

@@ -1,0 +1,47 @@
+"""Bounds the history tables that grow with time, so that etcd's size levels off.
+
+The limits are counts, not ages, so a wrong wall clock cannot empty a table.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from typing import Any
+
+from runctl.controller.context import ActiveContext
+from runctl.etcd.keys import EVENTS, Table
+from runctl.etcd.shift_tables import ALARM_HISTORY, COMMAND_INDEX, COMMANDS
+from runctl.etcd.store import Entry, StoreUnavailableError, Transaction
+
+PRUNE_INTERVAL_S = 900.0
+PAGE_SIZE = 500
+PAGE_INTERVAL_S = 0.05
+MAX_RECORD_COUNTS: dict[Table[Any], int] = {EVENTS: 100_000, ALARM_HISTORY: 10_000, COMMAND_INDEX: 50_000}
+
+
+class HistoryPruner:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(PRUNE_INTERVAL_S)
+            with contextlib.suppress(StoreUnavailableError):
+                for table, max_count in MAX_RECORD_COUNTS.items():
+                    await self.prune_table(table, max_count)
+
+    async def prune_table(self, table: Table[Any], max_count: int) -> None:
+        """Delete all but the `max_count` highest keys. Small pages keep the controller's loop responsive."""
+        store, end_key = self._context.store, table.prefix_end
+        while entries := (await store.get_range(table.prefix, end_key, limit=PAGE_SIZE, descending=True)).entries:
+            if expired := entries[max_count:]:
+                await self._delete_entries(table, expired)
+            max_count = max(0, max_count - len(entries))
+            end_key = entries[-1].key
+            await asyncio.sleep(PAGE_INTERVAL_S)
+
+    async def _delete_entries(self, table: Table[Any], entries: Sequence[Entry]) -> None:
+        keys = [entry.key for entry in entries]
+        if table is COMMAND_INDEX:
+            keys += [COMMANDS.build_key(table.split_key(key)[1]) for key in keys]
+        await self._context.commit(Transaction({entries[0].key: entries[0].revision}, deletes=keys))

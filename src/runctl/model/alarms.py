@@ -1,0 +1,97 @@
+"""An alarm: the record of one health condition, and of what the crew did about it.
+
+A cleared alarm stays listed until it is acknowledged, so a fault that healed while nobody watched is still seen.
+Times are seconds since the Unix epoch. They affect only what is displayed and notified.
+"""
+
+from collections.abc import Sequence
+from enum import StrEnum
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from runctl.model.health import Condition, Health, compute_health
+
+# An unacknowledged alarm leaves the list this long after it cleared. It stays in the history.
+CLEARED_RETENTION_S = 86400.0
+RACK_KEY_PREFIX = "rack_down/"
+CONSEQUENCE_KEY_PREFIXES = ("no_spare_capacity",)
+
+
+class AlarmState(StrEnum):
+    ACTIVE = "active"
+    ACKNOWLEDGED = "acknowledged"
+    SHELVED = "shelved"
+    CLEARED = "cleared"
+
+
+class Alarm(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    condition: Condition
+    raised_time: float
+    cleared_time: float | None = None
+    acknowledged_by: str | None = None
+    shelved_by: str | None = None
+    shelved_until: float | None = None
+    shelve_reason: str = ""
+    # Counts raisings, escalations and clearings. The webhook has been sent the state at `notified_change_count`.
+    change_count: int = 1
+    notified_change_count: int = 0
+
+    def is_shelved(self, now: float) -> bool:
+        return self.shelved_until is not None and now < self.shelved_until
+
+    def needs_attention(self, now: float) -> bool:
+        return not self.acknowledged_by and not self.is_shelved(now)
+
+    def needs_notification(self, now: float) -> bool:
+        return self.notified_change_count < self.change_count and not self.is_shelved(now)
+
+    def get_state(self, now: float) -> AlarmState:
+        if self.is_shelved(now):
+            return AlarmState.SHELVED
+        if self.cleared_time is not None:
+            return AlarmState.CLEARED
+        return AlarmState.ACKNOWLEDGED if self.acknowledged_by else AlarmState.ACTIVE
+
+
+def advance_alarm(alarm: Alarm | None, condition: Condition | None, now: float, has_webhook: bool) -> Alarm | None:
+    """Return the record that follows `alarm` while `condition` holds, or None to delete it."""
+    if alarm is None:
+        return Alarm(condition=condition, raised_time=now) if condition else None
+    if condition:
+        if alarm.cleared_time is not None:
+            alarm = replace(alarm, raised_time=now, cleared_time=None)
+        elif compute_health([alarm.condition, condition]) is alarm.condition.health:
+            return replace(alarm, condition=condition)
+        return replace(alarm, condition=condition, acknowledged_by=None, change_count=alarm.change_count + 1)
+    if alarm.cleared_time is None:
+        return replace(alarm, cleared_time=now, change_count=alarm.change_count + 1)
+    is_handled = alarm.acknowledged_by and not (has_webhook and alarm.needs_notification(now))
+    is_expired = now - alarm.cleared_time > CLEARED_RETENTION_S
+    return None if (is_handled or is_expired) and not alarm.is_shelved(now) else alarm
+
+
+def get_severity(condition: Condition) -> str:
+    return {Health.HEALTHY: "notice", Health.AT_RISK: "warning", Health.DEGRADED: "critical"}[condition.health]
+
+
+def group_conditions(conditions: Sequence[Condition]) -> list[Condition]:
+    """Fold the loss of redundancy that follows from a failure in a rack into that rack's condition.
+
+    A condition that degrades capture always keeps its own alarm.
+    """
+    causes = [condition for condition in conditions if condition.key.startswith(RACK_KEY_PREFIX)]
+    consequences = [
+        condition
+        for condition in conditions
+        if causes and condition.health is not Health.DEGRADED and condition.key.startswith(CONSEQUENCE_KEY_PREFIXES)
+    ]
+    grouped = [
+        replace(
+            condition,
+            health=compute_health([condition, *consequences]),
+            cause="; ".join(item.cause for item in (condition, *consequences)),
+        )
+        for condition in causes
+    ]
+    return grouped + [condition for condition in conditions if condition not in causes + consequences]
