@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 
 from runctl.api.context import ApiContext
-from runctl.api.schemas.status import ClusterStatus, ExclusionStatus, PartitionStatus
+from runctl.api.schemas.status import ClusterStatus, PartitionStatus
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import ControlRecord
@@ -165,7 +165,7 @@ class StatusCache:
             "reasons": [f"{item.cause}; remedy: {item.remedy}" for item in conditions if item.health != Health.HEALTHY],
             "conditions": conditions,
             "excluded": sorted({slot for exclusion in exclusions for slot in exclusion.slots}),
-            "exclusions": [ExclusionStatus(**asdict(item) | {"slots": sorted(item.slots)}) for item in exclusions],
+            "exclusions": [asdict(item) | {"slots": sorted(item.slots)} for item in exclusions],
             "partitions": partitions,
             "dump_number": max((dump.number for dump in control.dumps.values() if not dump.is_closed), default=None),
             "active_controller": report.controller_server if report else None,
