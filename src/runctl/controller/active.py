@@ -5,12 +5,14 @@ from collections.abc import Callable
 from typing import Protocol
 
 from runctl.controller.alarms import AlarmReconciler
+from runctl.controller.alerts import AlertRecorder
 from runctl.controller.assignments import AssignmentPublisher
 from runctl.controller.chains import ChainService
 from runctl.controller.context import ActiveContext
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.leases import LeaseReconciler
 from runctl.controller.queries import add_query_handlers
+from runctl.controller.runs import RunReconciler
 
 
 class Reconciler(Protocol):
@@ -19,6 +21,8 @@ class Reconciler(Protocol):
 
 # Each constructor adds its handlers and listeners before any daemon is greeted.
 RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
+    RunReconciler,
+    AlertRecorder,
     AssignmentPublisher,
     LeaseReconciler,
     ChainService,

@@ -11,6 +11,7 @@ from runctl.controller.batching import BatchCommitter
 from runctl.controller.log_index import LogIndex, LossIndex
 from runctl.controller.membership import Member, Membership
 from runctl.controller.progress import ProgressTable
+from runctl.controller.transition_reports import TransitionReports
 from runctl.etcd.keys import DIRECTIVES, EVENTS, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, build_event_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult
@@ -57,6 +58,7 @@ class ActiveContext:
         self.segments = LogIndex(mirror.get_view(SEGMENTS))
         self.losses = LossIndex(mirror.get_view(LOSSES))
         self.progress = ProgressTable(self.slot_records, self.losses, self.batches, membership.clock)
+        self.transitions = TransitionReports()
         # None until the first `publish_schedule` of this term.
         self.schedule: Schedule | None = None
         self.is_store_reachable = True

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from runctl.etcd.keys import EVENTS, build_event_key
+from runctl.etcd.keys import EVENTS, SPEC, build_event_key
 from runctl.etcd.store import Transaction
 from runctl.model.control import AlertRecord, CaptureRecord, ControlRecord, ProcessTarget, RunRecord
 from runctl.model.events import Event
@@ -106,7 +106,7 @@ class ControlChange:
             return replace(control, schedule_version=control.schedule_version + 1)
         return control
 
-    def build_transaction(self, control_revision: int) -> Transaction:
+    def build_transaction(self, control_revision: int, spec_revision: int | None = None) -> Transaction:
         """Return the writes of the control record, the registry and the event log. An empty change has none."""
         puts = {} if self.is_empty else {CONTROL.build_key(): CONTROL.encode(self.build_control())}
         for run in self.control.runs.values():
@@ -118,7 +118,8 @@ class ControlChange:
         for record in self.alert_records:
             puts[build_alert_key(record.alert.id, record.alert.is_drill)] = ALERTS.encode(record)
         puts |= {build_event_key(event): EVENTS.encode(event) for event in self.events}
-        return Transaction({CONTROL.build_key(): control_revision}, puts)
+        spec_compares = {} if spec_revision is None else {SPEC.build_key(): spec_revision}
+        return Transaction({CONTROL.build_key(): control_revision, **spec_compares}, puts)
 
 
 def _affects_record(exclusion: Exclusion, record: CaptureRecord) -> bool:

@@ -5,7 +5,7 @@ settled. Both derive from the record's windows and exclusions.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
 from msgspec import Struct
@@ -74,6 +74,13 @@ def group_equivalent_slots(record: CaptureRecord) -> list[tuple[SlotGroup, list[
             classes = [part for slots in classes for part in (slots & item.slots, slots - item.slots) if part]
         result += [(group, sorted(slots)) for slots in classes]
     return result
+
+
+def iterate_logs(record: CaptureRecord) -> Iterator[tuple[SlotId, Stream, Coverage]]:
+    for _, slots in group_equivalent_slots(record):
+        for stream, coverage in compute_coverage(record, slots[0]).items():
+            for slot in slots:
+                yield slot, stream, coverage
 
 
 def compute_gaps(

@@ -13,7 +13,7 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import build_slot_groups, compute_coverage, list_record_slots
 from runctl.runs.exclusions import NOT_IN_CONFIGURATION, begin_exclusion, collect_slots, end_exclusions
-from runctl.runs.transitions import find_partition, scrap_partition
+from runctl.runs.transitions import get_partition_spec, scrap_partition
 from runctl.transport.errors import RefusedError
 
 SavedTicks = Mapping[SlotId, Mapping[Stream, Tick]]
@@ -86,7 +86,7 @@ def _add_slots(change: ControlChange, slots: frozenset[SlotId]) -> None:
         if record.stop_tick > tick:
             specs = [change.spec.slots_by_id[slot] for slot in sorted(slots.difference(list_record_slots(record)))]
             if isinstance(record, RunRecord):
-                modules = find_partition(change.spec, record.partition).modules
+                modules = get_partition_spec(change.spec, record.partition).modules
                 specs = [slot for slot in specs if slot.module in modules]
             change.put_record(replace(record, slot_groups=record.slot_groups + build_slot_groups(specs)))
 

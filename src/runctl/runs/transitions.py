@@ -1,6 +1,6 @@
 """The state machine of a partition and its runs."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -8,7 +8,6 @@ from runctl import __version__
 from runctl.model.control import DeferredAction, PartitionState, ProcessTarget, RunRecord, RunSettings, RunState
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import RunNumber
-from runctl.model.names import describe_unknown_name
 from runctl.model.spec import ClusterSpec, PartitionSpec
 from runctl.model.ticks import MAX_TICK, Tick, ceil_to_grid, clip_ranges, to_ticks
 from runctl.runs.change import ControlChange
@@ -19,18 +18,25 @@ from runctl.transport.errors import RefusedError
 MAX_UNSETTLED_RUN_COUNT = 100
 MAX_QUEUE_LENGTH = 50
 NOT_CONFIGURED = "not_configured"
+# How long the end of a run or dump waits for its slots. It then closes with pending ticks.
+SAVE_TIMEOUT_S = 5.0
+# Added to the processes' own timeouts, so that their report normally arrives first.
+PROCESS_REPORT_MARGIN_S = 2.0
 
 
-def find_partition(spec: ClusterSpec, name: str | None) -> PartitionSpec:
-    """`name` may be None if there is one partition."""
-    partitions = {partition.name: partition for partition in spec.partitions}
-    if name is None:
-        if len(partitions) != 1:
-            raise RefusedError(f"--partition is required; expected one of: {', '.join(partitions)}", "bad_input")
-        return spec.partitions[0]
-    if name not in partitions:
-        raise RefusedError(describe_unknown_name("partition", name, partitions), "not_found")
-    return partitions[name]
+def get_partition_spec(spec: ClusterSpec, name: str) -> PartitionSpec:
+    return next(partition for partition in spec.partitions if partition.name == name)
+
+
+def compute_process_timeout(spec: ClusterSpec, name: str) -> float:
+    """Return how long a transition of partition `name` waits for declared processes; 0 if none takes part."""
+    timeouts_by_order: dict[int, float] = {}
+    for process in spec.processes:
+        if process.partition in (None, name) and (process.required or process.follows_run_state):
+            timeouts_by_order[process.order] = max(
+                process.transition_timeout_s, timeouts_by_order.get(process.order, 0)
+            )
+    return sum(timeouts_by_order.values()) + PROCESS_REPORT_MARGIN_S if timeouts_by_order else 0.0
 
 
 def describe_degradation(partition: PartitionSpec, conditions: Sequence[Condition]) -> str:
@@ -152,7 +158,7 @@ def compute_due_tick(run: RunRecord, grid_ticks: int) -> Tick:
     return ceil_to_grid(run.start_tick + to_ticks(run.settings.duration_s), grid_ticks)
 
 
-def apply_due_transitions(change: ControlChange, name: str, conditions: Sequence[Condition]) -> None:
+def apply_due_transitions(change: ControlChange, name: str, list_conditions: Callable[[], Sequence[Condition]]) -> None:
     """Apply a deferred command whose dump has ended, or end a timed run."""
     run = change.control.get_current_run(name)
     if run is None or change.present_tick is None:
@@ -171,7 +177,7 @@ def apply_due_transitions(change: ControlChange, name: str, conditions: Sequence
     if not run.settings.rolls_over and not change.control.get_partition(name).queue:
         _request_stop(change, run, "duration", due_tick)
     # A rollover would undo an operator's pause, so it waits for the resume.
-    elif run.state is RunState.RUNNING and not _describe_new_run_refusal(change, name, conditions):
+    elif run.state is RunState.RUNNING and not _describe_new_run_refusal(change, name, list_conditions()):
         _roll_over_run(change, run, _pop_queue(change, name) or run.settings, "duration", due_tick)
 
 
@@ -200,7 +206,7 @@ def _check_no_run(change: ControlChange, name: str, action: str) -> None:
 def _describe_new_run_refusal(change: ControlChange, name: str, conditions: Sequence[Condition]) -> str:
     if len(change.control.runs) >= MAX_UNSETTLED_RUN_COUNT:
         return f"{len(change.control.runs)} runs have pending ticks; restore their storage or use `runctl declare-lost`"
-    return describe_degradation(find_partition(change.spec, name), conditions)
+    return describe_degradation(get_partition_spec(change.spec, name), conditions)
 
 
 def _check_new_run_allowed(change: ControlChange, name: str, conditions: Sequence[Condition]) -> None:
@@ -234,7 +240,7 @@ def _put_current_run(change: ControlChange, run: RunRecord) -> None:
 
 def _open_run(change: ControlChange, name: str, settings: RunSettings, start_tick: Tick) -> RunNumber:
     spec = change.spec
-    modules = find_partition(spec, name).modules
+    modules = get_partition_spec(spec, name).modules
     run = RunRecord(
         number=RunNumber(change.control.last_run_number + 1),
         partition=name,

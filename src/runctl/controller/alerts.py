@@ -1,0 +1,77 @@
+"""Records the alerts that reached only the agents, and deletes old alert IDs."""
+
+import asyncio
+import contextlib
+
+from runctl.controller.context import ActiveContext
+from runctl.etcd.store import StoreUnavailableError, Transaction
+from runctl.model.control import Alert
+from runctl.model.identifiers import DumpNumber
+from runctl.model.ticks import MIN_TICK, to_ticks
+from runctl.node.signals import Signal
+from runctl.protocol.runs import AlertStatusList, ReportAlerts
+from runctl.runs.alert_commit import commit_alert
+from runctl.runs.tables import ALERTS, CONTROL
+from runctl.transport.connection import Connection
+
+ALERT_ID_RETENTION_S = 30 * 86400.0
+PRUNE_INTERVAL_S = 60.0
+PRUNE_PAGE_SIZE = 200
+
+
+class AlertRecorder:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._unrecorded: dict[Alert, None] = {}
+        # A cache, because every agent reports the same alerts.
+        self._dump_numbers: dict[Alert, DumpNumber] = {}
+        self._reported = Signal()
+        context.router.add(ReportAlerts, self._handle_report)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._record_alerts())
+            group.create_task(self._prune_alerts())
+
+    def _handle_report(self, _: Connection, report: ReportAlerts) -> AlertStatusList:
+        unrecorded = [alert for alert in report.alerts if alert not in self._dump_numbers]
+        if unrecorded:
+            self._unrecorded |= dict.fromkeys(unrecorded)
+            self._reported.notify()
+        return AlertStatusList(not unrecorded, [alert for alert in report.alerts if self._is_expired(alert)])
+
+    def _is_expired(self, alert: Alert) -> bool:
+        """Return whether `alert` is recorded, and its dump is settled or its window has left the rings."""
+        context = self._context
+        number, control = self._dump_numbers.get(alert), context.mirror.get_view(CONTROL).get()
+        if number is None or control is None or control.last_dump_number < number:
+            return False
+        oldest_tick = (context.clock.get_present_tick() or MIN_TICK) - to_ticks(context.spec.ring_depth_s)
+        return number not in control.dumps or alert.stop_tick < oldest_tick
+
+    async def _record_alerts(self) -> None:
+        context = self._context
+        while True:
+            await self._reported.wait()
+            # Agents repeat their reports, which retries a failure.
+            with contextlib.suppress(StoreUnavailableError):
+                for alert in sorted(self._unrecorded, key=lambda alert: alert.accepted_tick):
+                    record = await commit_alert(context.mirror, context.commit, context.spec, alert)
+                    self._dump_numbers[alert] = record.dump_number
+                    del self._unrecorded[alert]
+
+    async def _prune_alerts(self) -> None:
+        context = self._context
+        start_key = ALERTS.prefix
+        while True:
+            await asyncio.sleep(PRUNE_INTERVAL_S)
+            self._dump_numbers = {
+                alert: number for alert, number in self._dump_numbers.items() if not self._is_expired(alert)
+            }
+            horizon_tick = (context.clock.get_present_tick() or MIN_TICK) - to_ticks(ALERT_ID_RETENTION_S)
+            with contextlib.suppress(StoreUnavailableError):
+                entries, _ = await context.store.get_range(start_key, ALERTS.prefix_end, limit=PRUNE_PAGE_SIZE)
+                start_key = entries[-1].key if len(entries) == PRUNE_PAGE_SIZE else ALERTS.prefix
+                for key, value, revision in entries:
+                    if value and ALERTS.decode(value).alert.stop_tick < horizon_tick:
+                        context.batches.submit(Transaction({key: revision}, deletes=[key]))

@@ -1,0 +1,234 @@
+"""Publishes the schedule, and finishes the transitions that commands have begun.
+
+Everything is derived from the control record, so a successor finishes any step that this controller leaves open.
+"""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.progress import ProgressTable
+from runctl.controller.transition_reports import ProcessFailure
+from runctl.etcd.keys import SPEC
+from runctl.etcd.store import Outcome
+from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState
+from runctl.model.health import Condition, Health, format_names, format_slots
+from runctl.model.identifiers import SlotId
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import MAX_TICK, to_seconds
+from runctl.node.signals import Signal
+from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
+from runctl.runs import transitions
+from runctl.runs.change import ControlChange
+from runctl.runs.coverage import compute_gaps, derive_schedule, iterate_logs
+from runctl.runs.dumps import close_dump
+from runctl.runs.exclusions import apply_deferred_exclusions
+from runctl.runs.tables import CONTROL
+from runctl.transport.connection import Connection
+
+# Timeouts are noticed within this interval. Everything else wakes the reconciler at once.
+POLL_INTERVAL_S = 0.25
+# Keeps one transaction within etcd's limit on operations.
+MAX_EVENTS_PER_CHANGE = 30
+MAX_LISTED_FAILURE_COUNT = 20
+
+
+class SaveTracker:
+    """The logs that have not saved all that an ended run or dump requests. A check costs amortized O(1)."""
+
+    def __init__(self, record: CaptureRecord, spec: ClusterSpec, progress: ProgressTable, start_time: float) -> None:
+        self.record = record
+        self.spec = spec
+        self.start_time = start_time
+        self._progress = progress
+        # `apply` removes a slot only when its requested ticks are saved.
+        self._unsaved = [
+            (slot, stream, coverage.requested[-1][1])
+            for slot, stream, coverage in iterate_logs(record)
+            if coverage.requested and slot in spec.slots_by_id
+        ]
+
+    @property
+    def is_saved(self) -> bool:
+        return not self._unsaved
+
+    def discard_saved_logs(self) -> None:
+        while self._unsaved:
+            slot, stream, end_tick = self._unsaved[-1]
+            if self._progress.get_saved_tick(slot, stream) < end_tick:
+                return
+            self._unsaved.pop()
+
+    def list_unsaved_slots(self) -> list[SlotId]:
+        return sorted(
+            {slot for slot, stream, end in self._unsaved if self._progress.get_saved_tick(slot, stream) < end}
+        )
+
+
+class RunReconciler:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._view = context.mirror.get_view(CONTROL)
+        self._changed = Signal()
+        self._trackers: dict[tuple[type, int], SaveTracker] = {}
+        # For each partition, its latest sequence and the time at which this controller first saw it.
+        self._transition_starts: dict[str, tuple[int, float]] = {}
+        self._view.listeners += [lambda *_: self._publish_schedule(), self._changed.notify]
+        context.transitions.listeners.append(self._changed.notify)
+        context.progress.listeners.append(lambda _: self._observe_progress())
+        context.condition_sources.append(self._list_conditions)
+        context.router.add(GetLogProgress, self._get_log_progress)
+        self._publish_schedule()
+
+    async def run(self) -> None:
+        context = self._context
+        while True:
+            revisions = self._view.get_revision(), context.mirror.get_view(SPEC).get_revision()
+            present_tick = context.clock.get_present_tick()
+            change = ControlChange(self._view.get(), context.spec, present_tick, context.node.node.name)
+            self._decide_change(change)
+            if not change.is_empty and await self._index_late_requests(change):
+                await context.commit(change.build_transaction(*revisions))
+            await self._changed.wait(self._compute_timeout(change))
+
+    def _publish_schedule(self) -> None:
+        self._context.publish_schedule(derive_schedule(self._view.get() or ControlRecord()))
+
+    def _observe_progress(self) -> None:
+        for tracker in self._trackers.values():
+            if not tracker.is_saved:
+                tracker.discard_saved_logs()
+                if tracker.is_saved:
+                    self._changed.notify()
+
+    def _compute_timeout(self, change: ControlChange) -> float:
+        present_tick = self._context.clock.get_present_tick()
+        if present_tick is None or change.present_tick is None:
+            return POLL_INTERVAL_S
+        due_ticks = [transitions.compute_due_tick(run, change.spec.grid_ticks) for run in change.control.runs.values()]
+        due_ticks += [dump.stop_tick for dump in change.control.dumps.values()]
+        delays = [max(0.001, to_seconds(tick - present_tick)) for tick in due_ticks if tick > change.present_tick]
+        return min([POLL_INTERVAL_S, *delays])
+
+    def _decide_change(self, change: ControlChange) -> None:
+        now = asyncio.get_running_loop().time()
+        apply_deferred_exclusions(change)
+        for partition in change.spec.partitions:
+            self._finish_transition(change, partition.name, now)
+            transitions.apply_due_transitions(change, partition.name, self._context.list_conditions)
+        # A record is closed only in its stored form, which the owners have been sent.
+        if change.is_empty:
+            self._close_records(change, now)
+
+    def _finish_transition(self, change: ControlChange, name: str, now: float) -> None:
+        partition = change.control.get_partition(name)
+        if partition.finished_sequence == partition.sequence:
+            return
+        if self._transition_starts.get(name, (0, now))[0] != partition.sequence:
+            self._transition_starts[name] = partition.sequence, now
+        timeout_s = transitions.compute_process_timeout(change.spec, name)
+        report = self._context.transitions.get_report(name, partition.sequence)
+        failures = list(report.failures) if report else []
+        is_configuring = partition.state is PartitionState.CONFIGURING
+        has_failed = is_configuring and any(failure.is_required for failure in failures)
+        if timeout_s and not has_failed and (report is None or report.pending):
+            if now - self._transition_starts[name][1] < timeout_s:
+                return
+            # Configuring never succeeds without a report that every required process is ready.
+            is_required = any(item.required and item.partition in (None, name) for item in change.spec.processes)
+            names = format_names(report.pending) if report else "(unknown)"
+            failures.append(ProcessFailure(names, f"no answer within {timeout_s:g} s", is_required))
+        change.update_partition(name, finished_sequence=partition.sequence)
+        messages = [f"process {item.name}: {item.cause}" for item in failures if item.is_required or not is_configuring]
+        if is_configuring:
+            transitions.finish_configuring(change, name, messages[:MAX_LISTED_FAILURE_COUNT])
+            return
+        for run in change.control.runs.values():
+            if messages and run.partition == name and run.state is not RunState.STOPPED:
+                listed = tuple(dict.fromkeys([*run.process_failures, *messages]))[-MAX_LISTED_FAILURE_COUNT:]
+                change.put_record(replace(run, process_failures=listed))
+
+    def _close_records(self, change: ControlChange, now: float) -> None:
+        self._update_trackers(change, now)
+        for tracker in self._trackers.values():
+            record, elapsed_s = tracker.record, now - tracker.start_time
+            tracker.discard_saved_logs()
+            if len(change.events) >= MAX_EVENTS_PER_CHANGE:
+                return
+            if not tracker.is_saved and elapsed_s < transitions.SAVE_TIMEOUT_S:
+                continue
+            if not isinstance(record, RunRecord):
+                close_dump(change, record.number, tracker.is_saved)
+                continue
+            partition = change.control.get_partition(record.partition)
+            # After a rollover, the transitions of later runs must not keep this one open.
+            is_overdue = partition.run_number != record.number and elapsed_s > transitions.compute_process_timeout(
+                change.spec, record.partition
+            )
+            if record.state is RunState.STOPPED or partition.finished_sequence == partition.sequence or is_overdue:
+                transitions.close_run(change, record.number, tracker.is_saved)
+
+    def _update_trackers(self, change: ControlChange, now: float) -> None:
+        ended: list[CaptureRecord] = [run for run in change.control.runs.values() if run.stop_tick != MAX_TICK]
+        ended += [dump for dump in change.control.dumps.values() if dump.stop_tick <= (change.present_tick or 0)]
+        previous, self._trackers = self._trackers, {}
+        for record in ended:
+            tracker = previous.get(key := (type(record), record.number))
+            if tracker is None or tracker.record != record or tracker.spec is not change.spec:
+                tracker = SaveTracker(
+                    record, change.spec, self._context.progress, tracker.start_time if tracker else now
+                )
+            self._trackers[key] = tracker
+
+    async def _index_late_requests(self, change: ControlChange) -> bool:
+        """Index the `alert_late` ranges of the records that `change` closes, because owners report only recent ones."""
+        context = self._context
+        commits = []
+        for record in change.control.list_records():
+            is_closed = record.state is RunState.STOPPED if isinstance(record, RunRecord) else record.is_closed
+            if not is_closed or record in change.original.list_records():
+                continue
+            for slot, stream, coverage in iterate_logs(record):
+                skipped = [
+                    gap for gap in context.progress.list_skipped(slot, stream) if gap.end_tick > record.start_tick
+                ]
+                if skipped and (late := compute_gaps(coverage, (), skipped, MAX_TICK, MAX_TICK)):
+                    insertion = context.losses.build_insertion(slot, stream, late)
+                    if insertion.puts:
+                        commits.append(context.batches.submit(insertion))
+        return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
+
+    def _get_log_progress(self, _: Connection, request: GetLogProgress) -> LogProgressList:
+        progress = self._context.progress
+        logs = [
+            LogProgress(
+                slot.slot,
+                stream,
+                progress.get_saved_tick(slot.slot, stream),
+                [gap for gap in progress.list_skipped(slot.slot, stream) if gap.end_tick > request.start_tick],
+            )
+            for slot in self._context.spec.slots
+            for stream in slot.streams
+        ]
+        return LogProgressList(self._context.clock.get_present_tick(), logs)
+
+    def _list_conditions(self) -> list[Condition]:
+        conditions = [
+            Condition(
+                key=f"alert_source_muted/{source}",
+                health=Health.HEALTHY,
+                cause=f"alerts from {source} are muted: {reason}",
+                remedy=f"`runctl unmute {source}` when the source is repaired",
+            )
+            for source, reason in (self._view.get() or ControlRecord()).muted_sources.items()
+        ]
+        overdue_time = asyncio.get_running_loop().time() - transitions.SAVE_TIMEOUT_S
+        overdue = [tracker for tracker in self._trackers.values() if tracker.start_time < overdue_time]
+        if slots := sorted({slot for tracker in overdue for slot in tracker.list_unsaved_slots()}):
+            cause = f"slots {format_slots(slots)} have pending ticks in runs or dumps that have ended"
+            remedy = "restore their front-ends, servers or storage; `runctl get gaps` lists the ranges"
+            conditions.append(
+                Condition(key="pending_ticks", health=Health.HEALTHY, cause=cause, remedy=remedy, slots=tuple(slots))
+            )
+        return conditions

@@ -1,0 +1,50 @@
+"""The direct path of alerts, and the progress that views of runs and dumps need."""
+
+from msgspec import Struct
+
+from runctl.model.control import Alert
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import Tick
+from runctl.protocol.base import Message, Request
+
+
+class HeldAlert(Message):
+    # The earliest acceptance of this alert ID that the agent has synced.
+    alert: Alert
+
+
+class DeliverAlert(Request[HeldAlert]):
+    """From an API server to an agent."""
+
+    alert: Alert
+
+
+class AlertStatusList(Message):
+    # Whether etcd records every reported alert.
+    are_recorded: bool
+    # The alerts that the agent no longer needs to hold.
+    expired: list[Alert]
+
+
+class ReportAlerts(Request[AlertStatusList]):
+    """From an agent to the active controller: every alert that it holds."""
+
+    alerts: list[Alert]
+
+
+class LogProgress(Struct, array_like=True, gc=False):
+    slot: SlotId
+    stream: Stream
+    saved_tick: Tick
+    skipped: list[Gap]
+
+
+class LogProgressList(Message):
+    present_tick: Tick | None
+    logs: list[LogProgress]
+
+
+class GetLogProgress(Request[LogProgressList]):
+    # `skipped` omits the records that end before this tick.
+    start_tick: Tick

@@ -1,0 +1,33 @@
+"""Recording an alert in etcd. An API server and the controller may both do so; the alert's key makes it apply once."""
+
+from collections.abc import Awaitable, Callable
+
+from runctl.etcd.keys import SPEC
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction, TransactionResult
+from runctl.model.control import Alert, AlertRecord
+from runctl.model.spec import ClusterSpec
+from runctl.runs.change import ControlChange
+from runctl.runs.dumps import is_duplicate, record_alert
+from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
+
+MAX_ATTEMPT_COUNT = 50
+
+
+async def commit_alert(
+    mirror: Mirror, commit: Callable[[Transaction], Awaitable[TransactionResult]], spec: ClusterSpec, alert: Alert
+) -> AlertRecord:
+    """Return the record of the alert's ID, or raise StoreUnavailableError. `spec` applies if etcd holds none."""
+    spec_view = mirror.get_view(SPEC)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        keys = [CONTROL.build_key(), build_alert_key(alert.id, alert.is_drill)]
+        control_entry, alert_entry = (await mirror.store.get_keys(keys)).entries
+        if alert_entry.value and is_duplicate(alert, recorded := ALERTS.decode(alert_entry.value)):
+            return recorded
+        control = CONTROL.decode(control_entry.value) if control_entry.value else None
+        change = ControlChange(control, spec_view.get() or spec, None, alert.source)
+        number = record_alert(change, alert)
+        transaction = change.build_transaction(control_entry.revision, spec_view.get_revision())
+        if (await commit(transaction)).outcome is Outcome.APPLIED:
+            return AlertRecord(alert, number)
+    raise StoreUnavailableError(f"alert {alert.id!r} was not recorded in {MAX_ATTEMPT_COUNT} attempts")

@@ -1,0 +1,77 @@
+"""SNEWS 2.0 coincidence alerts and GCN notices.
+
+A message that is recognized as an alert is never rejected for a bad field: missing a supernova costs more than a
+dump with an inexact trigger time.
+"""
+
+import hashlib
+import json
+from datetime import UTC, datetime
+from typing import Any
+
+from msgspec import Struct
+
+MAX_ALERT_ID_LENGTH = 200
+# Values of `alert_type` and `alert_tense` that mark a test. "mock" and "injected" occur in early GCN schemas.
+_TEST_MARKERS = frozenset({"test", "injection", "injected", "mock"})
+
+
+class Notice(Struct, frozen=True, kw_only=True):
+    id: str
+    trigger_time: datetime | None
+    is_test: bool
+    is_retraction: bool
+    warnings: list[str]
+
+
+def decode_notice(content: bytes) -> dict[str, Any]:
+    """Raise ValueError unless `content` is a JSON object with a field that identifies one of the formats."""
+    try:
+        document = json.loads(content)
+    except (ValueError, RecursionError) as error:
+        raise ValueError(f"the alert is not valid JSON: {error}") from error
+    if not isinstance(document, dict) or document.keys().isdisjoint({"alert_type", "neutrino_times", "trigger_time"}):
+        raise ValueError(
+            "expected a JSON object with alert_type and either neutrino_times (SNEWS 2.0) or trigger_time (GCN)"
+        )
+    return document
+
+
+def parse_notice(document: dict[str, Any]) -> Notice:
+    markers = f"{document.get('alert_type')} {document.get('alert_tense')}".lower().split()
+    values = _to_list(document.get("neutrino_times") or document.get("trigger_time"))
+    times = [time for value in values if (time := _parse_time(value))]
+    warnings = []
+    if not times:
+        warnings.append("the alert has no ISO 8601 trigger time, so the time of its acceptance is used")
+    elif len(times) < len(values):
+        warnings.append(f"{len(values) - len(times)} of the alert's times are not ISO 8601, and were ignored")
+    return Notice(
+        id=_build_id(document, "subsequent" in markers),
+        trigger_time=min(times, default=None),
+        is_test=not _TEST_MARKERS.isdisjoint(markers),
+        is_retraction="retraction" in markers,
+        warnings=warnings,
+    )
+
+
+def _to_list(value: object) -> list[object]:
+    return value if isinstance(value, list) else [value]
+
+
+def _parse_time(value: object) -> datetime | None:
+    """SNEWS writes UTC without an offset."""
+    try:
+        time = datetime.fromisoformat(str(value).strip())
+    except ValueError:
+        return None
+    return time if time.tzinfo else time.replace(tzinfo=UTC)
+
+
+def _build_id(document: dict[str, Any], is_new_detection: bool) -> str:
+    """A GCN ID is unique only within its mission, and a `subsequent` notice repeats it for another detection."""
+    digest = hashlib.sha256(json.dumps(document, sort_keys=True).encode()).hexdigest()[:24]
+    identifier = _to_list(document.get("id") or document.get("_id") or digest)[0]
+    parts = [document.get("mission"), identifier, document.get("trigger_time") if is_new_detection else None]
+    alert_id = "/".join(str(part) for part in parts if part)
+    return alert_id if 0 < len(alert_id) <= MAX_ALERT_ID_LENGTH and alert_id.isprintable() else digest
