@@ -17,6 +17,7 @@ from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import Epoch, NodeKind, SlotId
 from runctl.model.segments import Owner, SlotRecord
 from runctl.node.signals import Signal
+from runctl.protocol.leases import RebalanceReplicas
 from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList
 from runctl.transport.connection import INTERNAL_ERROR, Connection
 from runctl.transport.errors import RefusedError
@@ -111,10 +112,11 @@ class LeaseReconciler:
         for slot, cause in causes.items():
             if slot in placement:
                 grants.append(Grant(slot, cause, placement[slot]))
-            elif cause.is_owner_gone or (cause is Cause.DRAINING and context.slot_records[slot].is_gap_only):
-                # With no candidate at all this controller may be the one that is cut off, so owners are left alone.
-                if node := next(gap_only_nodes, None):
-                    grants.append(Grant(slot, cause, node, is_gap_only=True))
+            # With no candidate at all this controller may be the one that is cut off, so owners are left alone.
+            elif candidates and (
+                cause.is_owner_gone or (cause is Cause.DRAINING and context.slot_records[slot].is_gap_only)
+            ):
+                grants.append(Grant(slot, cause, next(gap_only_nodes), is_gap_only=True))
         return grants
 
     async def _commit_grants(self, grants: list[Grant], actor: str | None = None) -> list[Grant]:
@@ -168,6 +170,7 @@ class LeaseReconciler:
             return await self._commit_moves(placement, request.operator)
 
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
+        self._context.broadcast(NodeKind.READOUT, RebalanceReplicas())
         async with self._placement_lock:
             candidates = CapacitySnapshot(self._context, self._policy.list_isolated_slots()).list_candidates()
             return await self._commit_moves(plan_rebalance(candidates), request.operator)

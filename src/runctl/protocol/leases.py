@@ -46,6 +46,10 @@ class StorageMap(Message):
     replica_count: int
 
 
+class RebalanceReplicas(Message):
+    """Asks a readout process to return to its preferred storage nodes, which it never does by itself."""
+
+
 class ChainChange(Struct):
     """Replace a slot's record if it still has `revision` (S3), and store `sealed` and `losses` atomically with it."""
 

@@ -1,0 +1,116 @@
+"""Which storage nodes a writer uses. It does no I/O.
+
+All slots of a process prefer the same nodes, so that one message per replica carries them all.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from runctl.model.segments import Replica
+from runctl.protocol.leases import StorageMap, StorageNode
+from runctl.protocol.storage import Priority
+
+# Each cost exceeds the sum of the lower ones over any realistic replica_count.
+DRAINING_COST = 1
+SHARED_ROW_COST = 10
+SPACE_COSTS = {Priority.RUN: 0, Priority.DUMP: 100, Priority.ESSENTIAL: 1000}
+SUSPECTED_COST = 10_000
+UNUSABLE_COST = 100_000
+SUSPICION_DURATION_S = 10.0
+
+
+def interleave_nodes(nodes: Iterable[StorageNode]) -> list[StorageNode]:
+    """Order `nodes` so that neighbours are in different rows, or racks where no row is declared."""
+    counts: Counter[str] = Counter()
+    ranked = []
+    for node in nodes:
+        counts[node.row or node.rack] += 1
+        ranked.append((counts[node.row or node.rack], node))
+    return [node for _, node in sorted(ranked, key=lambda pair: pair[0])]
+
+
+class ReplicaSelector:
+    def __init__(self) -> None:
+        self.nodes: dict[str, StorageNode] = {}
+        self._replica_count = 0
+        self._process_index = 0
+        self._suspicion_times: dict[str, float] = {}
+        # The best replicas for a new segment, or None if too few racks have a working node.
+        self.selection: tuple[Replica, ...] | None = None
+
+    def set_storage_map(self, storage_map: StorageMap) -> None:
+        previous_nodes = self.nodes
+        self.nodes = {node.name: node for node in interleave_nodes(storage_map.nodes)}
+        self._replica_count = storage_map.replica_count
+        for name in list(self._suspicion_times):
+            if self.nodes.get(name) != previous_nodes.get(name):
+                del self._suspicion_times[name]
+        self._select_replicas()
+
+    def set_process_index(self, process_index: int) -> None:
+        self._process_index = process_index
+        self._select_replicas()
+
+    def suspect_node(self, name: str, now: float) -> bool:
+        """Return whether the suspicion is new."""
+        is_new = name not in self._suspicion_times
+        self._suspicion_times[name] = now
+        if is_new:
+            self._select_replicas()
+        return is_new
+
+    def clear_suspicion(self, name: str) -> None:
+        if self._suspicion_times.pop(name, None) is not None:
+            self._select_replicas()
+
+    def expire_suspicions(self, now: float) -> None:
+        for name, time in list(self._suspicion_times.items()):
+            # When every choice includes a suspect, the others are tried again soon.
+            is_short_of_nodes = self.selection is None or not self.are_working(self.selection)
+            if now - time > (SUSPICION_DURATION_S / 10 if is_short_of_nodes else SUSPICION_DURATION_S):
+                self.clear_suspicion(name)
+
+    def are_working(self, replicas: tuple[Replica, ...]) -> bool:
+        return self._compute_cost(replicas) < SUSPECTED_COST
+
+    def should_replace(self, replicas: tuple[Replica, ...]) -> bool:
+        if self.selection is None or self.selection == replicas:
+            return False
+        return len(replicas) != self._replica_count or self._compute_cost(self.selection) < self._compute_cost(replicas)
+
+    def get_min_priority(self, replicas: tuple[Replica, ...]) -> Priority:
+        nodes = [self.nodes[replica.node] for replica in replicas if replica.node in self.nodes]
+        return max([node.min_priority for node in nodes], default=Priority.RUN)
+
+    def _compute_node_cost(self, node: StorageNode, others: list[StorageNode]) -> int:
+        return (
+            SUSPECTED_COST * (node.name in self._suspicion_times)
+            + SPACE_COSTS[node.min_priority]
+            + SHARED_ROW_COST * (node.row is not None and node.row in [other.row for other in others])
+            + DRAINING_COST * node.is_draining
+        )
+
+    def _compute_cost(self, replicas: tuple[Replica, ...]) -> int:
+        cost = 0
+        counted: list[StorageNode] = []
+        for replica in replicas:
+            node = self.nodes.get(replica.node)
+            if node is None or node.boot_id != replica.boot_id or node.is_declared_lost:
+                cost += UNUSABLE_COST
+            else:
+                cost += self._compute_node_cost(node, counted)
+                counted.append(node)
+        return cost
+
+    def _select_replicas(self) -> None:
+        nodes = list(self.nodes.values())
+        offset = self._process_index % (len(nodes) or 1)
+        nodes = [
+            node for node in nodes[offset:] + nodes[:offset] if node.boot_id is not None and not node.is_declared_lost
+        ]
+        chosen: list[StorageNode] = []
+        while nodes and len(chosen) < self._replica_count:
+            chosen.append(min(nodes, key=lambda node: self._compute_node_cost(node, chosen)))
+            nodes = [node for node in nodes if node.rack != chosen[-1].rack]
+        replicas = tuple(Replica(node.name, node.boot_id) for node in chosen if node.boot_id is not None)
+        self.selection = replicas if replicas and len(replicas) == self._replica_count else None

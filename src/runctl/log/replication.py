@@ -1,0 +1,167 @@
+"""Sends the chunks and fences of all the slots of one process, batched per storage node."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple, Protocol
+
+from runctl.log.replicas import ReplicaSelector
+from runctl.log.writer import MAX_ENTRY_BYTES, SegmentWriter
+from runctl.model.identifiers import Address, Incarnation
+from runctl.model.segments import Replica
+from runctl.model.timing import Timing
+from runctl.node.signals import Broadcast
+from runctl.protocol.base import ReplyT, Request
+from runctl.protocol.leases import StorageMap
+from runctl.protocol.storage import (
+    Append,
+    AppendEntry,
+    AppendReply,
+    AppendResult,
+    Fence,
+    FenceEntry,
+    FenceReply,
+    FenceResult,
+    WriterStatus,
+)
+from runctl.transport.connection import Connection
+from runctl.transport.errors import TransportError, UnreachableError
+from runctl.transport.peers import PeerPool
+
+# A late node is suspected much sooner. Its reply is still awaited, because there may be no other node to use.
+CALL_TIMEOUT_S = 10.0
+
+
+class WriterObserver(Protocol):
+    def handle_sync(self, writer: SegmentWriter) -> None: ...
+
+    def handle_stale_epoch(self) -> None: ...
+
+
+class Delivery(NamedTuple):
+    writer: SegmentWriter
+    replica: Replica
+    entry: AppendEntry
+
+
+class Replicator:
+    def __init__(self, peers: PeerPool, get_timing: Callable[[], Timing]) -> None:
+        self._peers = peers
+        self._loop = asyncio.get_running_loop()
+        self._is_flush_scheduled = False
+        self._dials: dict[str, asyncio.Task[None]] = {}
+        self._fence_batches: dict[str, tuple[Fence, asyncio.Task[FenceReply | None]]] = {}
+        self.get_timing = get_timing
+        self.selector = ReplicaSelector()
+        self.writers: dict[SegmentWriter, WriterObserver] = {}
+        # Notified when the selector's view of the storage nodes may have changed.
+        self.changed = Broadcast()
+        self.writer_status: WriterStatus | None = None
+
+    def set_storage_map(self, storage_map: StorageMap) -> None:
+        self.selector.set_storage_map(storage_map)
+        self.refresh_nodes()
+
+    def refresh_nodes(self) -> None:
+        """Call this periodically. It keeps the selected nodes connected, so that a dump starts without dialling."""
+        self.selector.expire_suspicions(self._loop.time())
+        for replica in self.selector.selection or ():
+            self._get_connection(replica.node)
+        self.changed.notify()
+
+    def schedule_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._flush_writers)
+
+    async def call_node(self, name: str, request: Request[ReplyT]) -> ReplyT:
+        if name not in self.selector.nodes:
+            raise UnreachableError(f"storage node {name} is not in the configuration")
+        return await self._peers.call(self.selector.nodes[name].address, request, CALL_TIMEOUT_S)
+
+    async def fence_segment(self, name: str, entry: FenceEntry) -> tuple[Incarnation, FenceResult]:
+        """Return the node's boot ID and its answer. Concurrent fences of one node share a request."""
+        if name not in self._fence_batches:
+            self._fence_batches[name] = (Fence([]), asyncio.create_task(self._send_fences(name)))
+        request, call = self._fence_batches[name]
+        index = len(request.entries)
+        request.entries.append(entry)
+        reply = await asyncio.shield(call)
+        if reply is None:
+            raise UnreachableError(f"storage node {name} did not answer a fence")
+        return reply.boot_id, reply.results[index]
+
+    async def _send_fences(self, name: str) -> FenceReply | None:
+        request, _ = self._fence_batches.pop(name)
+        try:
+            return await self.call_node(name, request)
+        except TransportError:
+            return None
+
+    def _get_connection(self, name: str) -> Connection | None:
+        node = self.selector.nodes.get(name)
+        connection = self._peers.get_connection(node.address) if node else None
+        if node and connection is None and name not in self._dials:
+            self._dials[name] = asyncio.create_task(self._await_connection(name, node.address))
+        return connection
+
+    async def _await_connection(self, name: str, address: Address) -> None:
+        try:
+            await self._peers.connect(address, self.get_timing().append_timeout_s)
+        except UnreachableError:
+            self._suspect_node(name)
+        else:
+            self.selector.clear_suspicion(name)
+            self.schedule_flush()
+        finally:
+            del self._dials[name]
+
+    def _flush_writers(self) -> None:
+        self._is_flush_scheduled = False
+        targets: defaultdict[str, list[tuple[SegmentWriter, Replica]]] = defaultdict(list)
+        for writer in self.writers:
+            for replica in writer.segment.replicas:
+                targets[replica.node].append((writer, replica))
+        for name, node_targets in targets.items():
+            if connection := self._get_connection(name):
+                batch: list[Delivery] = []
+                size = 0
+                for writer, replica in node_targets:
+                    while entry := writer.take_entry(replica):
+                        batch.append(Delivery(writer, replica, entry))
+                        size += sum([len(chunk.data) for chunk in entry.chunks])
+                        if size >= MAX_ENTRY_BYTES:
+                            self._send_append(name, connection, batch)
+                            batch, size = [], 0
+                if batch:
+                    self._send_append(name, connection, batch)
+
+    def _send_append(self, name: str, connection: Connection, batch: list[Delivery]) -> None:
+        timer = self._loop.call_later(self.get_timing().append_timeout_s, self._suspect_node, name)
+        call = connection.call(Append([delivery.entry for delivery in batch], self.writer_status), CALL_TIMEOUT_S)
+        call.add_done_callback(partial(self._handle_reply, name, batch, timer))
+
+    def _handle_reply(
+        self, name: str, batch: list[Delivery], timer: asyncio.TimerHandle, call: asyncio.Future[AppendReply]
+    ) -> None:
+        timer.cancel()
+        results: list[AppendResult] | list[None] = [None] * len(batch) if call.exception() else call.result().results
+        for (writer, replica, entry), result in zip(batch, results, strict=True):
+            observer = self.writers.get(writer)
+            if observer is None:
+                continue
+            if result is AppendResult.SYNCED:
+                self.selector.clear_suspicion(name)
+                writer.record_sync(replica, entry.chunks[-1].end_tick)
+                observer.handle_sync(writer)
+            elif result is AppendResult.STALE_EPOCH:
+                observer.handle_stale_epoch()
+            else:
+                writer.rewind_replica(replica)
+                if result not in (AppendResult.NO_SPACE, AppendResult.NOT_CONTIGUOUS):
+                    self._suspect_node(name)
+
+    def _suspect_node(self, name: str) -> None:
+        if self.selector.suspect_node(name, self._loop.time()):
+            self.changed.notify()

@@ -1,0 +1,285 @@
+"""One owner's side of a slot's logs: takeover, segment changes and the spool.
+
+At most one change of the slot's record is outstanding, and it is repeated until its outcome is known (S3).
+"""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import NamedTuple, Protocol
+
+from msgspec.structs import replace
+
+from runctl.log.chain import build_chain_update, list_chunk_gaps, plan_link, seal_segment, select_skipped
+from runctl.log.recovery import SegmentEnd, recover_segment
+from runctl.log.replication import Replicator
+from runctl.log.writer import QueuedChunk, SegmentWriter, WriterState
+from runctl.model.chunks import Chunk, clip_chunk
+from runctl.model.gaps import Gap, clip_gaps, merge_gaps
+from runctl.model.identifiers import Stream
+from runctl.model.segments import Replica, Segment, SegmentId
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.protocol.leases import ChainChange, Lease, RecordVersion
+from runctl.protocol.storage import Priority
+
+logger = logging.getLogger(__name__)
+
+
+class LeaseLostError(Exception):
+    pass
+
+
+class ChainStore(Protocol):
+    async def check_store(self) -> bool:
+        """Return whether a change could be committed now."""
+
+    async def commit_change(self, change: ChainChange) -> RecordVersion:
+        """Repeat `change` until the record has another revision than the one that it compares."""
+
+
+class LogSource(Protocol):
+    """The reader of the ring that feeds the log."""
+
+    def get_oldest_tick(self) -> Tick: ...
+
+    def classify_gaps(self, stream: Stream, start_tick: Tick, end_tick: Tick) -> list[Gap]: ...
+
+    def handle_log_change(self) -> None: ...
+
+    def handle_durable_chunks(self, stream: Stream, chunks: list[Chunk]) -> None: ...
+
+
+class Succession(NamedTuple):
+    """The segments that precede a stream's new open segment, and that segment's writer."""
+
+    earlier: list[Segment]
+    writer: SegmentWriter
+
+
+def queue_essential(chunks: Iterable[Chunk]) -> list[QueuedChunk]:
+    return [QueuedChunk(chunk, Priority.ESSENTIAL) for chunk in chunks]
+
+
+class SlotLog:
+    def __init__(self, lease: Lease, replicator: Replicator, store: ChainStore, source: LogSource) -> None:
+        self.record = lease.record
+        # The source appends to these. During a takeover they exist before etcd lists them.
+        self.writers: dict[Stream, SegmentWriter] = {}
+        # The last record of each recovered segment, if that is a gap.
+        self.final_gaps: dict[Stream, Gap] = {}
+        self.has_taken_over = False
+        self._revision = lease.revision
+        self._streams = lease.spec.streams
+        self._replicator = replicator
+        self._selector = replicator.selector
+        self._store = store
+        self._source = source
+        # The durable gap records of each open segment, less the losses that the controller has indexed.
+        self._gaps: dict[Stream, list[Gap]] = {stream: [] for stream in self._streams}
+        self._recoveries: dict[SegmentId, asyncio.Task[SegmentEnd]] = {}
+        self._sequences = itertools.count()
+        self._is_fenced = False
+        self._is_rebalance_requested = False
+
+    async def run(self) -> None:
+        """Return when the lease is lost."""
+        try:
+            await self._take_over()
+            while True:
+                await self._wait_until(self._needs_change)
+                # A writer that has asked to seal is blocked until etcd answers, so it first checks that etcd will.
+                if await self._store.check_store() and self._needs_change():
+                    await self._change_segments()
+        except LeaseLostError as error:
+            logger.warning("slot=%d epoch=%d stands down: %s", self.record.slot, self.record.epoch, error)
+        finally:
+            self.writers = {}
+            self._drop_unused_writers()
+            for recovery in self._recoveries.values():
+                recovery.cancel()
+
+    def is_spooling(self, stream: Stream) -> bool:
+        return stream in self.record.chains and bool(self.record.chains[stream].unlinked)
+
+    def get_saved_tick(self, stream: Stream) -> Tick:
+        chain, writer = self.record.chains.get(stream), self.writers.get(stream)
+        if writer and writer.state is WriterState.LISTED and not self.is_spooling(stream):
+            return writer.durable_tick
+        return chain.linked_segment.start_tick if chain else MIN_TICK
+
+    def list_saved_gaps(self, stream: Stream) -> list[Gap]:
+        return [] if self.is_spooling(stream) else self._gaps[stream]
+
+    def confirm_losses(self, stream: Stream, saved_tick: Tick) -> None:
+        """Forget the losses before `saved_tick`, which the controller has indexed."""
+        if gaps := self.list_saved_gaps(stream):
+            losses = clip_gaps([gap for gap in gaps if gap.reason.is_loss], saved_tick, MAX_TICK)
+            self._gaps[stream] = sorted([*select_skipped(gaps), *losses])
+
+    def request_rebalance(self) -> None:
+        selection = self._selector.selection
+        self._is_rebalance_requested = any(writer.segment.replicas != selection for writer in self.writers.values())
+        self._replicator.changed.notify()
+
+    def handle_sync(self, writer: SegmentWriter) -> None:
+        if writer.state is WriterState.UNLISTED:
+            self._replicator.changed.notify()
+        elif chunks := writer.pop_durable_chunks():
+            stream = writer.segment.id.stream
+            if gaps := list_chunk_gaps(chunks):
+                self._gaps[stream] = merge_gaps([*self._gaps[stream], *gaps])
+            self._source.handle_durable_chunks(stream, chunks)
+
+    def handle_stale_epoch(self) -> None:
+        self._is_fenced = True
+        self._replicator.changed.notify()
+
+    async def _wait_until(self, predicate: Callable[[], object], timeout_s: float | None = None) -> None:
+        await self._replicator.changed.wait_until(lambda: self._is_fenced or predicate(), timeout_s)
+        if self._is_fenced:
+            raise LeaseLostError("storage rejected a write because of its stale epoch")
+
+    async def _take_over(self) -> None:
+        chains = [self.record.chains[stream] for stream in self._streams if stream in self.record.chains]
+        for segment in [
+            item for chain in chains for item in (*chain.unlinked, chain.open_segment) if not item.is_sealed
+        ]:
+            recovery = asyncio.create_task(recover_segment(self._replicator, segment, self.record.epoch))
+            recovery.add_done_callback(self._replicator.changed.notify)
+            self._recoveries[segment.id] = recovery
+        open_segments = [chain.open_segment for chain in chains]
+        await self._wait_until(lambda: self._are_recovered(open_segments), self._replicator.get_timing().seal_timeout_s)
+        while True:
+            await self._wait_until(lambda: self._selector.selection)
+            successions = {stream: self._succeed_earlier_owner(stream) for stream in self._streams}
+            tail_ends = {writer: writer.end_tick for _, writer in successions.values()}
+            self._install_writers(successions)
+            if await self._wait_for_replication(tail_ends):
+                break
+        await self._commit_successions(successions)
+
+    def _are_recovered(self, segments: Sequence[Segment]) -> bool:
+        return all(segment.is_sealed or self._recoveries[segment.id].done() for segment in segments)
+
+    def _succeed_earlier_owner(self, stream: Stream) -> Succession:
+        chain = self.record.chains.get(stream)
+        if chain is None:
+            return Succession([], self._create_writer(stream, MIN_TICK, []))
+        old = chain.open_segment
+        if not self._are_recovered([old]):
+            start_tick = max(old.start_tick, self._source.get_oldest_tick())
+            return Succession([*chain.unlinked, old], self._create_writer(stream, start_tick, []))
+        end = self._recoveries[old.id].result()
+        if end.gaps and end.gaps[-1].end_tick == end.end_tick:
+            self.final_gaps[stream] = end.gaps[-1]
+        earlier = [*chain.unlinked, *seal_segment(old, MIN_TICK, end.replicated_tick, end.gaps)]
+        return Succession(earlier, self._create_writer(stream, end.replicated_tick, queue_essential(end.tail)))
+
+    def _can_link(self, stream: Stream) -> bool:
+        return self.is_spooling(stream) and self._are_recovered(self.record.chains[stream].unlinked)
+
+    def _is_out_of_space(self, writer: SegmentWriter, replicas: tuple[Replica, ...]) -> bool:
+        return bool(writer.queue) and writer.queue[0].priority < self._selector.get_min_priority(replicas)
+
+    def _needs_change(self) -> bool:
+        return self._selector.selection is not None and any(
+            self._is_rebalance_requested
+            or self._selector.should_replace(writer.segment.replicas)
+            or self._is_out_of_space(writer, writer.segment.replicas)
+            or (self._can_link(stream) and self._selector.are_working(self._selector.selection))
+            for stream, writer in self.writers.items()
+        )
+
+    async def _change_segments(self) -> None:
+        linked: dict[Stream, list[Segment]] = {}
+        for stream in filter(self._can_link, self._streams):
+            if self._selector.selection and (segments := await self._write_bridges(stream)) is not None:
+                linked[stream] = segments
+        if self._selector.selection:
+            self._is_rebalance_requested = False
+            successions = {stream: self._succeed_own_segment(stream, linked.get(stream)) for stream in self._streams}
+            self._install_writers(successions)
+            await self._commit_successions(successions)
+
+    async def _write_bridges(self, stream: Stream) -> list[Segment] | None:
+        """Return sealed segments that replace the unlinked ones, or None if a replica failed meanwhile."""
+        chain = self.record.chains[stream]
+        ends = {item.id: self._recoveries[item.id].result() for item in chain.unlinked if not item.is_sealed}
+        plan = plan_link(chain, ends, partial(self._source.classify_gaps, stream))
+        writers = [
+            self._create_writer(stream, chunks[0].start_tick, queue_essential(chunks)) for chunks in plan.bridges
+        ]
+        is_replicated = await self._wait_for_replication({writer: writer.end_tick for writer in writers})
+        self._drop_unused_writers()
+        segments = plan.segments
+        for writer, chunks in zip(writers, plan.bridges, strict=True):
+            segments += seal_segment(writer.segment, MIN_TICK, writer.end_tick, list_chunk_gaps(chunks))
+        return sorted(segments, key=lambda segment: segment.start_tick) if is_replicated else None
+
+    def _succeed_own_segment(self, stream: Stream, linked: list[Segment] | None) -> Succession:
+        old = self.writers[stream]
+        old.state = WriterState.SEALING
+        linked_tick = linked[-1].end_tick if linked else MIN_TICK
+        earlier = list(self.record.chains[stream].unlinked if linked is None else linked)
+        earlier += seal_segment(old.segment, linked_tick, old.durable_tick, self._gaps[stream])
+        start_tick = max(linked_tick, old.durable_tick)
+        # Chunks that no node has space for would block the gap records behind them. The ring still holds their data.
+        queue = () if self._is_out_of_space(old, self._selector.selection or ()) else old.queue
+        chunks = [
+            QueuedChunk(part, priority)
+            for chunk, priority in queue
+            if (part := clip_chunk(chunk, start_tick, MAX_TICK))
+        ]
+        return Succession(earlier, self._create_writer(stream, start_tick, chunks))
+
+    def _create_writer(self, stream: Stream, start_tick: Tick, chunks: list[QueuedChunk]) -> SegmentWriter:
+        assert self._selector.selection
+        segment_id = SegmentId(self.record.slot, stream, self.record.epoch, next(self._sequences))
+        writer = SegmentWriter(Segment(segment_id, self._selector.selection, start_tick), chunks)
+        self._replicator.writers[writer] = self
+        self._replicator.schedule_flush()
+        return writer
+
+    def _install_writers(self, successions: dict[Stream, Succession]) -> None:
+        self.writers = {stream: succession.writer for stream, succession in successions.items()}
+        self._drop_unused_writers()
+        self._source.handle_log_change()
+
+    def _drop_unused_writers(self) -> None:
+        for writer, observer in list(self._replicator.writers.items()):
+            if observer is self and writer not in self.writers.values():
+                del self._replicator.writers[writer]
+
+    async def _wait_for_replication(self, end_ticks: dict[SegmentWriter, Tick]) -> bool:
+        """Return False if better replicas should be tried instead."""
+
+        def is_replicated() -> bool:
+            return all(writer.replicated_tick >= end_tick for writer, end_tick in end_ticks.items())
+
+        def should_retry() -> bool:
+            return any(self._selector.should_replace(writer.segment.replicas) for writer in end_ticks)
+
+        await self._wait_until(lambda: is_replicated() or should_retry())
+        return is_replicated()
+
+    async def _commit_successions(self, successions: dict[Stream, Succession]) -> None:
+        chains = dict(self.record.chains)
+        change = ChainChange(self._revision, replace(self.record, chains=chains), [], {})
+        for stream, (earlier, writer) in successions.items():
+            update = build_chain_update(chains[stream].skipped if stream in chains else (), earlier, writer.segment)
+            chains[stream], change.losses[stream] = update.chain, update.losses
+            change.sealed += update.sealed
+        version = await self._store.commit_change(change)
+        if version.record != change.record:
+            raise LeaseLostError(f"the slot's record has changed, and has epoch={version.record.epoch}")
+        self.record, self._revision = version.record, version.revision
+        self.has_taken_over = True
+        unlinked_ids = [segment.id for chain in chains.values() for segment in chain.unlinked]
+        self._recoveries = {key: recovery for key, recovery in self._recoveries.items() if key in unlinked_ids}
+        for stream, writer in self.writers.items():
+            self._gaps[stream] = []
+            writer.state = WriterState.LISTED
+            self.handle_sync(writer)
+        self._source.handle_log_change()

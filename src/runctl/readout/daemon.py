@@ -1,0 +1,193 @@
+"""The readout process: it captures the slots that it is assigned until storage or a newer assignment stops it."""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from runctl.frontend.client import FrontendClient
+from runctl.frontend.clock import ClockEstimate
+from runctl.log.replication import Replicator
+from runctl.model.identifiers import Address, Epoch, SlotId
+from runctl.model.schedule import Schedule, Window
+from runctl.model.ticks import to_ticks
+from runctl.node.context import NodeContext
+from runctl.node.link import ControllerLink
+from runctl.node.signals import Signal
+from runctl.protocol.leases import Assignment, CaptureState, Lease, RebalanceReplicas, ReportProgress, StorageMap
+from runctl.protocol.membership import ScheduleUpdate, SetAlertWindows
+from runctl.protocol.storage import WriterStatus
+from runctl.readout.capture import CaptureServices, SlotCapture
+from runctl.readout.chain_client import ChainClient
+from runctl.readout.poller import MIN_DELAY_S, FrontendPoller
+from runctl.readout.trace import SaveTrace
+from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import TransportError
+from runctl.transport.peers import PeerPool
+
+logger = logging.getLogger(__name__)
+
+# How long one front-end's data waits for the others', so that they share an append.
+FLUSH_COALESCING_S = 0.005
+REPORT_TIMEOUT_S = 2.0
+
+
+class Readout:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._loop = asyncio.get_running_loop()
+        self._group = asyncio.TaskGroup()
+        self._router = Router()
+        self._link = ControllerLink(context, self._router)
+        self._storage_peers = PeerPool(context.network)
+        self._frontend_peers = PeerPool(context.frontend_network)
+        self._replicator = Replicator(self._storage_peers, lambda: self._link.timing)
+        self._chain_client = ChainClient(self._link)
+        self._report_requested = Signal()
+        self._cluster_clock = ClockEstimate()
+        self._schedule: Schedule | None = None
+        self._alert_windows: list[Window] = []
+        self._assignment: Assignment | None = None
+        self._pollers: dict[Address, FrontendPoller] = {}
+        self._flush_timer: asyncio.TimerHandle | None = None
+        self._tasks: dict[SlotId, asyncio.Task[None]] = {}
+        # A lease is taken up only once, because a second takeover in the same epoch would reuse segment IDs.
+        self._used_epochs: dict[SlotId, Epoch] = {}
+        self.captures: dict[SlotId, SlotCapture] = {}
+        self.services = CaptureServices(
+            replicator=self._replicator,
+            chain_store=self._chain_client,
+            trace=SaveTrace(f"{context.node.name}-{context.incarnation}"),
+            request_report=self._report_requested.notify,
+            schedule=Schedule(),
+            ring_depth_ticks=to_ticks(context.spec.ring_depth_s),
+            grid_ticks=context.spec.grid_ticks,
+        )
+        self._link.on_leadership = self._report_requested.notify
+        self._router.add(Assignment, self._set_assignment)
+        self._router.add(ScheduleUpdate, self._set_schedule)
+        self._router.add(StorageMap, lambda _, storage_map: self._replicator.set_storage_map(storage_map))
+        self._router.add(RebalanceReplicas, self._rebalance_replicas)
+
+    async def run(self) -> None:
+        agent_router = Router()
+        agent_router.add(SetAlertWindows, self._set_alert_windows)
+        listener = await self._context.network.listen(self._context.node.address, agent_router)
+        try:
+            async with self._group:
+                self._group.create_task(self._link.run())
+                self._group.create_task(self._chain_client.run())
+                await self._report_progress()
+        finally:
+            listener.close()
+            self._storage_peers.close()
+            self._frontend_peers.close()
+
+    def _set_assignment(self, _: Connection, assignment: Assignment) -> None:
+        self._assignment = assignment
+        self.services.ring_depth_ticks, self.services.grid_ticks = assignment.ring_depth_ticks, assignment.grid_ticks
+        self._replicator.selector.set_process_index(assignment.process_index)
+        self._reconcile_slots()
+
+    def _set_schedule(self, _: Connection, update: ScheduleUpdate) -> None:
+        self._schedule = update.schedule
+        if update.present_tick:
+            self._cluster_clock.add_sample(update.present_tick)
+        self._reconcile_slots()
+
+    def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> None:
+        self._alert_windows = request.windows
+        self._reconcile_slots()
+
+    def _rebalance_replicas(self, _connection: Connection, _message: RebalanceReplicas) -> None:
+        for capture in self.captures.values():
+            capture.log.request_rebalance()
+
+    def _reconcile_slots(self) -> None:
+        # Without the schedule, requested ticks would be recorded as `not_requested`.
+        if self._assignment is None or self._schedule is None:
+            return
+        self.services.schedule = replace(self._schedule, windows=(*self._schedule.windows, *self._alert_windows))
+        leases = {lease.record.slot: lease for lease in self._assignment.leases}
+        for slot, capture in list(self.captures.items()):
+            if slot not in leases or leases[slot].record.epoch != capture.log.record.epoch:
+                logger.info("released slot=%d epoch=%d", slot, capture.log.record.epoch)
+                del self.captures[slot]
+                self._tasks.pop(slot).cancel()
+        for poller in self._pollers.values():
+            poller.captures.clear()
+        for slot, lease in leases.items():
+            if slot in self.captures or lease.record.epoch > self._used_epochs.get(slot, 0):
+                self._apply_lease(lease)
+
+    def _apply_lease(self, lease: Lease) -> None:
+        slot, address = lease.record.slot, lease.spec.frontend
+        if address not in self._pollers:
+            frontend = FrontendClient(self._frontend_peers, address, self._cluster_clock)
+            self._pollers[address] = FrontendPoller(frontend, self._get_flush_delay, self._request_flush)
+            self._group.create_task(self._pollers[address].run())
+        poller = self._pollers[address]
+        if capture := self.captures.get(slot):
+            capture.spec, capture.frontend, capture.request_read = (
+                lease.spec,
+                poller.frontend,
+                poller.read_requested.notify,
+            )
+            capture.apply_schedule()
+        else:
+            logger.info("taking over slot=%d epoch=%d", slot, lease.record.epoch)
+            self._used_epochs[slot] = lease.record.epoch
+            capture = self.captures[slot] = SlotCapture(
+                lease, poller.frontend, poller.read_requested.notify, self.services
+            )
+            self._tasks[slot] = self._group.create_task(capture.log.run())
+        poller.captures.append(capture)
+        poller.read_requested.notify()
+
+    def _get_flush_delay(self) -> float:
+        """All pollers of a process share one phase. Processes have different phases, which evens out the load."""
+        interval_s = self._link.timing.flush_interval_s
+        phase_s = interval_s * (self._context.incarnation % 1000) / 1000
+        return MIN_DELAY_S + (phase_s - self._loop.time() - MIN_DELAY_S) % interval_s
+
+    def _request_flush(self) -> None:
+        if not any(poller.is_reading for poller in self._pollers.values()):
+            self._flush_now()
+        elif self._flush_timer is None:
+            self._flush_timer = self._loop.call_later(FLUSH_COALESCING_S, self._flush_now)
+
+    def _flush_now(self) -> None:
+        if self._flush_timer:
+            self._flush_timer.cancel()
+            self._flush_timer = None
+        self._replicator.schedule_flush()
+
+    async def _report_progress(self) -> None:
+        report_time = self._loop.time()
+        while True:
+            await self._report_requested.wait(self._link.timing.progress_interval_s)
+            self._replicator.refresh_nodes()
+            elapsed_s, report_time = self._loop.time() - report_time, self._loop.time()
+            captures = list(self.captures.values())
+            report = ReportProgress([capture.build_progress(elapsed_s) for capture in captures])
+            self._replicator.writer_status = None
+            if self._schedule and all(
+                slot.state is CaptureState.CAPTURING and slot.unsaved_age_s < self._link.timing.lag_timeout_s
+                for slot in report.slots
+            ):
+                self._replicator.writer_status = WriterStatus(self._context.incarnation, self._schedule.version)
+            if captures and self._link.is_connected:
+                self._group.create_task(self._send_report(captures, report))
+
+    async def _send_report(self, captures: list[SlotCapture], report: ReportProgress) -> None:
+        try:
+            await self._link.call(report, REPORT_TIMEOUT_S)
+        except TransportError:
+            return
+        for capture, slot in zip(captures, report.slots, strict=True):
+            for stream in slot.streams:
+                capture.log.confirm_losses(stream.stream, stream.saved_tick)
+
+
+async def run_daemon(context: NodeContext) -> None:
+    await Readout(context).run()

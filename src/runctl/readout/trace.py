@@ -1,0 +1,41 @@
+"""An optional record of every durable acknowledgement, from which benchmarks compute unsaved ages."""
+
+import os
+import struct
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+TRACE_DIRECTORY_VARIABLE = "RUNCTL_SAVE_TRACE_DIRECTORY"
+TRACE_SUFFIX = ".saves"
+SAVE_RECORD = struct.Struct("<dIIQQQ")
+
+
+class SaveRecord(NamedTuple):
+    """The range includes gap records, and may start long before the first requested tick."""
+
+    monotonic_time: float
+    slot: int
+    stream_code: int
+    epoch: int
+    start_tick: int
+    end_tick: int
+
+
+class SaveTrace:
+    """Off unless TRACE_DIRECTORY_VARIABLE is set, because the files grow without bound. Set it only to measure."""
+
+    def __init__(self, name: str) -> None:
+        directory = os.environ.get(TRACE_DIRECTORY_VARIABLE)
+        self._file = Path(directory, name + TRACE_SUFFIX).open("ab", buffering=0) if directory else None  # noqa: SIM115
+
+    def record_save(self, slot: int, stream_code: int, epoch: int, start_tick: int, end_tick: int) -> None:
+        if self._file:
+            self._file.write(SAVE_RECORD.pack(time.monotonic(), slot, stream_code, epoch, start_tick, end_tick))
+
+
+def read_save_records(directory: Path) -> Iterator[SaveRecord]:
+    for path in directory.glob("*" + TRACE_SUFFIX):
+        data = path.read_bytes()
+        yield from map(SaveRecord._make, SAVE_RECORD.iter_unpack(data[: len(data) - len(data) % SAVE_RECORD.size]))
