@@ -87,6 +87,7 @@ class SlotLog:
         """Return when the lease is lost."""
         try:
             await self._take_over()
+            logger.info("took over slot=%d with epoch=%d", self.record.slot, self.record.epoch)
             while True:
                 await self._wait_until(self._needs_change)
                 # A writer that has asked to seal is blocked until etcd answers, so it first checks that etcd will.

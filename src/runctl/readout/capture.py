@@ -55,13 +55,11 @@ class StreamStatistics:
 
 
 class SlotCapture:
-    def __init__(
-        self, lease: Lease, frontend: FrontendClient, request_read: Callable[[], None], services: CaptureServices
-    ) -> None:
+    def __init__(self, lease: Lease, frontend: FrontendClient, services: CaptureServices) -> None:
         self.spec = lease.spec
         self.log = SlotLog(lease, services.replicator, services.chain_store, self)
         self.frontend = frontend
-        self.request_read = request_read
+        self.request_read: Callable[[], None] = lambda: None
         self._services = services
         self._epoch = lease.record.epoch
         # Why each stream last fell behind. Ticks that leave the ring before it has caught up are lost for that reason.
@@ -86,7 +84,7 @@ class SlotCapture:
     def append_ring_data(self, stream: Stream, start_tick: Tick, oldest_tick: Tick, chunks: list[Chunk] | None) -> bool:
         """Append the result of a read from `start_tick`, and return whether all of it was appended."""
         writer = self.log.writers.get(stream)
-        next_range = writer and self._find_next_read(stream, writer)
+        next_range = self._find_next_read(stream, writer) if writer else None
         if writer is None or next_range is None or next_range[0] != start_tick:
             return False
         expected_tick = max(start_tick, oldest_tick)

@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 # How long one front-end's data waits for the others', so that they share an append.
 FLUSH_COALESCING_S = 0.005
 REPORT_TIMEOUT_S = 2.0
+# A replaced owner keeps saving until its successor fences it, or for this long, so a slow successor loses nothing.
+HANDOVER_TIMEOUT_S = 2.0
 
 
 class Readout:
@@ -109,40 +111,46 @@ class Readout:
             return
         self.services.schedule = replace(self._schedule, windows=(*self._schedule.windows, *self._alert_windows))
         leases = {lease.record.slot: lease for lease in self._assignment.leases}
-        for slot, capture in list(self.captures.items()):
-            if slot not in leases or leases[slot].record.epoch != capture.log.record.epoch:
-                logger.info("released slot=%d epoch=%d", slot, capture.log.record.epoch)
-                del self.captures[slot]
-                self._tasks.pop(slot).cancel()
+        for slot, capture in self.captures.items():
+            if slot not in leases and slot not in self._release_timers:
+                self._release_timers[slot] = self._loop.call_later(HANDOVER_TIMEOUT_S, self._release_slot, capture)
+        for slot, lease in leases.items():
+            if lease.record.epoch > self._used_epochs.get(slot, 0):
+                self._start_capture(lease)
+            elif slot in self.captures:
+                self.captures[slot].spec = lease.spec
         for poller in self._pollers.values():
             poller.captures.clear()
-        for slot, lease in leases.items():
-            if slot in self.captures or lease.record.epoch > self._used_epochs.get(slot, 0):
-                self._apply_lease(lease)
+        for capture in self.captures.values():
+            capture.apply_schedule()
+            self._get_poller(capture.spec.frontend).add_capture(capture)
 
-    def _apply_lease(self, lease: Lease) -> None:
-        slot, address = lease.record.slot, lease.spec.frontend
+    def _get_poller(self, address: Address) -> FrontendPoller:
         if address not in self._pollers:
             frontend = FrontendClient(self._frontend_peers, address, self._cluster_clock)
             self._pollers[address] = FrontendPoller(frontend, self._get_flush_delay, self._request_flush)
             self._group.create_task(self._pollers[address].run())
-        poller = self._pollers[address]
-        if capture := self.captures.get(slot):
-            capture.spec, capture.frontend, capture.request_read = (
-                lease.spec,
-                poller.frontend,
-                poller.read_requested.notify,
-            )
-            capture.apply_schedule()
-        else:
-            logger.info("taking over slot=%d epoch=%d", slot, lease.record.epoch)
-            self._used_epochs[slot] = lease.record.epoch
-            capture = self.captures[slot] = SlotCapture(
-                lease, poller.frontend, poller.read_requested.notify, self.services
-            )
-            self._tasks[slot] = self._group.create_task(capture.log.run())
-        poller.captures.append(capture)
-        poller.read_requested.notify()
+        return self._pollers[address]
+
+    def _start_capture(self, lease: Lease) -> None:
+        slot = lease.record.slot
+        if slot in self.captures:
+            self._release_slot(self.captures[slot])
+        self._used_epochs[slot] = lease.record.epoch
+        capture = self.captures[slot] = SlotCapture(
+            lease, self._get_poller(lease.spec.frontend).frontend, self.services
+        )
+        self._tasks[slot] = self._group.create_task(capture.log.run())
+        self._tasks[slot].add_done_callback(lambda _: self._release_slot(capture))
+
+    def _release_slot(self, capture: SlotCapture) -> None:
+        slot = capture.spec.slot
+        if self.captures.get(slot) is capture:
+            del self.captures[slot]
+            self._tasks.pop(slot).cancel()
+            self._pollers[capture.spec.frontend].captures.remove(capture)
+            if timer := self._release_timers.pop(slot, None):
+                timer.cancel()
 
     def _get_flush_delay(self) -> float:
         """All pollers of a process share one phase. Processes have different phases, which evens out the load."""

@@ -24,6 +24,11 @@ class FrontendPoller:
         self._get_flush_delay = get_flush_delay
         self._request_flush = request_flush
 
+    def add_capture(self, capture: SlotCapture) -> None:
+        capture.frontend, capture.request_read = self.frontend, self.read_requested.notify
+        self.captures.append(capture)
+        self.read_requested.notify()
+
     async def run(self) -> None:
         while True:
             await self.read_requested.wait(await self._read_slots() if self.captures else None)
