@@ -53,6 +53,7 @@ class Readout:
         self._pollers: dict[Address, FrontendPoller] = {}
         self._flush_timer: asyncio.TimerHandle | None = None
         self._tasks: dict[SlotId, asyncio.Task[None]] = {}
+        self._release_timers: dict[SlotId, asyncio.TimerHandle] = {}
         # A lease is taken up only once, because a second takeover in the same epoch would reuse segment IDs.
         self._used_epochs: dict[SlotId, Epoch] = {}
         self.captures: dict[SlotId, SlotCapture] = {}
