@@ -38,6 +38,12 @@ COMMANDS = {
     "token create": "tokens:create_token",
     "token revoke": "tokens:revoke_token",
     # Simulated clusters
+    "sim config": "sim:print_profile",
+    "sim up": "sim:start_cluster",
+    "sim processes": "sim:list_processes",
+    "sim fault": "sim:inject_fault",
+    "sim restore": "sim:restore_targets",
+    "sim down": "sim:stop_cluster",
     # Audit, demo and benchmarks
 }
 

@@ -1,0 +1,167 @@
+"""The supervisor's view of the servers and front-ends: starting them, and finding and stopping their processes."""
+
+import signal
+import time
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from functools import partial
+from multiprocessing.connection import Connection, Pipe
+from operator import itemgetter
+from pathlib import Path
+from typing import Concatenate, NamedTuple, ParamSpec, TypeVar
+
+import psutil
+
+from runctl.api.errors import NotFoundError
+from runctl.model.identifiers import Address
+from runctl.model.spec import ClusterSpec, ServerSpec
+from runctl.sim.faults import FRONTEND_KIND, select_servers
+from runctl.sim.host import programs
+from runctl.sim.host.forking import fork_process
+from runctl.sim.host.init import Init, InitSettings
+from runctl.sim.host.network import PrivateNetwork
+from runctl.sim.host.rpc import call_method
+from runctl.sim.layout import ClusterLayout, get_node_directory
+from runctl.sim.processes import ProcessTable, SimulatedProcess, signal_processes
+
+_Parameters = ParamSpec("_Parameters")
+_ResultT = TypeVar("_ResultT")
+
+
+@dataclass(frozen=True, eq=False)
+class Machine:
+    name: str
+    host: str
+    directory: Path
+    # None for a front-end.
+    server: ServerSpec | None
+    init_pid: int
+    connection: Connection
+
+    def call_init(
+        self,
+        method: Callable[Concatenate[Init, _Parameters], _ResultT],
+        /,
+        *arguments: _Parameters.args,
+        **_: _Parameters.kwargs,
+    ) -> _ResultT:
+        result: _ResultT = call_method(self.connection, method.__name__, *arguments)
+        return result
+
+
+class Selection(NamedTuple):
+    """A whole machine, or one named process of a server."""
+
+    machine: Machine
+    process_name: str | None = None
+
+    @property
+    def directory(self) -> Path:
+        return (
+            get_node_directory(self.machine.directory, self.process_name)
+            if self.process_name
+            else self.machine.directory
+        )
+
+
+class Machines:
+    def __init__(self, layout: ClusterLayout, network: PrivateNetwork | None, intercepts_disk_calls: bool) -> None:
+        self.layout = layout
+        self.network = network
+        self.spec = ClusterSpec(name="")
+        self.servers: dict[str, Machine] = {}
+        self.frontends: dict[str, Machine] = {}
+        self._intercepts_disk_calls = intercepts_disk_calls
+        self._frontend_directories: dict[Address, Path] = {}
+        self._process_table = ProcessTable(())
+
+    def list_machines(self) -> list[Machine]:
+        return [*self.frontends.values(), *self.servers.values()]
+
+    def add_machines(self, spec: ClusterSpec, frontend_directories: dict[Address, Path]) -> list[Machine]:
+        """Create the machines of `spec` that do not exist yet. Their programs are not enabled."""
+        self.spec, self._frontend_directories = spec, frontend_directories
+        if self.network:
+            self.network.add_hosts(
+                {server.host for server in spec.servers} | {host for host, _ in frontend_directories}
+            )
+        existing_machines = set(self.list_machines())
+        for address, directory in frontend_directories.items():
+            if all(frontend.directory != directory for frontend in self.frontends.values()):
+                name = f"{FRONTEND_KIND}-{len(self.frontends) + 1}"
+                program = partial(programs.run_frontend_program, self.layout, directory)
+                self.frontends[name] = self._start_machine(name, address.host, directory, None, program)
+        for server in spec.servers:
+            if server.name not in self.servers:
+                directory = self.layout.servers_directory / server.name
+                directory.mkdir(parents=True)
+                program = partial(programs.run_agent_program, self.layout, server.name)
+                self.servers[server.name] = self._start_machine(server.name, server.host, directory, server, program)
+        self._process_table = ProcessTable(machine.init_pid for machine in self.list_machines())
+        return [machine for machine in self.list_machines() if machine not in existing_machines]
+
+    def resolve_target(self, target: str) -> list[Selection]:
+        scope, _, name = target.partition("/")
+        if scope == "module":
+            directories = {self._frontend_directories[slot.frontend] for slot in self.spec.slots if slot.module == name}
+            if not directories:
+                raise NotFoundError.from_name(scope, name, sorted({slot.module for slot in self.spec.slots}))
+            return [Selection(frontend) for frontend in self.frontends.values() if frontend.directory in directories]
+        if scope != "process":
+            return [Selection(self.servers[server_name]) for server_name in select_servers(self.spec, target)]
+        if name in self.frontends:
+            return [Selection(self.frontends[name])]
+        if node := self.spec.nodes_by_name.get(name):
+            return [Selection(self.servers[node.server.name], name)]
+        servers = {entry.name: entry.server for entry in self.describe_processes(self.list_machines()) if entry.server}
+        if name not in servers:
+            raise NotFoundError.from_name(scope, name, [*self.frontends, *servers])
+        return [Selection(self.servers[servers[name]], name)]
+
+    def describe_processes(self, machines: Collection[Machine]) -> list[SimulatedProcess]:
+        machines_by_pid = {machine.init_pid: machine for machine in machines}
+        processes = []
+        for pid, init_pid in sorted(self._process_table.list_descendants(machines_by_pid).items(), key=itemgetter(1)):
+            machine = machines_by_pid[init_pid]
+            try:
+                kind, name = programs.identify_process(pid, init_pid)
+            except psutil.NoSuchProcess:
+                continue
+            server, rack = (machine.server.name, machine.server.rack) if machine.server else (None, None)
+            processes.append(SimulatedProcess(pid=pid, name=name, kind=kind, server=server, rack=rack))
+        return processes
+
+    def list_pids(self, selections: Collection[Selection]) -> set[int]:
+        init_pids = {machine.init_pid for machine, process_name in selections if not process_name}
+        pids = set(self._process_table.list_descendants(init_pids)) if init_pids else set()
+        for machine, process_name in selections:
+            if process_name:
+                pids |= {entry.pid for entry in self.describe_processes([machine]) if entry.name == process_name}
+        return pids
+
+    def stop_processes(self, selections: Collection[Selection]) -> tuple[set[int], float]:
+        """Send SIGSTOP, also to children forked meanwhile. Return the PIDs and the time of the first signal."""
+        stopped_pids: set[int] = set()
+        new_pids = self.list_pids(selections)
+        stop_time = time.monotonic()
+        while new_pids:
+            signal_processes(new_pids, signal.SIGSTOP)
+            stopped_pids |= new_pids
+            new_pids = self.list_pids(selections) - stopped_pids
+        return stopped_pids, stop_time
+
+    def _start_machine(
+        self, name: str, host: str, directory: Path, server: ServerSpec | None, program: Callable[[], None]
+    ) -> Machine:
+        settings = InitSettings(
+            program_title=f"runctl agent agent-{name}" if server else f"runctl {FRONTEND_KIND} {name}",
+            program=program,
+            log_path=self.layout.logs_directory / f"{name}.log",
+            namespace_fd=self.network.namespace_fds[host] if self.network else None,
+            disk_directory=directory if server and self._intercepts_disk_calls else None,
+        )
+        connection, init_connection = Pipe()
+        with init_connection:
+            kept_fds = [fd for fd in (init_connection.fileno(), settings.namespace_fd) if fd is not None]
+            init_pid = fork_process(f"runctl sim init {name}", lambda: Init(settings, init_connection).run(), kept_fds)
+        return Machine(name, host, directory, server, init_pid, connection)

@@ -1,0 +1,84 @@
+"""One network namespace for each host, joined by veth pairs to a routing hub. No route leads outside.
+
+Run as a program, this module exits with 0 if the machine permits all of that.
+"""
+
+import asyncio
+import os
+import socket
+from collections.abc import Iterable
+from pathlib import Path
+
+from pyroute2 import AsyncIPRoute
+
+from runctl.sim.addresses import HUB_HOST
+from runctl.sim.host.firewall import Endpoint, Flow, add_drop_rules
+from runctl.sim.host.linux import CLONE_NEWNET, call_libc, create_user_namespace
+
+_LOOPBACK_INDEX = 1
+# Every link is point-to-point, so all interfaces can have the same address.
+_MAC_ADDRESS = "02:00:00:00:00:01"
+
+
+class PrivateNetwork:
+    def __init__(self) -> None:
+        """Move the calling process, which must have only one thread, into a new hub."""
+        create_user_namespace()
+        self._hub_fd = _enter_new_namespace()
+        self.namespace_fds: dict[str, int] = {}
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        asyncio.run(self._configure_hub())
+
+    def add_hosts(self, hosts: Iterable[str]) -> None:
+        asyncio.run(self._connect_hosts(sorted(set(hosts) - self.namespace_fds.keys())))
+
+    async def _configure_hub(self) -> None:
+        async with AsyncIPRoute(groups=0) as hub:
+            await hub.link("set", index=_LOOPBACK_INDEX, state="up")
+            await hub.addr("add", index=_LOOPBACK_INDEX, address=HUB_HOST, prefixlen=32)
+
+    async def _connect_hosts(self, hosts: list[str]) -> None:
+        async with AsyncIPRoute(groups=0) as hub:
+            await hub.setup_endpoint()
+            for host in hosts:
+                # Tunnel drivers add devices to every namespace, which take the lowest indexes.
+                index = 100 + len(self.namespace_fds)
+                self.namespace_fds[host] = _enter_new_namespace()
+                try:
+                    # A netlink socket stays in the namespace in which it was opened.
+                    peer = {"ifname": "eth0", "address": _MAC_ADDRESS, "net_ns_fd": self.namespace_fds[host]}
+                    await hub.link(
+                        "add", ifname=f"veth{index}", index=index, address=_MAC_ADDRESS, kind="veth", peer=peer
+                    )
+                    await _activate_link(hub, index, host)
+                    await _configure_host(host)
+                    await hub.route("add", dst=f"{host}/32", oif=index, scope="link")
+                finally:
+                    call_libc("setns", self._hub_fd, CLONE_NEWNET)
+
+
+async def _configure_host(host: str) -> None:
+    async with AsyncIPRoute(groups=0) as namespace:
+        index = socket.if_nametoindex("eth0")
+        await namespace.link("set", index=_LOOPBACK_INDEX, state="up")
+        await namespace.addr("add", index=index, address=host, prefixlen=32)
+        await _activate_link(namespace, index, HUB_HOST)
+        await namespace.route("add", dst="0.0.0.0/0", gateway=HUB_HOST, oif=index, flags=["onlink"])
+
+
+async def _activate_link(namespace: AsyncIPRoute, index: int, peer_host: str) -> None:
+    await namespace.link("set", index=index, state="up")
+    # Dynamic entries would overflow the neighbour table: all namespaces share it, and its default limit is 1,024.
+    await namespace.neigh("add", ifindex=index, dst=peer_host, lladdr=_MAC_ADDRESS, state="permanent")
+
+
+def _enter_new_namespace() -> int:
+    call_libc("unshare", CLONE_NEWNET)
+    if (ipv6_switch := Path("/proc/sys/net/ipv6/conf/default/disable_ipv6")).exists():
+        ipv6_switch.write_text("1")
+    return os.open("/proc/self/ns/net", os.O_RDONLY)
+
+
+if __name__ == "__main__":
+    PrivateNetwork().add_hosts(["10.0.0.1"])
+    add_drop_rules("probe", [Flow({Endpoint("10.0.0.1")}, {Endpoint(HUB_HOST)})], ["10.0.0.1", HUB_HOST], 1.0)

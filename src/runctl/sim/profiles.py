@@ -1,0 +1,199 @@
+"""The built-in cluster sizes, as configuration documents."""
+
+import random
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from runctl.api.errors import BadInputError
+from runctl.model.health import format_slots
+from runctl.sim.documents import Document, apply_overrides
+
+BUSY_SLOT_FRACTION = 0.02
+BUSY_RATE_FACTOR = 10
+RAW_RATE_FACTOR = 10
+FRONTEND_PORT = 7300
+CONTROLLER_COUNT = 3
+SERVERS_PER_SURFACE_RACK = 10
+
+
+@dataclass(frozen=True, kw_only=True)
+class Profile:
+    name: str
+    # The number of servers in each underground rack.
+    rack_sizes: tuple[int, ...]
+    racks_per_row: int | None = None
+    surface_server_count: int
+    slot_capacity: int
+    slot_count: int
+    module_count: int = 1
+    frontends_per_module: int = 1
+    storage_nodes_per_rack: int = 2
+    etcd_member_count: int = 3
+    archiver_count: int
+    # The payload of all reduced streams together.
+    run_bytes_per_s: float
+    trigger_replica_count: int = 0
+    monitor_replica_count: int = 0
+    seed: int = 1
+
+
+PROFILES = {
+    profile.name: profile
+    for profile in (
+        Profile(
+            name="small",
+            rack_sizes=(3,) * 4,
+            surface_server_count=2,
+            slot_capacity=3,
+            slot_count=24,
+            module_count=2,
+            archiver_count=2,
+            run_bytes_per_s=0.5e6,
+            trigger_replica_count=2,
+            monitor_replica_count=1,
+        ),
+        Profile(
+            name="lab",
+            rack_sizes=(12,) * 9 + (2,),
+            surface_server_count=30,
+            slot_capacity=8,
+            slot_count=600,
+            module_count=4,
+            frontends_per_module=3,
+            etcd_member_count=5,
+            archiver_count=6,
+            run_bytes_per_s=10e6,
+            trigger_replica_count=204,
+            monitor_replica_count=60,
+        ),
+        Profile(
+            name="large",
+            rack_sizes=(12,) * 80,
+            racks_per_row=8,
+            surface_server_count=120,
+            slot_capacity=8,
+            slot_count=6000,
+            module_count=8,
+            frontends_per_module=3,
+            etcd_member_count=5,
+            archiver_count=8,
+            run_bytes_per_s=5e6,
+            trigger_replica_count=1640,
+            monitor_replica_count=240,
+        ),
+        Profile(
+            name="peer",
+            rack_sizes=(4,) * 3,
+            surface_server_count=0,
+            slot_capacity=16,
+            slot_count=120,
+            frontends_per_module=2,
+            archiver_count=0,
+            run_bytes_per_s=0.5e6,
+        ),
+    )
+}
+
+
+def get_profile(name: str) -> Profile:
+    if name not in PROFILES:
+        raise BadInputError(f"unknown profile {name!r}: expected one of {', '.join(PROFILES)}")
+    return PROFILES[name]
+
+
+def build_profile(profile: str | Profile, overrides: Mapping[str, Any] | None = None) -> Document:
+    """Return the configuration of `profile`. `overrides` maps dotted keys, such as "dump.duration_s", to values."""
+    if isinstance(profile, str):
+        profile = get_profile(profile)
+    busy_count = max(1, round(BUSY_SLOT_FRACTION * profile.slot_count))
+    busy_slots = set(random.Random(profile.seed).sample(range(profile.slot_count), busy_count))
+    typical_rate = round(profile.run_bytes_per_s / (profile.slot_count + (BUSY_RATE_FACTOR - 1) * busy_count))
+    burst = {"factor": 3, "duration_s": 0.5, "interval_s": 5}
+    busy_rates = _build_rates(BUSY_RATE_FACTOR * typical_rate)
+    modules = _build_modules(profile, busy_slots, typical_rate)
+    sites = {"underground": _build_underground_racks(profile), "surface": _build_surface_racks(profile)}
+    document = {
+        "name": profile.name,
+        "ring_depth_s": 10,
+        "replica_count": 2,
+        "dump": {"pretrigger_s": 5, "duration_s": 100},
+        "sites": [{"name": name, "racks": racks} for name, racks in sites.items() if racks],
+        "modules": modules,
+        "partitions": [{"name": "main", "modules": [module["name"] for module in modules]}],
+        "processes": _build_processes(profile),
+        "simulation": {
+            "seed": profile.seed,
+            "traffic_classes": [
+                {"name": "busy", "slots": format_slots(busy_slots), **busy_rates, "burst": burst},
+                {"name": "typical", **_build_rates(typical_rate)},
+            ],
+        },
+    }
+    return apply_overrides(document, overrides or {})
+
+
+def _build_rates(reduced_bytes_per_s: int) -> Document:
+    return {"reduced_bytes_per_s": reduced_bytes_per_s, "raw_bytes_per_s": RAW_RATE_FACTOR * reduced_bytes_per_s}
+
+
+def _build_underground_racks(profile: Profile) -> list[Document]:
+    rack_count = len(profile.rack_sizes)
+    # Control roles go to distinct racks, and to distinct power rows where there are rows.
+    control_racks = range(1, rack_count + 1, profile.racks_per_row or 1)
+    api_racks = control_racks[-2 if profile.surface_server_count else -3 :]
+    racks = []
+    for rack_number, server_count in enumerate(profile.rack_sizes, start=1):
+        roles = [["storage"] if index < profile.storage_nodes_per_rack else [] for index in range(server_count)]
+        if rack_number in control_racks[:CONTROLLER_COUNT]:
+            roles[0].append("controller")
+        if rack_number in api_racks:
+            roles[1 % server_count].append("api")
+        if rack_number in control_racks[: profile.etcd_member_count]:
+            roles[2 % server_count].append("etcd")
+        servers = [
+            {
+                "name": f"r{rack_number}-s{number}",
+                "host": f"10.1.{rack_number}.{number}",
+                "slot_capacity": profile.slot_capacity,
+                "roles": server_roles,
+            }
+            for number, server_roles in enumerate(roles, start=1)
+        ]
+        row = {"row": f"row{(rack_number - 1) // profile.racks_per_row + 1}"} if profile.racks_per_row else {}
+        racks.append({"name": f"r{rack_number}", **row, "servers": servers})
+    return racks
+
+
+def _build_surface_racks(profile: Profile) -> list[Document]:
+    servers = [
+        {
+            "name": f"surface-s{number}",
+            "host": f"10.3.0.{number}",
+            "slot_capacity": 0,
+            "roles": ["archiver"] * (number <= profile.archiver_count) + ["api"] * (number == 1),
+        }
+        for number in range(1, profile.surface_server_count + 1)
+    ]
+    return [
+        {"name": f"surface-r{number}", "servers": servers[start : start + SERVERS_PER_SURFACE_RACK]}
+        for number, start in enumerate(range(0, len(servers), SERVERS_PER_SURFACE_RACK), start=1)
+    ]
+
+
+def _build_modules(profile: Profile, busy_slots: set[int], typical_rate: int) -> list[Document]:
+    modules: list[Document] = [{"name": f"m{index + 1}", "frontends": []} for index in range(profile.module_count)]
+    frontend_count = profile.module_count * profile.frontends_per_module
+    for index in range(frontend_count):
+        start, end = (profile.slot_count * boundary // frontend_count for boundary in (index, index + 1))
+        slots = set(range(start, end))
+        for class_slots, factor in ((slots - busy_slots, 1), (slots & busy_slots, BUSY_RATE_FACTOR)):
+            if class_slots:
+                entry = {"address": f"10.2.0.{index + 1}:{FRONTEND_PORT}", "slots": format_slots(class_slots)}
+                module = modules[index // profile.frontends_per_module]
+                module["frontends"].append(entry | _build_rates(factor * typical_rate))
+    return modules
+
+
+def _build_processes(profile: Profile) -> list[Document]:
+    return []

@@ -1,0 +1,20 @@
+"""Runs the `runctl` command as a user would."""
+
+import json
+import os
+import subprocess
+import sys
+
+
+def run_cli(cluster, *arguments, expected_code=0, timeout_s=120):
+    """Return the CompletedProcess. `cluster` may be None, and an `expected_code` of None accepts any exit code."""
+    environment = os.environ | {"RUNCTL_CONFIG": str(cluster.client_config_path) if cluster else ""}
+    command = [sys.executable, "-m", "runctl", *map(str, arguments)]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=timeout_s)
+    assert expected_code in (None, result.returncode), f"{arguments}: {result.stdout}{result.stderr}"
+    assert "Traceback" not in result.stderr
+    return result
+
+
+def run_cli_json(cluster, *arguments, **options):
+    return json.loads(run_cli(cluster, *arguments, "--json", **options).stdout)

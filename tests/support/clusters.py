@@ -1,0 +1,53 @@
+"""Fixtures that boot simulated clusters. A cluster ends with its fixture, or with the test process if that is killed."""
+
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.profiles import build_profile
+from tests.support.diagnostics import save_logs
+
+_running_clusters = []
+
+
+@contextmanager
+def open_cluster_factory(tmp_path_factory):
+    with ExitStack() as stack:
+
+        def start_cluster(profile="small", overrides=None, **options):
+            """`profile` is a name, a Profile or a whole configuration. `options` go to SimulatedCluster.start."""
+            config = profile if isinstance(profile, dict) else build_profile(profile, overrides)
+            cluster = stack.enter_context(SimulatedCluster.start(tmp_path_factory.mktemp("cluster"), config, **options))
+            _running_clusters.append(cluster)
+            stack.callback(_running_clusters.remove, cluster)
+            return cluster
+
+        yield start_cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    with open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(tmp_path_factory):
+    with open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A new, healthy `small` cluster."""
+    return start_cluster()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    report = yield
+    if report.failed:
+        for running_cluster in _running_clusters:
+            report.sections.append(("cluster logs", f"saved in {save_logs(running_cluster)}"))
+    return report
