@@ -21,6 +21,10 @@ COMMANDS = {
     # Runs and dumps
     # Processes and installation
     # Storage
+    "get storage": "storage:list_storage",
+    "drain": "storage:drain_server",
+    "undrain": "storage:undrain_server",
+    "declare-lost": "storage:declare_lost",
     # Verification, export and archive
     # The etcd store
     # Shift work

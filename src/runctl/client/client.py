@@ -5,6 +5,7 @@ from runctl.client.events import EventMethods
 from runctl.client.locks import LockMethods
 from runctl.client.slots import SlotMethods
 from runctl.client.status import StatusMethods
+from runctl.client.storage import StorageMethods
 from runctl.client.tokens import TokenMethods
 
 
@@ -14,6 +15,7 @@ class Client(
     LockMethods,
     SlotMethods,
     StatusMethods,
+    StorageMethods,
     TokenMethods,
 ):
     """A synchronous client of the HTTP API. Its methods raise the errors of `runctl.api.errors`."""

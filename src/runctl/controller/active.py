@@ -9,10 +9,13 @@ from runctl.controller.alerts import AlertRecorder
 from runctl.controller.assignments import AssignmentPublisher
 from runctl.controller.chains import ChainService
 from runctl.controller.context import ActiveContext
+from runctl.controller.drain import DrainReconciler
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.leases import LeaseReconciler
 from runctl.controller.queries import add_query_handlers
+from runctl.controller.repair import RepairReconciler
 from runctl.controller.runs import RunReconciler
+from runctl.controller.trims import TrimReconciler
 
 
 class Reconciler(Protocol):
@@ -26,6 +29,9 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     AssignmentPublisher,
     LeaseReconciler,
     ChainService,
+    TrimReconciler,
+    RepairReconciler,
+    DrainReconciler,
     AlarmReconciler,
     HistoryPruner,
 ]

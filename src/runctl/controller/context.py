@@ -12,21 +12,23 @@ from runctl.controller.log_index import LogIndex, LossIndex
 from runctl.controller.membership import Member, Membership
 from runctl.controller.progress import ProgressTable
 from runctl.controller.transition_reports import TransitionReports
-from runctl.etcd.keys import DIRECTIVES, EVENTS, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, build_event_key
+from runctl.etcd.keys import DIRECTIVES, EVENTS, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TRIMS, build_event_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult
 from runctl.frontend.clock import DetectorClock
 from runctl.model.directives import Directives
 from runctl.model.events import Event
 from runctl.model.health import Condition
-from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.schedule import Schedule
 from runctl.model.segments import SlotRecord
 from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import MIN_TICK, Tick
 from runctl.model.timing import Timing
 from runctl.node.context import NodeContext
 from runctl.protocol.base import Message
 from runctl.protocol.leases import ReportProgress
+from runctl.protocol.maintenance import DiskStatus
 from runctl.protocol.membership import GetLeadership, Leadership, ScheduleUpdate
 from runctl.transport.connection import Router
 
@@ -63,6 +65,10 @@ class ActiveContext:
         self.schedule: Schedule | None = None
         self.is_store_reachable = True
         self.condition_sources: list[Callable[[], Iterable[Condition]]] = []
+        # The rows of `get storage` besides those of the storage nodes.
+        self.disk_sources: list[Callable[[], Iterable[DiskStatus]]] = []
+        # Each says why the named draining server cannot be rebooted yet, for example "it owns slots 0-3".
+        self.drain_blocker_sources: list[Callable[[str], Iterable[str]]] = []
         # Each sends a connected member its full desired state: at the start of the term, when the member registers,
         # and when the spec changes.
         self.greeting_listeners: list[Callable[[Member], None]] = []
@@ -106,6 +112,12 @@ class ActiveContext:
 
     def list_conditions(self) -> list[Condition]:
         return [condition for source in self.condition_sources for condition in source()]
+
+    def list_drain_blockers(self, server: str) -> list[str]:
+        return [blocker for source in self.drain_blocker_sources for blocker in source(server)]
+
+    def get_trimmed_tick(self, slot: SlotId, stream: Stream) -> Tick:
+        return self.mirror.get_view(TRIMS).get(slot, stream) or MIN_TICK
 
     def publish_schedule(self, schedule: Schedule) -> None:
         if schedule != self.schedule:

@@ -7,10 +7,12 @@ from msgspec.structs import replace
 from runctl.controller.capacity import list_captured_slots
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
+from runctl.controller.storage_health import list_disk_conditions, list_disks
 from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
 from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
-from runctl.model.ticks import MIN_TICK, Tick
+from runctl.model.ticks import Tick
 from runctl.protocol.leases import CaptureState
+from runctl.protocol.maintenance import GetDisks
 from runctl.protocol.queries import (
     GetHealth,
     GetLogLayouts,
@@ -29,6 +31,8 @@ from runctl.protocol.queries import (
 
 def add_query_handlers(context: ActiveContext) -> None:
     context.condition_sources.append(partial(list_cluster_conditions, context))
+    context.condition_sources.append(partial(list_disk_conditions, context))
+    context.router.add(GetDisks, lambda *_: list_disks(context))
     context.router.add(GetHealth, lambda *_: build_health_report(context))
     context.router.add(
         GetSlots, lambda *_: SlotStatusList([describe_slot(context, slot) for slot in context.spec.slots])
@@ -103,7 +107,7 @@ def describe_server(context: ActiveContext, server: ServerSpec, is_live: bool) -
     if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
         state = ServerState.DOWN
     elif server.name in context.directives.draining_servers:
-        state = ServerState.DRAINING if slot_count else ServerState.DRAINED
+        state = ServerState.DRAINING if context.list_drain_blockers(server.name) else ServerState.DRAINED
     else:
         state = ServerState.PROBATION if context.membership.is_on_probation(server.name) else ServerState.READY
     return ServerStatus(
@@ -142,7 +146,7 @@ def build_log_layout(
     return LogLayout(
         slot=slot,
         stream=stream,
-        trimmed_tick=MIN_TICK,
+        trimmed_tick=context.get_trimmed_tick(slot, stream),
         saved_tick=saved_tick,
         segments=[item for item in segments if max(item.start_tick, start_tick) < min(item.end_tick, end_tick)],
         losses=context.losses.list_losses(slot, stream, start_tick, end_tick),

@@ -81,6 +81,8 @@ class StorageReport(Message, kw_only=True):
     used_bytes: int = 0
     free_bytes: int = 0
     dump_reserve_bytes: int = 0
+    # The size of the log files that hold untrimmed ticks.
+    backlog_bytes: int = 0
     write_bytes_per_s: float = 0.0
     sync_latency_s: float = 0.0
     stale_write_count: int = 0

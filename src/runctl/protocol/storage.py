@@ -77,8 +77,8 @@ class FenceEntry(Struct, array_like=True, gc=False):
 class FenceResult(Struct, kw_only=True):
     # The slot's minimum epoch after the fence. If it exceeds the requested epoch, the caller has been replaced.
     epoch: Epoch
-    # The end of the segment's last chunk, readable or not, and the highest `replicated_tick` received. Trimming
-    # changes neither, except that a trimmed tick counts as replicated. Both are 0 for an unknown segment.
+    # The end of the segment's last chunk, readable or not, and the highest `replicated_tick` received. Neither is
+    # below the log's trimmed tick. For an unknown segment both equal it, and it is 0 until the log is trimmed.
     end_tick: Tick
     replicated_tick: Tick
     # The segment's untrimmed gap records, merged.
@@ -157,10 +157,7 @@ class GetInventory(Request[Inventory]):
 
 
 class CopyProgress(Message):
-    boot_id: Incarnation
     copied_ticks: int
-    # The requested, untrimmed ticks that the node still lacks.
-    missing: list[TickRange]
 
 
 class CopySegment(Request[CopyProgress]):

@@ -36,7 +36,7 @@ class SegmentCopier:
                 copied_ticks = await self._copy_from_source(request, source)
             except UnreachableError as error:
                 logger.warning("cannot copy segment=%s from source=%s: %s", request.segment_id, source, error)
-        return CopyProgress(self._service.boot_id, copied_ticks, self._list_missing(request))
+        return CopyProgress(copied_ticks)
 
     def _list_missing(self, request: CopySegment) -> list[TickRange]:
         index = self._service.log.index

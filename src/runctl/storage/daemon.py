@@ -75,6 +75,7 @@ class StorageDaemon:
             used_bytes=space.used_bytes,
             free_bytes=space.free_bytes,
             dump_reserve_bytes=space.dump_reserve_bytes,
+            backlog_bytes=service.log.compute_backlog_bytes(),
             write_bytes_per_s=self._write_bytes_per_s,
             sync_latency_s=service.committer.get_sync_latency(),
             stale_write_count=service.stale_write_count,

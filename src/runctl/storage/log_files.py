@@ -179,6 +179,9 @@ class LogFiles:
             if is_old or not self.index.location_counts[file.file_number]:
                 self._active_file = None
 
+    def compute_backlog_bytes(self) -> int:
+        return sum(self.files[number].log_size for number, count in self.index.location_counts.items() if count)
+
     def list_unused_files(self) -> list[FileIndex]:
         return [
             file

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Awaitable, Iterable
 
 from runctl.model.identifiers import Epoch, Incarnation
-from runctl.model.ticks import MIN_TICK
 from runctl.node.pacing import FailoverPacer
 from runctl.protocol.storage import (
     Append,
@@ -103,8 +102,9 @@ class StorageService:
         index, segment_id = self.log.index, entry.segment_id
         epoch = index.epochs.get(segment_id.slot, Epoch(0))
         segment = index.segments.get(segment_id)
-        if segment is None:
-            return FenceResult(epoch=epoch, end_tick=MIN_TICK, replicated_tick=MIN_TICK)
+        trimmed_tick = index.get_trimmed_tick(segment_id)
+        if segment is None or segment.end_tick < trimmed_tick:
+            return FenceResult(epoch=epoch, end_tick=trimmed_tick, replicated_tick=trimmed_tick)
         result = FenceResult(
             epoch=epoch,
             end_tick=segment.end_tick,

@@ -2,6 +2,7 @@
 
 import pytest
 
+from runctl.model.ticks import subtract_ranges
 from runctl.protocol.storage import CopySegment, GetInventory, Presence
 from runctl.storage.copier import SegmentCopier
 from tests.support.storage_node import (
@@ -30,10 +31,11 @@ async def start_replica():
 
 
 async def copy_until_done(target, sources):
+    """Return the ticks that `target` still lacks."""
     copier = SegmentCopier(target.service, LocalPeers())
-    while (progress := await copier.copy_segment(CopySegment(SEGMENT_ID, 0, 10, sources))).copied_ticks:
+    while (await copier.copy_segment(CopySegment(SEGMENT_ID, 0, 10, sources))).copied_ticks:
         pass
-    return progress.missing
+    return subtract_ranges([(0, 10)], target.service.log.index.list_readable_ranges(SEGMENT_ID))
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -1,0 +1,42 @@
+"""Disks, drains and lost storage servers."""
+
+from runctl.api.schemas.base import CommandRequest, ResponseModel, UserText
+
+
+class DiskInfo(ResponseModel):
+    """`kind` is storage or archiver. `time_to_full_s` assumes the current write rate, and that nothing is freed."""
+
+    server: str
+    site: str
+    rack: str
+    kind: str
+    state: str
+    capacity_bytes: int
+    used_bytes: int
+    free_bytes: int
+    dump_reserve_bytes: int
+    backlog_bytes: int
+    write_bytes_per_s: float
+    time_to_full_s: float | None
+    sync_latency_s: float | None
+
+
+class ServerRequest(CommandRequest):
+    server: str
+    reason: UserText = ""
+
+
+class DrainInfo(ResponseModel):
+    """`state` is in_service, pending, draining or drained. `blockers` say why the server cannot be rebooted yet."""
+
+    server: str
+    state: str
+    can_reboot: bool = False
+    blockers: list[str] = []
+
+
+class LossDeclaration(ResponseModel):
+    """`affected_slots` had ticks that no reachable server was known to hold."""
+
+    server: str
+    affected_slots: list[int]

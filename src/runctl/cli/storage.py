@@ -1,0 +1,95 @@
+"""Commands for disks, drains and lost storage servers."""
+
+import time
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from runctl.api.errors import CommandRefusedError, UnavailableError
+from runctl.api.schemas.storage import DiskInfo, DrainInfo
+from runctl.cli.options import RequestIdOption, create_client
+from runctl.cli.output import Column, format_bytes, print_notice, print_result, print_table
+from runctl.model.health import format_slots
+
+if TYPE_CHECKING:
+    from runctl.client.client import Client
+
+POLL_INTERVAL_S = 0.5
+
+ReasonOption = Annotated[str, typer.Option(help="Recorded in the event log.")]
+
+
+def _format_time_to_full(disk: DiskInfo) -> str | None:
+    if disk.time_to_full_s is None:
+        return None
+    for unit, unit_s in (("d", 86_400), ("h", 3600), ("min", 60)):
+        if disk.time_to_full_s >= unit_s:
+            return f"{disk.time_to_full_s / unit_s:.1f} {unit}"
+    return f"{disk.time_to_full_s:.0f} s"
+
+
+def list_storage() -> None:
+    """List the disks of both sites, with their backlog and their time to full if nothing is freed."""
+    columns: list[Column[DiskInfo]] = [
+        "server",
+        "site",
+        "state",
+        ("used", lambda disk: format_bytes(disk.used_bytes)),
+        ("free", lambda disk: format_bytes(disk.free_bytes)),
+        ("dump_reserve", lambda disk: format_bytes(disk.dump_reserve_bytes) if disk.dump_reserve_bytes else None),
+        ("backlog", lambda disk: format_bytes(disk.backlog_bytes)),
+        ("rate", lambda disk: f"{format_bytes(disk.write_bytes_per_s)}/s"),
+        ("time_to_full", _format_time_to_full),
+    ]
+    print_table(create_client().list_storage(), columns)
+
+
+def drain_server(
+    server: str,
+    reason: ReasonOption = "",
+    wait: Annotated[bool, typer.Option(help="Wait until the server can be rebooted.")] = True,
+    request_id: RequestIdOption = None,
+) -> None:
+    """Move slots, data, processes and leadership off a server, with no gap. Repeat it to see the progress."""
+    client = create_client()
+    drain = client.drain_server(server, reason, request_id=request_id)
+    drain = _poll_drain(client, drain)
+    description = ""
+    while wait and not drain.can_reboot:
+        if drain.state == "in_service":
+            raise CommandRefusedError(f"the drain of server {server} was cancelled; `runctl get events` says by whom")
+        if description != _describe_drain(drain):
+            description = _describe_drain(drain)
+            print_notice(description)
+        time.sleep(POLL_INTERVAL_S)
+        drain = _poll_drain(client, drain)
+    print_result(drain, _describe_drain(drain))
+
+
+def _poll_drain(client: "Client", previous: DrainInfo) -> DrainInfo:
+    """The drain is recorded and goes on, so an outage of the control plane is only one more reason to wait."""
+    try:
+        return client.get_drain(previous.server)
+    except UnavailableError as error:
+        return previous.model_copy(update={"blockers": [str(error)]})
+
+
+def _describe_drain(drain: DrainInfo) -> str:
+    if drain.can_reboot:
+        return f"Server {drain.server} is drained and can be rebooted. Afterwards: runctl undrain {drain.server}"
+    return f"The drain of server {drain.server} is not finished: {'; '.join(drain.blockers) or 'it is starting'}."
+
+
+def undrain_server(server: str, reason: ReasonOption = "", request_id: RequestIdOption = None) -> None:
+    """Cancel a drain, or return a drained server to service."""
+    drain = create_client().undrain_server(server, reason, request_id=request_id)
+    print_result(drain, f"Server {drain.server} is in service. `runctl rebalance` gives it slots again.")
+
+
+def declare_lost(server: str, reason: ReasonOption = "", request_id: RequestIdOption = None) -> None:
+    """Declare that a storage server's data will not return. Ticks with no other copy become gaps, permanently."""
+    declaration = create_client().declare_lost(server, reason, request_id=request_id)
+    text = f"Declared the storage of server {declaration.server} lost."
+    if declaration.affected_slots:
+        text += f" Slots {format_slots(declaration.affected_slots)} may lose data; see `runctl get gaps`."
+    print_result(declaration, text)

@@ -1,0 +1,93 @@
+"""Requests to the active controller about disks, drains and lost storage nodes."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.protocol.base import Done, Message, Request
+
+
+class DiskState(StrEnum):
+    READY = "ready"
+    SLOW = "slow"
+    FILLING = "filling"
+    # Only the dump reserve is left, so runs are refused.
+    RESERVE = "reserve"
+    FULL = "full"
+    DRAINING = "draining"
+    FAILED = "failed"
+    DOWN = "down"
+    LOST = "lost"
+
+
+class DiskStatus(Struct, kw_only=True):
+    """The disk of a storage node or of an archiver."""
+
+    server: str
+    site: str
+    rack: str
+    kind: NodeKind
+    state: DiskState
+    capacity_bytes: int
+    used_bytes: int
+    free_bytes: int
+    dump_reserve_bytes: int = 0
+    # What waits to be archived (storage node) or released (archiver).
+    backlog_bytes: int
+    write_bytes_per_s: float
+    sync_latency_s: float | None = None
+
+    @property
+    def time_to_full_s(self) -> float | None:
+        """The time until runs no longer fit if nothing is freed, or None while nothing is written."""
+        if self.write_bytes_per_s < 1:
+            return None
+        return max(0, self.free_bytes - self.dump_reserve_bytes) / self.write_bytes_per_s
+
+
+class DiskStatusList(Message):
+    disks: list[DiskStatus]
+
+
+class GetDisks(Request[DiskStatusList]):
+    pass
+
+
+class CheckDrain(Request[Done]):
+    """Refused if the cluster cannot do without `server` while `other_servers` are drained too."""
+
+    server: str
+    other_servers: list[str]
+
+
+class DrainState(StrEnum):
+    IN_SERVICE = "in_service"
+    PENDING = "pending"
+    DRAINING = "draining"
+    DRAINED = "drained"
+
+
+class DrainStatus(Message):
+    server: str
+    state: DrainState
+    # Why the server cannot be rebooted yet.
+    blockers: list[str]
+
+
+class GetDrainStatus(Request[DrainStatus]):
+    server: str
+    # The reply reflects at least this revision of the Directives record.
+    directives_revision: int
+
+
+class LossEstimate(Message):
+    node: str
+    # The slots with ticks that no reachable node is known to hold.
+    slots: list[SlotId]
+
+
+class CheckDeclareLost(Request[LossEstimate]):
+    """Refused if the server's storage node works and no data is missing."""
+
+    server: str
