@@ -23,7 +23,7 @@ from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.schedule import Schedule
 from runctl.model.segments import SlotRecord
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MIN_TICK, Tick
+from runctl.model.ticks import MIN_TICK, Tick, TickRange
 from runctl.model.timing import Timing
 from runctl.node.context import NodeContext
 from runctl.protocol.base import Message
@@ -67,6 +67,8 @@ class ActiveContext:
         self.condition_sources: list[Callable[[], Iterable[Condition]]] = []
         # The rows of `get storage` besides those of the storage nodes.
         self.disk_sources: list[Callable[[], Iterable[DiskStatus]]] = []
+        # Returns the ticks of a range of one log that the archive holds, or None while that is not known.
+        self.list_archived_ranges: Callable[[SlotId, Stream, TickRange], list[TickRange] | None] = lambda *_: []
         # Each says why the named draining server cannot be rebooted yet, for example "it owns slots 0-3".
         self.drain_blocker_sources: list[Callable[[str], Iterable[str]]] = []
         # Each sends a connected member its full desired state: at the start of the term, when the member registers,

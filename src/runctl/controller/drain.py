@@ -78,7 +78,7 @@ def _list_storage_hazards(context: ActiveContext, removed_servers: set[str]) -> 
         node for node in build_storage_map(context).nodes if node.name not in removed_nodes
     )
     if domain_count < context.spec.replica_count:
-        yield f"storage would remain in {domain_count} racks or rows, and replica_count is {context.spec.replica_count}"
+        yield f"storage would remain in {domain_count} racks, and replica_count is {context.spec.replica_count}"
     moved_bytes = available_bytes = 0
     for member in members:
         if (report := member.storage_report) and member.node.name in removed_nodes:

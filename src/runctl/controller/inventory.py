@@ -13,9 +13,8 @@ from msgspec.structs import replace
 from runctl.controller.assignments import build_storage_map
 from runctl.controller.context import ActiveContext
 from runctl.controller.membership import Member
-from runctl.controller.replication import Copy, Replication
+from runctl.controller.replication import Copy, Replication, count_writable_domains
 from runctl.etcd.keys import DIRECTIVES, SPEC
-from runctl.model.gaps import GapReason
 from runctl.model.identifiers import Incarnation, NodeKind
 from runctl.model.segments import Replica, Segment, SegmentId
 from runctl.model.ticks import TickRange, subtract_ranges
@@ -42,6 +41,7 @@ class InventoryTracker:
         self._context = context
         self._inventories: dict[str, NodeInventory] = {}
         self._nodes: dict[str, StorageNode] | None = None
+        self._separates_rows = True
         self._unchecked_ids: set[SegmentId] = set()
         self.sealed_segments: dict[SegmentId, Segment] = {}
         self._sealed_ids_by_node: defaultdict[str, set[SegmentId]] = defaultdict(set)
@@ -58,6 +58,10 @@ class InventoryTracker:
     def nodes(self) -> dict[str, StorageNode]:
         if self._nodes is None:
             self._nodes = {node.name: node for node in build_storage_map(self._context).nodes}
+            separates_rows = count_writable_domains(self._nodes.values(), True) >= self._context.spec.replica_count
+            if separates_rows != self._separates_rows:
+                self._separates_rows = separates_rows
+                self._unchecked_ids.update(self.sealed_segments)
         return self._nodes
 
     def assess_segment(self, segment_id: SegmentId) -> Replication | None:
@@ -73,7 +77,7 @@ class InventoryTracker:
                 copy = self._describe_copy(Replica(name, inventory.boot_id), segment_id, required)
                 if copy.missing not in (None, required):
                     copies.append(copy)
-        return Replication(segment, required, copies, self._context.spec.replica_count)
+        return Replication(segment, required, copies, self._context.spec.replica_count, self._separates_rows)
 
     def count_required_segments(self, node: str) -> int:
         """Count the sealed segments that list `node` and are neither trimmed nor lost."""
@@ -161,7 +165,7 @@ class InventoryTracker:
         start_tick = max(segment.start_tick, context.get_trimmed_tick(*log))
         end_tick = segment.end_tick if segment.is_sealed else context.progress.get_saved_tick(*log)
         losses = context.losses.list_losses(*log, start_tick, end_tick)
-        lost = [(gap.start_tick, gap.end_tick) for gap in losses if gap.reason is GapReason.STORAGE_LOST]
+        lost = [(gap.start_tick, gap.end_tick) for gap in losses]
         return subtract_ranges([(start_tick, end_tick)], lost)
 
     def _get_held_ranges(self, node: str, segment_id: SegmentId) -> list[TickRange] | None:

@@ -13,6 +13,7 @@ from runctl.etcd.store import Outcome, Transaction
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
+from runctl.model.ticks import subtract_ranges
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
@@ -36,7 +37,11 @@ class LostNodeHandler:
         losses: defaultdict[tuple[SlotId, Stream], list[Gap]] = defaultdict(list)
         for segment_id, replication in self._tracker.unsettled.items():
             for lost_range in replication.find_lost_ranges(lost_nodes):
-                losses[segment_id.slot, segment_id.stream].append(Gap(*lost_range, GapReason.STORAGE_LOST))
+                archived = context.list_archived_ranges(segment_id.slot, segment_id.stream, lost_range)
+                if archived is None:
+                    return False
+                for gap_range in subtract_ranges([lost_range], archived):
+                    losses[segment_id.slot, segment_id.stream].append(Gap(*gap_range, GapReason.STORAGE_LOST))
         commits = [context.batches.submit(context.losses.build_insertion(*log, gaps)) for log, gaps in losses.items()]
         outcomes = await asyncio.gather(*commits)
         applied = [slot for (slot, _), outcome in zip(losses, outcomes, strict=True) if outcome is Outcome.APPLIED]

@@ -14,8 +14,8 @@ from runctl.protocol.leases import StorageNode
 from runctl.protocol.storage import Priority
 
 
-def get_failure_domain(node: StorageNode) -> tuple[str, str]:
-    return ("row", node.row) if node.row else ("rack", node.rack)
+def get_failure_domain(node: StorageNode, separates_rows: bool) -> tuple[str, str]:
+    return ("row", node.row) if node.row and separates_rows else ("rack", node.rack)
 
 
 def can_keep_copies(node: StorageNode) -> bool:
@@ -26,8 +26,8 @@ def can_receive_copies(node: StorageNode) -> bool:
     return can_keep_copies(node) and node.min_priority is Priority.RUN
 
 
-def count_writable_domains(nodes: Iterable[StorageNode]) -> int:
-    return len({get_failure_domain(node) for node in nodes if can_receive_copies(node)})
+def count_writable_domains(nodes: Iterable[StorageNode], separates_rows: bool = False) -> int:
+    return len({get_failure_domain(node, separates_rows) for node in nodes if can_receive_copies(node)})
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,10 +42,12 @@ class Copy:
 @dataclass(frozen=True)
 class Replication:
     segment: Segment
-    # The segment's saved ticks, except those that are trimmed or recorded as `storage_lost`.
+    # The segment's saved ticks, except those that are trimmed or in the loss index.
     required: list[TickRange]
     copies: list[Copy]
     replica_count: int
+    # False while too few power rows have storage. Copies are then only in distinct racks.
+    separates_rows: bool = True
 
     @cached_property
     def unavailable(self) -> list[TickRange]:
@@ -90,14 +92,18 @@ class Replication:
     def choose_new_node(self, nodes: Sequence[StorageNode], attempt: int) -> StorageNode | None:
         """Return a node for one more copy, if one is needed. It is stable, so an interrupted copy resumes."""
         used_domains = {
-            get_failure_domain(copy.node)
+            get_failure_domain(copy.node, self.separates_rows)
             for copy in self.copies
             if copy.node and can_keep_copies(copy.node) and (can_receive_copies(copy.node) or not copy.missing)
         }
         if len(used_domains) >= self.replica_count or self.unavailable == self.required:
             return None
         return min(
-            (node for node in nodes if can_receive_copies(node) and get_failure_domain(node) not in used_domains),
+            (
+                node
+                for node in nodes
+                if can_receive_copies(node) and get_failure_domain(node, self.separates_rows) not in used_domains
+            ),
             key=lambda node: hashlib.sha256(f"{self.segment.id} {attempt} {node.name}".encode()).digest(),
             default=None,
         )
@@ -111,7 +117,7 @@ class Replication:
         by_domain: dict[tuple[str, str], Replica] = {}
         for copy in self.copies:
             if copy.node and can_keep_copies(copy.node) and copy.missing == []:
-                by_domain.setdefault(get_failure_domain(copy.node), copy.replica)
+                by_domain.setdefault(get_failure_domain(copy.node, self.separates_rows), copy.replica)
         return tuple(by_domain.values())[: self.replica_count]
 
     def find_lost_ranges(self, lost_nodes: Sequence[str]) -> list[TickRange]:

@@ -82,7 +82,7 @@ def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
         yield Condition(
             key="storage_insufficient",
             health=Health.DEGRADED,
-            cause=f"storage takes run data in {domain_count} racks or rows, and replica_count is {spec.replica_count}",
+            cause=f"storage takes run data in {domain_count} racks, and replica_count is {spec.replica_count}",
             remedy=f"restore or undrain storage servers; if they are full, {SPACE_REMEDY}",
         )
     states = {member.node.server.name: classify_disk(context, member) for member in members}
