@@ -11,6 +11,7 @@ from runctl.etcd.store import (
     Snapshot,
     StoreUnavailableError,
     TransactionResult,
+    validate_transaction,
 )
 
 
@@ -21,6 +22,7 @@ class MemoryStore:
         self.entries = {}
         self.revision = 1
         self.is_available = True
+        self.member_servers = []
         # This many of the next commits take effect but return UNKNOWN.
         self.lost_reply_count = 0
         # Returns the one-way delay of a request, a reply or a watch batch.
@@ -65,7 +67,10 @@ class MemoryStore:
                 yield Snapshot(entries, after_revision)
 
     def get_leader_server(self):
-        return None
+        return next(iter(self.list_voting_servers()), None)
+
+    def list_voting_servers(self):
+        return self.member_servers if self.is_available else []
 
     async def transfer_leadership(self, excluded_servers, timeout_s=DEFAULT_TIMEOUT_S):
         await self.get_keys([], timeout_s)
@@ -75,8 +80,7 @@ class MemoryStore:
 
     def apply_transaction(self, transaction):
         """Apply `transaction` synchronously, without any fault."""
-        if duplicates := set(transaction.puts) & set(transaction.deletes):
-            raise ValueError(f"the transaction both puts and deletes {sorted(duplicates)}")
+        validate_transaction(transaction)
         current = [self.get_entry(key) for key in transaction.compares]
         if any(entry.revision != transaction.compares[entry.key] for entry in current):
             return TransactionResult(Outcome.REFUSED, self.revision, current)

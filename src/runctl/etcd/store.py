@@ -11,7 +11,8 @@ ABSENT_REVISION = 0
 DEFAULT_TIMEOUT_S = 2.0
 # The limits of one transaction: its compares, its puts plus deletes, and the size of its keys and values.
 MAX_OPERATION_COUNT = 10_000
-MAX_TRANSACTION_BYTES = 16 * 2**20
+# etcd 3.4.16 would accept more, but cannot restart once its write-ahead log holds an entry of 10 MiB.
+MAX_TRANSACTION_BYTES = 8 * 2**20
 
 
 class StoreUnavailableError(Exception):
@@ -82,10 +83,27 @@ class Store(Protocol):
     def get_leader_server(self) -> str | None:
         """Return the server of the current etcd leader, or None if no reachable member has a leader."""
 
+    def list_voting_servers(self) -> list[str]:
+        """Return the servers whose etcd member answers, has a leader and is not a learner."""
+
     async def transfer_leadership(
         self, excluded_servers: Collection[str], timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> None:
         """Return once the leader is on none of `excluded_servers`, or raise StoreUnavailableError."""
+
+
+def validate_transaction(transaction: Transaction) -> None:
+    """Raise ValueError if etcd would reject `transaction`."""
+    compares, puts, deletes = transaction.compares, transaction.puts, transaction.deletes
+    operation_count = max(len(compares), len(puts) + len(deletes))
+    if operation_count > MAX_OPERATION_COUNT:
+        raise ValueError(f"the transaction has {operation_count} operations; the limit is {MAX_OPERATION_COUNT}")
+    # A compared key is sent twice, because it is read back if a compare fails.
+    byte_count = sum(len(key) for key in (*compares, *compares, *puts, *deletes)) + sum(map(len, puts.values()))
+    if byte_count > MAX_TRANSACTION_BYTES:
+        raise ValueError(f"the transaction has {byte_count} bytes; the limit is {MAX_TRANSACTION_BYTES}")
+    if duplicates := [key for key in deletes if key in puts]:
+        raise ValueError(f"the transaction both puts and deletes {duplicates}")
 
 
 def compute_prefix_end(prefix: str) -> str:

@@ -18,6 +18,7 @@ PORT_OFFSETS = {
     NodeKind.READOUT: 8,
 }
 ETCD_PEER_PORT_OFFSET = 4
+ETCD_SUPERVISOR_PORT_OFFSET = 7
 
 
 class ServerSpec(Struct, frozen=True, kw_only=True):

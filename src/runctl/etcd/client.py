@@ -1,0 +1,291 @@
+"""The `Store` that daemons use: etcd through its JSON gateway, with failover between members."""
+
+import asyncio
+import itertools
+import secrets
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
+from contextlib import aclosing, asynccontextmanager, suppress
+
+from runctl.etcd.addresses import get_client_url, list_member_servers
+from runctl.etcd.format import FORMAT, check_format_version
+from runctl.etcd.gateway import (
+    Gateway,
+    GatewayError,
+    RangeResponse,
+    Response,
+    ResponseT,
+    TxnResponse,
+    WatchResponse,
+    open_gateway,
+)
+from runctl.etcd.monitor import PROBE_INTERVAL_S, MemberMonitor, Route
+from runctl.etcd.requests import (
+    RECEIPT_PREFIX,
+    JsonObject,
+    Receipt,
+    build_commit_request,
+    build_reads,
+    parse_entry,
+    parse_reads,
+)
+from runctl.etcd.store import (
+    DEFAULT_TIMEOUT_S,
+    MAX_OPERATION_COUNT,
+    Entry,
+    Outcome,
+    Snapshot,
+    StoreUnavailableError,
+    Transaction,
+    TransactionResult,
+    compute_prefix_end,
+    validate_transaction,
+)
+from runctl.node.context import NodeContext
+
+# A request that is unanswered for this long makes the monitor probe fast.
+LATE_REQUEST_TIMEOUT_S = 0.04
+# A request is resent on an unchanged route after this long, in case its connection is dead. The interval doubles.
+RESEND_INTERVAL_S = 1.0
+# The delay after an attempt has failed. It doubles up to MAX_RETRY_DELAY_S.
+RETRY_DELAY_S = 0.01
+MAX_RETRY_DELAY_S = 0.2
+PAGE_KEY_COUNT = 2000
+# An idle watch is reopened after this long, in case its connection is dead while its member answers probes.
+WATCH_IDLE_TIMEOUT_S = 3.0
+TRANSFER_TIMEOUT_S = 1.0
+
+
+class EtcdStore:
+    def __init__(self, gateway: Gateway, monitor: MemberMonitor) -> None:
+        self.gateway = gateway
+        self.monitor = monitor
+        self._idle_receipts: list[Receipt] = []
+        self._is_format_checked = False
+
+    async def get_keys(self, keys: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
+        # The format key also makes a read of no keys linearizable: etcd answers an empty transaction locally.
+        all_keys = [FORMAT.build_key(), *keys]
+        entries: list[Entry] = []
+        revision = 0
+        for offset in range(0, len(all_keys), MAX_OPERATION_COUNT):
+            page = all_keys[offset : offset + MAX_OPERATION_COUNT]
+            response = await self.call("kv/txn", {"success": build_reads(page, revision)}, TxnResponse, timeout_s)
+            entries += parse_reads(page, response)
+            revision = revision or response.header.revision
+        if entries[0].value is not None:
+            check_format_version(FORMAT.decode(entries[0].value), "the store")
+        self._is_format_checked = True
+        return Snapshot(entries[1:], revision)
+
+    async def get_range(
+        self,
+        start_key: str,
+        end_key: str,
+        *,
+        limit: int = 0,
+        descending: bool = False,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> Snapshot:
+        """`timeout_s` applies to each page."""
+        await self._check_format(timeout_s)
+        if descending and limit:
+            # etcd loads the whole range for each descending request, so pages would only repeat that work.
+            request = {
+                "key": start_key.encode(),
+                "range_end": end_key.encode(),
+                "limit": limit,
+                "sort_order": "DESCEND",
+            }
+            response = await self.call("kv/range", request, RangeResponse, timeout_s)
+            return Snapshot([parse_entry(item) for item in response.kvs], response.header.revision)
+        entries: list[Entry] = []
+        revision = 0
+        while True:
+            page_size = min(PAGE_KEY_COUNT, limit - len(entries)) if limit else PAGE_KEY_COUNT
+            request = {
+                "key": start_key.encode(),
+                "range_end": end_key.encode(),
+                "limit": page_size,
+                "revision": revision,
+            }
+            response = await self.call("kv/range", request, RangeResponse, timeout_s)
+            entries += map(parse_entry, response.kvs)
+            revision = revision or response.header.revision
+            if not response.more or len(entries) == limit:
+                return Snapshot(entries[::-1] if descending else entries, revision)
+            start_key = entries[-1].key + "\0"
+
+    async def commit(self, transaction: Transaction, timeout_s: float = DEFAULT_TIMEOUT_S) -> TransactionResult:
+        validate_transaction(transaction)
+        receipt = self._idle_receipts.pop() if self._idle_receipts else Receipt(RECEIPT_PREFIX + secrets.token_hex(8))
+        receipt.sequence += 1
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self._check_format(timeout_s)
+                return await self._decide_commit(transaction, receipt, timeout_s)
+        except (TimeoutError, StoreUnavailableError):
+            return TransactionResult(Outcome.UNKNOWN, 0)
+        finally:
+            self._idle_receipts.append(receipt)
+
+    async def watch_prefix(self, prefix: str, after_revision: int) -> AsyncIterator[Snapshot]:
+        monitor = self.monitor
+        discontinuity_count = monitor.discontinuity_count
+        request: JsonObject = {"key": prefix.encode(), "range_end": compute_prefix_end(prefix).encode()}
+        while True:
+            await monitor.changed.wait_until(lambda: monitor.route)
+            if monitor.discontinuity_count != discontinuity_count:
+                raise StoreUnavailableError("the store was unreachable, and its history may have been replaced")
+            # The watch starts one revision early: at exactly the compacted revision, etcd would omit deletions.
+            request["start_revision"] = max(after_revision, 1)
+            async with aclosing(self._watch_route(request)) as responses:
+                async for response in responses:
+                    if response.canceled or response.compact_revision:
+                        raise StoreUnavailableError(f"the history after revision {after_revision} has been compacted")
+                    if entries := [
+                        parse_entry(event.kv, is_deleted=event.type == "DELETE")
+                        for event in response.events
+                        if event.kv.mod_revision > after_revision
+                    ]:
+                        after_revision = entries[-1].revision
+                        yield Snapshot(entries, after_revision)
+
+    def get_leader_server(self) -> str | None:
+        return self.monitor.get_leader_server()
+
+    def list_voting_servers(self) -> list[str]:
+        return sorted(server for server, status in self.monitor.get_statuses().items() if not status.is_learner)
+
+    def list_receipt_keys(self) -> list[str]:
+        return [receipt.key for receipt in self._idle_receipts]
+
+    async def transfer_leadership(
+        self, excluded_servers: Collection[str], timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> None:
+        with suppress(TimeoutError), self.monitor.probe_fast():
+            async with asyncio.timeout(timeout_s):
+                while (leader := self.get_leader_server()) is None or leader in excluded_servers:
+                    statuses = self.monitor.get_statuses()
+                    targets = [statuses[name] for name in self.list_voting_servers() if name not in excluded_servers]
+                    if leader and targets:
+                        target = max(targets, key=lambda status: status.raft_applied_index)
+                        url, request = self.monitor.get_url(leader), {"targetID": target.header.member_id}
+                        with suppress(GatewayError):
+                            await self.gateway.call(
+                                url, "maintenance/transfer-leadership", request, Response, TRANSFER_TIMEOUT_S
+                            )
+                    await asyncio.sleep(LATE_REQUEST_TIMEOUT_S)
+                return
+        raise StoreUnavailableError(
+            f"no etcd member outside {', '.join(sorted(excluded_servers))} became leader within {timeout_s:.3g} s"
+        )
+
+    async def call(
+        self, method: str, request: JsonObject, response_type: type[ResponseT], timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> ResponseT:
+        """Return the first answer to an idempotent `request`, which is sent once on each new route."""
+        answer: asyncio.Future[ResponseT] = asyncio.get_running_loop().create_future()
+        tasks: list[asyncio.Task[None]] = []
+        errors: list[str] = []
+
+        async def send_until_answered(route: Route) -> None:
+            for failure_count in itertools.count():
+                try:
+                    response = await self.gateway.call(route.url, method, request, response_type, None)
+                except GatewayError as error:
+                    errors.append(str(error))
+                    await asyncio.sleep(min(RETRY_DELAY_S * 2 ** min(failure_count, 10), MAX_RETRY_DELAY_S))
+                    await self.monitor.changed.wait_until(lambda: self.monitor.route == route)
+                else:
+                    if not answer.done():
+                        answer.set_result(response)
+                    return
+
+        async def follow_routes() -> None:
+            used_routes: set[Route | None] = {None}
+            interval_s = RESEND_INTERVAL_S
+            while True:
+                if not await self.monitor.changed.wait_until(lambda: self.monitor.route not in used_routes, interval_s):
+                    interval_s *= 2
+                if route := self.monitor.route:
+                    used_routes.add(route)
+                    tasks.append(asyncio.create_task(send_until_answered(route)))
+
+        tasks.append(asyncio.create_task(follow_routes()))
+        try:
+            await asyncio.wait([answer], timeout=min(LATE_REQUEST_TIMEOUT_S, timeout_s))
+            if not answer.done():
+                with self.monitor.probe_fast():
+                    await asyncio.wait([answer], timeout=timeout_s - LATE_REQUEST_TIMEOUT_S)
+        finally:
+            for task in tasks:
+                task.cancel()
+        if answer.done():
+            return answer.result()
+        if self.monitor.route is None:
+            raise StoreUnavailableError(f"etcd has no reachable quorum ({self.monitor.last_error})")
+        raise StoreUnavailableError(errors[-1] if errors else f"etcd did not answer within {timeout_s:.3g} s")
+
+    async def _check_format(self, timeout_s: float) -> None:
+        if not self._is_format_checked:
+            await self.get_keys([], timeout_s)
+
+    async def _decide_commit(self, transaction: Transaction, receipt: Receipt, timeout_s: float) -> TransactionResult:
+        while True:
+            response = await self.call("kv/txn", build_commit_request(transaction, receipt), TxnResponse, timeout_s)
+            if guarded := response.responses[0].response_txn:
+                receipt.revision = response.header.revision
+                if guarded.succeeded:
+                    return TransactionResult(Outcome.APPLIED, receipt.revision)
+                return TransactionResult(Outcome.REFUSED, receipt.revision, parse_reads(transaction.compares, guarded))
+            [(_, recorded_outcome, receipt.revision)] = parse_reads([receipt.key], response)
+            if recorded_outcome == receipt.encode_outcome(Outcome.APPLIED):
+                return TransactionResult(Outcome.APPLIED, receipt.revision)
+            if recorded_outcome == receipt.encode_outcome(Outcome.REFUSED):
+                current, revision = await self.get_keys(list(transaction.compares), timeout_s)
+                return TransactionResult(Outcome.REFUSED, revision, current)
+            # An earlier commit with an unknown outcome changed the receipt, or it expired. No copy so far can apply.
+
+    async def _watch_route(self, request: JsonObject) -> AsyncGenerator[WatchResponse]:
+        """Yield the responses of the current route's member, until the stream fails or the monitor leaves it."""
+        monitor = self.monitor
+        route, discontinuity_count = monitor.route, monitor.discontinuity_count
+        assert route
+        responses: asyncio.Queue[WatchResponse | None] = asyncio.Queue(maxsize=1)
+
+        async def read_stream() -> None:
+            with suppress(GatewayError):
+                async with aclosing(self.gateway.watch(route.url, request, WATCH_IDLE_TIMEOUT_S)) as stream:
+                    async for response in stream:
+                        await responses.put(response)
+            with monitor.probe_fast():
+                await asyncio.sleep(RETRY_DELAY_S)
+            await responses.put(None)
+
+        async def detect_route_change() -> None:
+            await monitor.changed.wait_until(
+                lambda: (monitor.route, monitor.discontinuity_count) != (route, discontinuity_count)
+            )
+            await responses.put(None)
+
+        tasks = [asyncio.create_task(read_stream()), asyncio.create_task(detect_route_change())]
+        try:
+            while response := await responses.get():
+                yield response
+        finally:
+            for task in tasks:
+                task.cancel()
+
+
+@asynccontextmanager
+async def open_store(context: NodeContext, probe_interval_s: float = PROBE_INTERVAL_S) -> AsyncIterator[EtcdStore]:
+    """Return at once, whether or not etcd is reachable."""
+    urls = {server.name: get_client_url(server) for server in list_member_servers(context.spec)}
+    async with open_gateway(context.credentials_directory) as gateway:
+        monitor = MemberMonitor(gateway, urls, probe_interval_s)
+        task = asyncio.create_task(monitor.run())
+        try:
+            yield EtcdStore(gateway, monitor)
+        finally:
+            task.cancel()
+            await asyncio.wait([task])

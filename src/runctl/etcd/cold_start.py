@@ -1,0 +1,107 @@
+"""Decides which members may start as voters when there is no quorum to join as a learner.
+
+Invariant: the first leader after a cold start holds every acknowledged write that any member still holds.
+
+An acknowledged write is on a majority of the disks. Members wait until the absent, empty and damaged ones, plus one
+disk that may be older without anyone knowing, are fewer than a majority, or until nobody is absent. Then some present
+member holds every such write, and so does the longest log. Exactly a majority starts, longest log first. An election
+needs all their votes, so Raft elects nobody whose log is shorter. The others then join as learners.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from runctl.protocol.store_members import MemberReport, MemberState
+
+MAX_OLDER_DISK_COUNT = 1
+
+
+@dataclass(frozen=True)
+class Wait:
+    reason: str
+
+
+@dataclass(frozen=True)
+class Bootstrap:
+    """Create a new cluster with the other members that hold one of `nonces`."""
+
+    nonces: list[str]
+
+
+@dataclass(frozen=True)
+class StartFromDisk:
+    pass
+
+
+@dataclass(frozen=True)
+class StartEmpty:
+    """A majority of the disks is lost. Start without data, so that the member on `source_server` can be elected."""
+
+    source_server: str
+
+
+Decision = Wait | Bootstrap | StartFromDisk | StartEmpty
+
+
+def compute_quorum(member_count: int) -> int:
+    return member_count // 2 + 1
+
+
+def is_voting(report: MemberReport) -> bool:
+    return report.state in (MemberState.STARTING, MemberState.VOTER)
+
+
+def decide_start(
+    own: MemberReport,
+    others: Sequence[MemberReport],
+    member_servers: Collection[str],
+    skipped_servers: Collection[str] = (),
+    is_stalled: bool = False,
+) -> Decision:
+    """Decide for the waiting member `own`.
+
+    `is_stalled` means that the running voters have had ample time and elected nobody. One of them is then not a voter
+    in the Raft configuration, because a membership change was interrupted, and one more member has to start.
+    """
+    reports = [own, *others]
+    quorum = compute_quorum(len(member_servers))
+    for report in others:
+        if own.cluster_id is None and own.nonce in report.bootstrap_nonces:
+            return Bootstrap(report.bootstrap_nonces)
+    if any(report.has_leader for report in others):
+        return Wait("the other members have a leader; waiting to reach it and join as a learner")
+
+    cluster_id = _choose_cluster_id(reports)
+    intact = [report for report in reports if cluster_id and report.cluster_id == cluster_id and not report.is_damaged]
+    older_count = min(MAX_OLDER_DISK_COUNT, sum(not report.is_verified for report in intact))
+    absent = sorted(set(member_servers) - {report.server for report in reports})
+    is_every_write_present = len(member_servers) - len(intact) + older_count < quorum
+    if len(reports) < quorum or not (is_every_write_present or set(absent) <= set(skipped_servers)):
+        return Wait(f"waiting for {', '.join(absent)}, which may hold the only copy of an acknowledged write")
+
+    running = [report for report in reports if is_voting(report) and report.cluster_id in (cluster_id, None)]
+    if cluster_id is None and not running:
+        return Bootstrap(sorted(report.nonce for report in reports))
+    waiting = [report for report in reports if report.state is MemberState.WAITING]
+    waiting.sort(
+        key=lambda report: (report in intact, report.cluster_id == cluster_id, report.position, report.server),
+        reverse=True,
+    )
+    if own not in waiting[: max(quorum - len(running), int(is_stalled))]:
+        return Wait("waiting for the members with the longest logs to elect a leader")
+    if own in intact or (not intact and own.cluster_id is not None):
+        return StartFromDisk()
+    source = next((report for report in running if report in intact), None)
+    return StartEmpty(source.server) if source else Wait("waiting for a member that has data to start")
+
+
+def _choose_cluster_id(reports: Sequence[MemberReport]) -> int | None:
+    """Return the cluster that most disks belong to. A disk can be from before a loss of the whole store."""
+    counts = Counter(report.cluster_id for report in reports if report.cluster_id)
+    holders = [report for report in reports if report.cluster_id is not None]
+    if not holders:
+        return None
+    return max(
+        holders, key=lambda report: (counts[report.cluster_id or 0], is_voting(report), report.position, report.server)
+    ).cluster_id

@@ -1,0 +1,270 @@
+"""The supervisor of one etcd member.
+
+A member cannot tell whether its disk is older than the writes that it has acknowledged. So while the others have a
+quorum, every start discards the disk and the member ID, and joins as a learner. Without a quorum, `cold_start` decides.
+"""
+
+import asyncio
+import hashlib
+import logging
+import secrets
+from collections.abc import Mapping
+from contextlib import closing, suppress
+
+from runctl.etcd.addresses import get_client_url, get_peer_url, get_supervisor_address, list_member_servers
+from runctl.etcd.client import EtcdStore, open_store
+from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start, is_voting
+from runctl.etcd.format import StoreFormatError
+from runctl.etcd.gateway import GatewayError, Member, RangeResponse, StatusResponse
+from runctl.etcd.keys import SPEC
+from runctl.etcd.maintenance import Maintenance
+from runctl.etcd.members import change_membership, fetch_member_reports, find_member, list_members
+from runctl.etcd.process import MemberProcess, MemberSettings
+from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError
+from runctl.etcd.wal import read_cluster_id, read_log_position
+from runctl.model.spec import ServerSpec
+from runctl.node.context import NodeContext
+from runctl.protocol.store_members import GetMemberReport, LogPosition, MemberReport, MemberState, SkipAbsentMembers
+from runctl.transport.connection import Connection, Router
+from runctl.transport.peers import PeerPool
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.1
+PROBE_INTERVAL_S = 0.5
+MAINTENANCE_INTERVAL_S = 1.0
+MAX_RESTART_DELAY_S = 5.0
+# The time that the running voters of a cold start get to elect a leader before one more member starts.
+ELECTION_STALL_TIMEOUT_S = 10.0
+# etcd admits one learner at a time. One whose supervisor is absent for this long is removed.
+ABSENT_LEARNER_TIMEOUT_S = 3.0
+DAMAGED_FAILURE_COUNT = 3
+SHUTDOWN_TIMEOUT_S = 1.0
+NOT_DECLARED_REASON = "the configuration does not give this server the etcd role"
+STORE_ERRORS = (GatewayError, StoreUnavailableError, StoreFormatError)
+
+
+class MemberSupervisor:
+    def __init__(self, context: NodeContext, store: EtcdStore, settings: MemberSettings) -> None:
+        self._context = context
+        self._server = context.node.server
+        self._store = store
+        self._loop = asyncio.get_running_loop()
+        self._peers = PeerPool(context.network)
+        self._process = MemberProcess(context, settings)
+        self._maintenance = Maintenance(store, self._server, settings)
+        self._report = MemberReport(server=self._server.name, state=MemberState.WAITING, nonce="")
+        self._adopt_members(context.spec.generation, list_member_servers(context.spec))
+        self._spec_revision = 0
+        self._skipped_servers: list[str] = []
+        self._failure_count = 0
+        self._commit_index = 0
+        # What the member is waiting for, and since when.
+        self._blocker: object = None
+        self._blocker_time = 0.0
+
+    async def run(self) -> None:
+        self._inspect_disk()
+        router = Router()
+        router.add(GetMemberReport, self._get_report)
+        router.add(SkipAbsentMembers, self._skip_absent_members)
+        listener = await self._context.network.listen(get_supervisor_address(self._server), router)
+        with closing(listener), closing(self._peers):
+            while True:
+                # A port that is taken ends the supervisor before it changes the membership.
+                self._process.resolve_listen_urls()
+                try:
+                    if await self._store.monitor.changed.wait_until(lambda: self._store.monitor.route, POLL_INTERVAL_S):
+                        await self._join_as_learner()
+                    else:
+                        await self._try_cold_start()
+                except STORE_ERRORS as error:
+                    await self._wait_with_reason(str(error))
+
+    def _get_report(self, connection: Connection, request: GetMemberReport) -> MemberReport:
+        self._report.cluster_id = read_cluster_id(self._process.data_directory)
+        self._report.has_leader = self._server.name in self._store.monitor.get_statuses()
+        return self._report
+
+    def _skip_absent_members(self, connection: Connection, request: SkipAbsentMembers) -> None:
+        if self._report.state is MemberState.WAITING:
+            logger.warning("an operator chose to start without the members on %s", request.servers)
+            self._skipped_servers = request.servers
+
+    def _adopt_members(self, spec_generation: int, servers: list[ServerSpec]) -> None:
+        if spec_generation > self._report.spec_generation or not self._report.member_servers:
+            self._report.spec_generation, self._report.member_servers = spec_generation, servers
+
+    def _inspect_disk(self) -> None:
+        report = self._report
+        report.state, report.nonce = MemberState.WAITING, secrets.token_hex(8)
+        report.cluster_id = read_cluster_id(self._process.data_directory)
+        report.position = read_log_position(self._process.data_directory)
+        report.is_verified &= self._process.is_data_directory_pinned() and report.position.index >= self._commit_index
+        report.is_damaged = self._failure_count >= DAMAGED_FAILURE_COUNT
+
+    async def _wait_with_reason(self, reason: str) -> None:
+        if reason != self._report.reason:
+            logger.info("%s", reason)
+        self._report.reason = reason
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _measure_wait(self, blocker: object) -> float:
+        """Return for how many seconds consecutive calls have named `blocker`."""
+        if blocker != self._blocker:
+            self._blocker, self._blocker_time = blocker, self._loop.time()
+        return self._loop.time() - self._blocker_time
+
+    async def _fetch_other_reports(self) -> list[MemberReport]:
+        servers = [server for server in self._report.member_servers if server.name != self._server.name]
+        reports = await fetch_member_reports(self._peers, servers)
+        for report in reports:
+            self._adopt_members(report.spec_generation, report.member_servers)
+        return [report for report in reports if report.server in self._get_declared_peer_urls()]
+
+    def _get_declared_peer_urls(self) -> dict[str, str]:
+        return {server.name: get_peer_url(server) for server in self._report.member_servers}
+
+    async def _read_declared_members(self) -> None:
+        """The read is linearizable, so it also proves that there is a quorum. It returns the spec only if changed."""
+        request = {"key": SPEC.build_key().encode(), "min_mod_revision": self._spec_revision + 1}
+        for item in (await self._store.call("kv/range", request, RangeResponse)).kvs:
+            spec = SPEC.decode(item.value)
+            self._spec_revision = item.mod_revision
+            self._adopt_members(spec.generation, list_member_servers(spec))
+
+    async def _join_as_learner(self) -> None:
+        await self._read_declared_members()
+        if self._server.name not in self._get_declared_peer_urls():
+            return await self._wait_with_reason(NOT_DECLARED_REASON)
+        members = await list_members(self._store)
+        own_member = find_member(members, self._server)
+        if learner := next((member for member in members if member.is_learner and member is not own_member), None):
+            return await self._wait_for_learner(learner)
+        if own_member:
+            await change_membership(self._store, "remove", {"ID": own_member.id})
+        self._discard_data()
+        request = {"peerURLs": [get_peer_url(self._server)], "isLearner": True}
+        members = await change_membership(self._store, "add", request)
+        return await self._run_etcd(MemberState.LEARNER, self._name_peer_urls(members))
+
+    async def _wait_for_learner(self, learner: Member) -> None:
+        servers = [server for server in self._report.member_servers if get_peer_url(server) in learner.peer_urls]
+        is_running = any(
+            report.state is not MemberState.WAITING for report in await fetch_member_reports(self._peers, servers)
+        )
+        if self._measure_wait((learner.id, is_running)) > ABSENT_LEARNER_TIMEOUT_S and not is_running:
+            await change_membership(self._store, "remove", {"ID": learner.id})
+        await self._wait_with_reason(f"waiting for the learner at {learner.peer_urls[0]} to catch up")
+
+    async def _try_cold_start(self) -> None:
+        others = await self._fetch_other_reports()
+        peer_urls = self._get_declared_peer_urls()
+        if self._server.name not in peer_urls:
+            return await self._wait_with_reason(NOT_DECLARED_REASON)
+        running_nonces = [report.nonce for report in others if is_voting(report)]
+        has_leader = any(report.has_leader for report in others)
+        is_stalled = self._measure_wait((running_nonces, has_leader)) > ELECTION_STALL_TIMEOUT_S
+        match decide_start(self._report, others, peer_urls, self._skipped_servers, is_stalled):
+            case Wait(reason):
+                await self._wait_with_reason(reason)
+            case Bootstrap(nonces):
+                self._report.bootstrap_nonces = nonces
+                self._discard_data()
+                await self._run_etcd(
+                    MemberState.STARTING, peer_urls, hashlib.sha256("".join(nonces).encode()).hexdigest()
+                )
+            case StartFromDisk():
+                await self._run_etcd(MemberState.STARTING, peer_urls)
+            case StartEmpty(source_server):
+                members = await self._store.gateway.list_peer_members(peer_urls[source_server], DEFAULT_TIMEOUT_S)
+                if find_member(members, self._server) is None:
+                    return await self._wait_with_reason(f"waiting for {source_server} to admit new members")
+                logger.warning("a majority of the etcd disks is lost; recovering from the one on %s", source_server)
+                self._discard_data()
+                await self._run_etcd(MemberState.STARTING, self._name_peer_urls(members))
+        return None
+
+    def _discard_data(self) -> None:
+        self._process.discard_data()
+        self._report.cluster_id, self._report.position, self._report.is_verified = None, LogPosition(), False
+
+    def _name_peer_urls(self, members: list[Member]) -> dict[str, str]:
+        """etcd matches the other members by URL, so their names need only be distinct."""
+        own_url = get_peer_url(self._server)
+        urls = [url for member in members for url in member.peer_urls if url != own_url]
+        return {self._server.name: own_url} | {
+            f"{self._server.name}-peer-{index}": url for index, url in enumerate(urls)
+        }
+
+    async def _run_etcd(
+        self, state: MemberState, peer_urls: Mapping[str, str], bootstrap_token: str | None = None
+    ) -> None:
+        """Return when etcd has exited, or has to rejoin."""
+        logger.info("starting etcd in state=%s at %s", state, self._report.position)
+        self._report.state, self._report.reason = state, ""
+        self._skipped_servers, self._blocker, self._spec_revision = [], None, 0
+        async with self._process.start_etcd(peer_urls, bootstrap_token) as process:
+            tasks = [asyncio.create_task(process.wait()), asyncio.create_task(self._supervise_member())]
+            try:
+                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                done.pop().result()
+            except asyncio.CancelledError:
+                if self._store.get_leader_server() == self._server.name:
+                    with suppress(StoreUnavailableError):
+                        await self._store.transfer_leadership([self._server.name], SHUTDOWN_TIMEOUT_S)
+                raise
+            finally:
+                for task in tasks:
+                    task.cancel()
+        logger.warning("etcd exited with status=%s in state=%s", process.returncode, self._report.state)
+        if process.returncode is not None and process.returncode >= 0:
+            self._failure_count += 1
+        self._inspect_disk()
+        await asyncio.sleep(min(POLL_INTERVAL_S * self._failure_count**2, MAX_RESTART_DELAY_S))
+
+    async def _supervise_member(self) -> None:
+        """Return when the data directory has been replaced, or the quorum belongs to another cluster."""
+        while not self._is_superseded():
+            try:
+                if self._report.state is not MemberState.VOTER:
+                    await self._complete_start()
+                elif status := self._store.monitor.get_statuses().get(self._server.name):
+                    self._commit_index = status.raft_index
+                    await self._read_declared_members()
+                    await self._maintenance.run_once(self._report.member_servers)
+            except STORE_ERRORS as error:
+                logger.debug("will retry: %s", error)
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S if self._report.state is MemberState.VOTER else POLL_INTERVAL_S)
+
+    def _is_superseded(self) -> bool:
+        if self._report.state is MemberState.VOTER and not self._process.is_data_directory_pinned():
+            return True
+        own_id = read_cluster_id(self._process.data_directory)
+        cluster_ids = {status.header.cluster_id for status in self._store.monitor.get_statuses().values()}
+        return bool(own_id and cluster_ids and str(own_id) not in cluster_ids)
+
+    async def _complete_start(self) -> None:
+        """Become a voter once the member has applied all that the leader had committed before this call."""
+        leader_status = await self._store.call("maintenance/status", {}, StatusResponse)
+        url = get_client_url(self._server)
+        # The delay lets a learner pass the test while writes go on.
+        await asyncio.sleep(POLL_INTERVAL_S)
+        status = await self._store.gateway.call(url, "maintenance/status", {}, StatusResponse, DEFAULT_TIMEOUT_S)
+        if status.raft_applied_index < leader_status.raft_index:
+            return
+        if status.is_learner:
+            await change_membership(self._store, "promote", {"ID": status.header.member_id})
+        logger.info("the member has caught up to index=%d and votes", status.raft_applied_index)
+        self._process.pin_data_directory()
+        self._report.state, self._report.is_verified, self._report.is_damaged = MemberState.VOTER, True, False
+        self._failure_count, self._commit_index = 0, status.raft_index
+
+
+async def run_member(context: NodeContext, settings: MemberSettings) -> None:
+    async with open_store(context, PROBE_INTERVAL_S) as store:
+        await MemberSupervisor(context, store, settings).run()
+
+
+async def run_daemon(context: NodeContext) -> None:
+    await run_member(context, MemberSettings())

@@ -1,0 +1,93 @@
+"""Periodic work beside a running member. etcd compacts its own history; the rest is done here."""
+
+import asyncio
+import logging
+
+from runctl.etcd.addresses import get_client_url, get_peer_url
+from runctl.etcd.client import EtcdStore
+from runctl.etcd.cold_start import compute_quorum
+from runctl.etcd.format import FORMAT, FORMAT_VERSION
+from runctl.etcd.gateway import Response, StatusResponse
+from runctl.etcd.members import change_membership, list_members
+from runctl.etcd.process import MemberSettings
+from runctl.etcd.requests import RECEIPT_PREFIX
+from runctl.etcd.store import ABSENT_REVISION, MAX_OPERATION_COUNT, Transaction, compute_prefix_end
+from runctl.model.spec import ServerSpec
+
+logger = logging.getLogger(__name__)
+
+DEFRAGMENT_TIMEOUT_S = 120.0
+
+
+class Maintenance:
+    def __init__(self, store: EtcdStore, server: ServerSpec, settings: MemberSettings) -> None:
+        self._store = store
+        self._server = server
+        self._settings = settings
+        self._receipt_scan_time = asyncio.get_running_loop().time()
+        self._receipt_scan_revision = 0
+
+    async def run_once(self, member_servers: list[ServerSpec]) -> None:
+        await self._defragment_database(len(member_servers))
+        await self._clear_space_alarm()
+        if self._store.get_leader_server() == self._server.name:
+            await self._write_format_version()
+            await self._remove_undeclared_members(member_servers)
+            await self._delete_expired_receipts()
+
+    def _is_fragmented(self, status: StatusResponse) -> bool:
+        return status.db_size - status.db_size_in_use > max(self._settings.min_unused_bytes, status.db_size_in_use)
+
+    async def _defragment_database(self, member_count: int) -> None:
+        """A member serves nothing while it defragments, so members do it in name order, and never as the leader."""
+        name, statuses = self._server.name, self._store.monitor.get_statuses()
+        if name != min((server for server, status in statuses.items() if self._is_fragmented(status)), default=None):
+            return
+        if len(self._store.list_voting_servers()) > compute_quorum(member_count):
+            await self._store.transfer_leadership([name])
+        elif len(statuses) < member_count and statuses[name].db_size < self._settings.quota_bytes / 2:
+            return
+        logger.info("defragmenting: %d of %d bytes are in use", statuses[name].db_size_in_use, statuses[name].db_size)
+        url = get_client_url(self._server)
+        await self._store.gateway.call(url, "maintenance/defragment", {}, Response, DEFRAGMENT_TIMEOUT_S)
+
+    async def _clear_space_alarm(self) -> None:
+        """Once a member has exceeded its quota, etcd refuses writes until that member's alarm is cleared."""
+        status = self._store.monitor.get_statuses().get(self._server.name)
+        if status is None or status.db_size > self._settings.quota_bytes * 0.9:
+            return
+        if any("NOSPACE" in error and status.header.member_id in error for error in status.errors):
+            request = {"action": "DEACTIVATE", "memberID": status.header.member_id, "alarm": "NOSPACE"}
+            await self._store.call("maintenance/alarm", request, Response)
+
+    async def _write_format_version(self) -> None:
+        key = FORMAT.build_key()
+        if (await self._store.get_keys([key])).entries[0].value is None:
+            await self._store.commit(Transaction({key: ABSENT_REVISION}, {key: FORMAT.encode(FORMAT_VERSION)}))
+
+    async def _remove_undeclared_members(self, member_servers: list[ServerSpec]) -> None:
+        """A member is removed only once its agent has stopped it, so a removal never reduces the working voters."""
+        declared_urls = {get_peer_url(server) for server in member_servers}
+        for member in await list_members(self._store):
+            running_ids = {status.header.member_id for status in self._store.monitor.get_statuses().values()}
+            if declared_urls.isdisjoint(member.peer_urls) and member.id not in running_ids:
+                logger.info("removing the member at %s, which the configuration does not declare", member.peer_urls)
+                await change_membership(self._store, "remove", {"ID": member.id})
+
+    async def _delete_expired_receipts(self) -> None:
+        """Delete the receipts that have not changed since the previous scan. Each exited client leaves some."""
+        now = asyncio.get_running_loop().time()
+        if now < self._receipt_scan_time + self._settings.receipt_retention_s:
+            return
+        prefix_end = compute_prefix_end(RECEIPT_PREFIX)
+        entries, revision = await self._store.get_range(RECEIPT_PREFIX, prefix_end, limit=MAX_OPERATION_COUNT)
+        # The commit below writes one of this client's own receipts, so it must not delete that one too.
+        own_keys = self._store.list_receipt_keys()
+        expired = {
+            entry.key: entry.revision
+            for entry in entries
+            if entry.revision <= self._receipt_scan_revision and entry.key not in own_keys
+        }
+        self._receipt_scan_time, self._receipt_scan_revision = now, revision
+        if expired:
+            await self._store.commit(Transaction(expired, deletes=list(expired)))

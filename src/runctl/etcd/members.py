@@ -1,0 +1,62 @@
+"""Reads and changes etcd's membership."""
+
+import asyncio
+from collections.abc import Collection, Iterable
+
+from runctl.etcd.addresses import get_peer_url, get_supervisor_address, list_member_servers
+from runctl.etcd.client import EtcdStore
+from runctl.etcd.cold_start import compute_quorum
+from runctl.etcd.gateway import GatewayError, Member, MembersResponse
+from runctl.etcd.requests import JsonObject
+from runctl.etcd.store import DEFAULT_TIMEOUT_S
+from runctl.model.spec import ClusterSpec, ServerSpec
+from runctl.protocol.store_members import GetMemberReport, MemberReport
+from runctl.transport.errors import TransportError
+from runctl.transport.peers import PeerPool
+
+REPORT_TIMEOUT_S = 1.0
+
+
+async def list_members(store: EtcdStore) -> list[Member]:
+    return (await store.call("cluster/member/list", {}, MembersResponse)).members
+
+
+async def change_membership(store: EtcdStore, action: str, request: JsonObject) -> list[Member]:
+    """Send one "add", "remove" or "promote" request, which is not idempotent, and return the new members."""
+    route = store.monitor.route
+    if route is None:
+        raise GatewayError(f"cannot {action} a member, because etcd has no leader")
+    method = f"cluster/member/{action}"
+    return (await store.gateway.call(route.url, method, request, MembersResponse, DEFAULT_TIMEOUT_S)).members
+
+
+def find_member(members: Iterable[Member], server: ServerSpec) -> Member | None:
+    return next((member for member in members if get_peer_url(server) in member.peer_urls), None)
+
+
+async def fetch_member_reports(peers: PeerPool, servers: Iterable[ServerSpec]) -> list[MemberReport]:
+    """Return the reports of the supervisors on `servers` that answer."""
+
+    async def fetch_report(server: ServerSpec) -> MemberReport | None:
+        try:
+            return await peers.call(get_supervisor_address(server), GetMemberReport(), REPORT_TIMEOUT_S)
+        except TransportError:
+            return None
+
+    return [report for report in await asyncio.gather(*map(fetch_report, servers)) if report]
+
+
+def explain_unsafe_member_change(old: ClusterSpec, new: ClusterSpec, voting_servers: Collection[str]) -> str | None:
+    """Return why applying `new` would cost etcd its quorum, or None. Agents stop all removed members at once."""
+    old_members, new_members = (
+        {(server.name, get_peer_url(server)) for server in list_member_servers(spec)} for spec in (old, new)
+    )
+    removed = sorted(name for name, _ in old_members - new_members)
+    remaining_count = sum(name in voting_servers for name, _ in old_members & new_members)
+    quorum = compute_quorum(len(old_members))
+    if not removed or remaining_count >= quorum:
+        return None
+    return (
+        f"removing the etcd members on {', '.join(removed)} would leave {remaining_count} working members of "
+        f"{len(old_members)}, and etcd needs {quorum}; add the new members first, then remove one member at a time"
+    )

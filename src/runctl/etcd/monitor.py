@@ -1,0 +1,181 @@
+"""Probes the etcd members, and chooses the route that requests take.
+
+A late request makes the monitor probe faster. The request itself is resent only when the route changes, so a failover
+is noticed within one probe interval while a store that is merely slow receives no duplicate proposals.
+"""
+
+import asyncio
+import math
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, StatusResponse
+from runctl.node.signals import Broadcast
+
+PROBE_INTERVAL_S = 0.25
+FAST_PROBE_INTERVAL_S = 0.015
+# An outage that lasts longer than this is not an election, and is not probed fast.
+FAST_PROBE_DURATION_S = 3.0
+PROBE_TIMEOUT_S = 1.0
+# A member is silent when another has answered a probe that was sent this much later. A local stall delays both.
+SILENCE_TIMEOUT_S = 0.08
+# Every member may have restarted from an older disk while no leader was observed for this long.
+CONTINUITY_TIMEOUT_S = 1.5
+REFRESH_INTERVAL_S = 5.0
+WARM_CONNECTION_COUNT = 4
+
+
+class Route(NamedTuple):
+    server: str
+    url: str
+    raft_term: int
+
+
+@dataclass
+class ProbedMember:
+    server: str
+    url: str
+    # None if the last probe failed, which it also does when the member has no leader.
+    status: StatusResponse | None = None
+    # When the unanswered probe was sent.
+    probe_time: float = math.inf
+
+
+class MemberMonitor:
+    """Call `run` in a task."""
+
+    def __init__(self, gateway: Gateway, urls_by_server: Mapping[str, str], interval_s: float) -> None:
+        self._gateway = gateway
+        self._interval_s = interval_s
+        self._initial_servers = {url: server for server, url in urls_by_server.items()}
+        self._members = {url: ProbedMember(server, url) for url, server in self._initial_servers.items()}
+        self._loop = asyncio.get_running_loop()
+        self._answered_probe_time = -math.inf
+        self._leader_time = self._loop.time()
+        self._route_time = self._loop.time()
+        self._leader_status: StatusResponse | None = None
+        self._late_request_count = 0
+        self.route: Route | None = None
+        # Increases whenever the store's history may have been replaced, so that its revisions may be reused.
+        self.discontinuity_count = 0
+        self.last_error = "no member has answered yet"
+        self.changed = Broadcast()
+
+    def get_statuses(self) -> dict[str, StatusResponse]:
+        """Return, by server, the status of each member that answers and has a leader."""
+        return {member.server: status for member, status in self._list_responsive()}
+
+    def get_url(self, server: str) -> str:
+        return next(member.url for member, _ in self._list_responsive() if member.server == server)
+
+    def get_leader_server(self) -> str | None:
+        status = self.get_statuses().get(self.route.server) if self.route else None
+        return self.route.server if self.route and status and status.is_leader else None
+
+    @contextmanager
+    def probe_fast(self) -> Iterator[None]:
+        self._late_request_count += 1
+        if self._late_request_count == 1:
+            self.changed.notify()
+        try:
+            yield
+        finally:
+            self._late_request_count -= 1
+
+    async def run(self) -> None:
+        tasks: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for url in tasks.keys() - self._members.keys():
+                    tasks.pop(url).cancel()
+                for url in self._members.keys() - tasks.keys():
+                    tasks[url] = group.create_task(self._probe_repeatedly(self._members[url]))
+                await asyncio.sleep(REFRESH_INTERVAL_S)
+                with suppress(GatewayError):
+                    await self._discover_members()
+
+    async def _discover_members(self) -> None:
+        if self.route:
+            reply = await self._gateway.call(
+                self.route.url, "cluster/member/list", {}, MembersResponse, PROBE_TIMEOUT_S
+            )
+            servers = self._initial_servers | {
+                url: member.name for member in reply.members for url in member.client_urls
+            }
+            self._members = {
+                url: self._members.get(url) or ProbedMember(server, url) for url, server in servers.items()
+            }
+
+    async def _probe_repeatedly(self, member: ProbedMember) -> None:
+        warm_time = -math.inf
+        async with asyncio.TaskGroup() as group:
+            while True:
+                member.probe_time = self._loop.time()
+                member.status = await self._fetch_status(member)
+                if member.status is None:
+                    warm_time = -math.inf
+                else:
+                    self._answered_probe_time = max(self._answered_probe_time, member.probe_time)
+                    if member.probe_time > warm_time + REFRESH_INTERVAL_S and not self._should_probe_fast():
+                        # Concurrent probes leave that many idle connections, so a failover needs no TLS handshake.
+                        warm_time = member.probe_time
+                        for _ in range(WARM_CONNECTION_COUNT):
+                            group.create_task(self._fetch_status(member))
+                member.probe_time = math.inf
+                self._update_route()
+                if self.route and self.route.url == member.url and member.status:
+                    self._check_continuity(member.status)
+                await asyncio.sleep(FAST_PROBE_INTERVAL_S)
+                await self.changed.wait_until(self._should_probe_fast, self._interval_s)
+
+    async def _fetch_status(self, member: ProbedMember) -> StatusResponse | None:
+        try:
+            return await self._gateway.call(member.url, "maintenance/status", {}, StatusResponse, PROBE_TIMEOUT_S)
+        except GatewayError as error:
+            self.last_error = str(error)
+            return None
+
+    def _should_probe_fast(self) -> bool:
+        is_waiting = self._late_request_count > 0 or self.get_leader_server() is None
+        return is_waiting and self._loop.time() < self._leader_time + FAST_PROBE_DURATION_S
+
+    def _list_responsive(self) -> list[tuple[ProbedMember, StatusResponse]]:
+        return [
+            (member, member.status)
+            for member in self._members.values()
+            if member.status and member.probe_time > self._answered_probe_time - SILENCE_TIMEOUT_S
+        ]
+
+    def _update_route(self) -> None:
+        """Prefer the highest term, then its leader, then the member in use."""
+        current_url = self.route and self.route.url
+        candidates = [
+            (status.raft_term, status.is_leader, member.url == current_url, member.server, member.url)
+            for member, status in self._list_responsive()
+            if status.leader and not status.is_learner
+        ]
+        route = None
+        if candidates:
+            raft_term, _, _, server, url = max(candidates)
+            route = Route(server, url, raft_term)
+        if route != self.route:
+            self.route = route
+            self.changed.notify()
+
+    def _check_continuity(self, status: StatusResponse) -> None:
+        now = self._loop.time()
+        is_continuous = now < self._route_time + self._interval_s + CONTINUITY_TIMEOUT_S
+        self._route_time = now
+        if status.is_leader:
+            previous = self._leader_status or status
+            self._leader_status, self._leader_time = status, now
+            is_continuous &= (
+                status.header.cluster_id == previous.header.cluster_id
+                and status.raft_term >= previous.raft_term
+                and status.header.revision >= previous.header.revision
+            )
+        if not is_continuous:
+            self.discontinuity_count += 1
+            self.changed.notify()

@@ -1,0 +1,73 @@
+"""Builds the gateway's key-value requests, and reads their responses.
+
+A commit is decided exactly once, however often it is sent. It compares the revision of a receipt key that only its
+client writes, and stores its outcome there. Any later copy fails that compare and reads the outcome back.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+from runctl.etcd.gateway import KeyValue, TxnResponse
+from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, Transaction
+
+JsonObject = dict[str, Any]
+
+# Outside ROOT_PREFIX, so that no mirror and no backup holds a receipt.
+RECEIPT_PREFIX = "/runctl-receipts/"
+
+
+@dataclass
+class Receipt:
+    """A receipt key, which one commit uses at a time."""
+
+    key: str
+    revision: int = ABSENT_REVISION
+    sequence: int = 0
+
+    def encode_outcome(self, outcome: Outcome) -> bytes:
+        return f"{self.sequence} {outcome}".encode()
+
+
+def build_commit_request(transaction: Transaction, receipt: Receipt) -> JsonObject:
+    guarded = {
+        "compare": [_build_compare(key, revision) for key, revision in transaction.compares.items()],
+        "success": [
+            _build_put(receipt.key, receipt.encode_outcome(Outcome.APPLIED)),
+            *(_build_put(key, value) for key, value in transaction.puts.items()),
+            *({"request_delete_range": {"key": key.encode()}} for key in transaction.deletes),
+        ],
+        "failure": [
+            _build_put(receipt.key, receipt.encode_outcome(Outcome.REFUSED)),
+            *build_reads(transaction.compares),
+        ],
+    }
+    return {
+        "compare": [_build_compare(receipt.key, receipt.revision)],
+        "success": [{"request_txn": guarded}],
+        "failure": build_reads([receipt.key]),
+    }
+
+
+def build_reads(keys: Iterable[str], revision: int = 0) -> list[JsonObject]:
+    """A `revision` of 0 means the current one."""
+    options = {"revision": revision} if revision else {}
+    return [{"request_range": {"key": key.encode(), **options}} for key in keys]
+
+
+def parse_reads(keys: Iterable[str], response: TxnResponse) -> list[Entry]:
+    ranges = (operation.response_range for operation in response.responses if operation.response_range)
+    found = {entry.key: entry for result in ranges for entry in map(parse_entry, result.kvs)}
+    return [found.get(key) or Entry(key, None, ABSENT_REVISION) for key in keys]
+
+
+def parse_entry(item: KeyValue, *, is_deleted: bool = False) -> Entry:
+    return Entry(item.key.decode(), None if is_deleted else item.value, item.mod_revision)
+
+
+def _build_compare(key: str, revision: int) -> JsonObject:
+    return {"key": key.encode(), "target": "MOD", "mod_revision": revision}
+
+
+def _build_put(key: str, value: bytes) -> JsonObject:
+    return {"request_put": {"key": key.encode(), "value": value}}

@@ -1,0 +1,57 @@
+"""Requests to the supervisor of an etcd member. They work while etcd has no quorum."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.spec import ServerSpec
+from runctl.protocol.base import Done, Message, Request
+
+
+class MemberState(StrEnum):
+    # etcd is not running.
+    WAITING = "waiting"
+    LEARNER = "learner"
+    # etcd runs as a voter in a cold start, and has not had a leader yet.
+    STARTING = "starting"
+    VOTER = "voter"
+
+
+class LogPosition(Struct, frozen=True, order=True, array_like=True):
+    """The last entry of a Raft log. The order is the one in which Raft compares candidates."""
+
+    term: int = 0
+    index: int = 0
+
+
+class MemberReport(Message, kw_only=True):
+    server: str
+    state: MemberState
+    has_leader: bool = False
+    # Random, and renewed whenever etcd exits.
+    nonce: str
+    # The cluster that the data directory belongs to: 0 if that is unreadable, and None if there is no data.
+    cluster_id: int | None = None
+    # Known only in the state WAITING.
+    position: LogPosition = LogPosition()
+    # This supervisor has held the data directory ever since the member was part of a quorum, so it is not older.
+    is_verified: bool = False
+    # etcd has repeatedly failed to start from the data directory.
+    is_damaged: bool = False
+    # If this member bootstrapped the cluster: the nonces of all the members that were empty then.
+    bootstrap_nonces: list[str] = []
+    # The newest list of members that the supervisor knows, and the generation of the spec that it is from.
+    spec_generation: int = 0
+    member_servers: list[ServerSpec] = []
+    # Why the member is waiting.
+    reason: str = ""
+
+
+class GetMemberReport(Request[MemberReport]):
+    pass
+
+
+class SkipAbsentMembers(Request[Done]):
+    """An operator's decision that the present cold start goes on without the members on `servers`."""
+
+    servers: list[str]

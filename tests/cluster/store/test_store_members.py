@@ -1,0 +1,222 @@
+"""The lifecycle of real etcd members: first boot, rejoining, cold starts and maintenance."""
+
+import asyncio
+import secrets
+import socket
+from contextlib import closing
+
+import pytest
+from tests.support.waiting import wait_until
+
+from runctl.etcd.addresses import get_client_address, get_supervisor_address
+from runctl.etcd.format import FORMAT
+from runctl.etcd.gateway import StatusResponse
+from runctl.etcd.keys import SPEC
+from runctl.etcd.members import list_members
+from runctl.etcd.requests import RECEIPT_PREFIX
+from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
+from runctl.etcd.wal import read_cluster_id, read_log_position
+from runctl.node.credentials import RotationPhase, rotate_credentials
+from runctl.protocol.store_members import LogPosition, MemberState, SkipAbsentMembers
+from runctl.transport.peers import PeerPool
+from tests.support.etcd_cluster import (
+    WAIT_TIMEOUT_S,
+    EtcdCluster,
+    has_exited,
+    poll_until,
+    put_value,
+    read_value,
+    run_with_store,
+)
+
+
+async def get_voter_ids(store):
+    return {member.name: member.id for member in await list_members(store) if not member.is_learner}
+
+
+async def wait_until_blocked(etcd, servers, absent_server):
+    await etcd.wait_for_reports(
+        servers, lambda report: report.state is MemberState.WAITING and f"for {absent_server}, which" in report.reason
+    )
+
+
+def test_first_boot_waits_for_every_member(tmp_path):
+    with EtcdCluster(tmp_path / "etcd") as etcd:
+        etcd.start_members("s3", "s1")
+        asyncio.run(wait_until_blocked(etcd, ["s1", "s3"], "s2"))
+        etcd.start_members("s2")
+        asyncio.run(etcd.wait_for_voters())
+        assert len({read_cluster_id(etcd.get_data_directory(server)) for server in etcd.servers}) == 1
+
+
+@pytest.mark.parametrize("fault", ["wipe_disk", "roll_back_disk"])
+def test_member_with_bad_disk_rejoins_under_a_new_id(etcd, fault):
+    @run_with_store(etcd)
+    async def check_rejoin(store):
+        old_ids = await get_voter_ids(store)
+        etcd.snapshot_disk("s2")
+        await put_value(store, "/key", b"acknowledged")
+        etcd.kill_members("s2")
+        getattr(etcd, fault)("s2")
+        etcd.start_members("s2")
+        await etcd.wait_for_voters()
+        new_ids = await get_voter_ids(store)
+        assert [server for server in etcd.servers if new_ids[server] != old_ids[server]] == ["s2"]
+        # Only s2 keeps its disk, so the value survives only if s2 had caught up.
+        etcd.kill_members(*etcd.servers)
+        etcd.wipe_disk("s1")
+        etcd.wipe_disk("s3")
+        etcd.start_members(*etcd.servers)
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"acknowledged"
+
+
+@pytest.mark.parametrize("fault", ["wipe_disk", "roll_back_disk"])
+def test_member_with_bad_disk_forms_no_quorum_with_a_lagging_member(etcd, fault):
+    @run_with_store(etcd)
+    async def check_write_survives(store):
+        etcd.kill_members("s1")
+        etcd.snapshot_disk("s2")
+        await put_value(store, "/key", b"acknowledged by s2 and s3")
+        etcd.kill_members("s2", "s3")
+        getattr(etcd, fault)("s2")
+        etcd.start_members("s1", "s2")
+        await wait_until_blocked(etcd, ["s1", "s2"], "s3")
+        assert (await store.commit(Transaction({"/key": 0}, {"/key": b"conflict"}), 1.5)).outcome is Outcome.UNKNOWN
+        etcd.start_members("s3")
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"acknowledged by s2 and s3"
+
+
+def test_cold_start_of_five_members_tolerates_an_absent_one_and_an_older_disk(start_etcd):
+    etcd = start_etcd(5)
+
+    @run_with_store(etcd)
+    async def check_write_survives(store):
+        etcd.snapshot_disk("s3")
+        etcd.kill_members("s4", "s5")
+        await put_value(store, "/key", b"acknowledged by s1, s2 and s3")
+        etcd.kill_members("s1", "s2", "s3")
+        etcd.roll_back_disk("s3")
+        etcd.start_members("s5", "s4", "s3", "s1")
+        await etcd.wait_for_voters("s1", "s3", "s4", "s5")
+        assert await read_value(store, "/key") == b"acknowledged by s1, s2 and s3"
+
+
+def test_cold_start_keeps_the_largest_transaction_and_replaces_a_corrupt_log(etcd):
+    @run_with_store(etcd)
+    async def check_cold_start(store):
+        value = secrets.token_bytes(MAX_TRANSACTION_BYTES - 100)
+        await put_value(store, "/key", value)
+        await put_value(store, "/later", b"1")
+        etcd.kill_members(*etcd.servers)
+        with next(etcd.get_data_directory("s3").glob("member/wal/*.wal")).open("r+b") as log_file:
+            log_file.seek(2**20)
+            log_file.write(b"corrupt")
+        etcd.start_members(*etcd.servers)
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == value
+
+
+def test_operator_can_skip_an_absent_member(etcd):
+    @run_with_store(etcd)
+    async def check_skip(store):
+        await put_value(store, "/key", b"1")
+        etcd.kill_members(*etcd.servers)
+        etcd.start_members("s1", "s2")
+        await wait_until_blocked(etcd, ["s1", "s2"], "s3")
+        with closing(PeerPool(etcd.build_context().network)) as peers:
+            for server in etcd.spec.servers[:2]:
+                await peers.call(get_supervisor_address(server), SkipAbsentMembers(["s3"]), WAIT_TIMEOUT_S)
+        assert await read_value(store, "/key") == b"1"
+
+
+def test_killed_etcd_restarts_in_place_while_another_member_is_down(etcd):
+    @run_with_store(etcd)
+    async def check_restart(store):
+        etcd.kill_members("s1")
+        await put_value(store, "/key", b"1")
+        etcd.get_etcd_process("s2").kill()
+        await poll_until(lambda: store.get_leader_server() is None)
+        assert await read_value(store, "/key") == b"1"
+
+
+def test_members_follow_the_declared_roles(etcd):
+    @run_with_store(etcd)
+    async def check_membership(store):
+        for added, removed in (("s4", "s1"), ("s5", "s2")):
+            etcd.declare_members([server for server in [*etcd.servers, added] if server != removed])
+            await put_value(store, SPEC.build_key(), SPEC.encode(etcd.spec))
+            etcd.kill_members(removed)
+            etcd.start_members(added)
+            await etcd.wait_for_voters()
+
+        async def has_declared_voters():
+            return sorted(await get_voter_ids(store)) == ["s3", "s4", "s5"]
+
+        await poll_until(has_declared_voters)
+        await poll_until(lambda: store.list_voting_servers() == ["s3", "s4", "s5"])
+        etcd.kill_members("s3")
+        assert SPEC.decode(await read_value(store, SPEC.build_key())) == etcd.spec
+
+
+def test_credentials_rotate_one_member_at_a_time(etcd):
+    for phase in RotationPhase:
+
+        @run_with_store(etcd)
+        async def check_phase(store_of_previous_phase, phase=phase):
+            rotate_credentials(etcd.directory / "credentials", etcd.spec, phase)
+            for server in etcd.servers:
+                etcd.kill_members(server)
+                etcd.start_members(server)
+                await etcd.wait_for_voters()
+                await put_value(store_of_previous_phase, "/key", server.encode())
+            assert await read_value(store_of_previous_phase, "/key") == b"s3"
+
+
+def test_database_size_levels_off_and_receipts_expire(start_etcd):
+    quota_bytes = 16 * 2**20
+    etcd = start_etcd(history_retention_s=1, min_unused_bytes=2**20, quota_bytes=quota_bytes, receipt_retention_s=1)
+
+    @run_with_store(etcd)
+    async def check_size(store):
+        value = secrets.token_bytes(2**17)
+        for _ in range(3 * quota_bytes // len(value)):
+            await put_value(store, "/key", value)
+        await poll_until(lambda: sum(status.db_size < 2**21 for status in store.monitor.get_statuses().values()) == 3)
+
+        async def have_receipts_expired():
+            return not any(entry.value for entry in (await store.get_keys(receipt_keys, WAIT_TIMEOUT_S)).entries)
+
+        receipt_keys = store.list_receipt_keys()
+        assert [key.startswith(RECEIPT_PREFIX) for key in receipt_keys] == [True]
+        await poll_until(have_receipts_expired)
+        await put_value(store, "/key", b"after the expiry")
+
+
+def test_log_position_matches_the_status_of_etcd(start_etcd):
+    etcd = start_etcd(1)
+
+    @run_with_store(etcd)
+    async def check_position(store):
+        await poll_until(lambda: read_value(store, FORMAT.build_key()))
+        await put_value(store, "/key", bytes(300))
+        status = await store.call("maintenance/status", {}, StatusResponse, WAIT_TIMEOUT_S)
+        etcd.kill_members("s1")
+        assert read_log_position(etcd.get_data_directory("s1")) == LogPosition(status.raft_term, status.raft_index)
+        assert str(read_cluster_id(etcd.get_data_directory("s1"))) == status.header.cluster_id
+
+
+def test_etcd_exits_with_its_supervisor(start_etcd):
+    etcd = start_etcd(1)
+    process = etcd.get_etcd_process("s1")
+    assert process.name() == "etcd"
+    etcd.get_supervisor("s1").kill()
+    wait_until(lambda: has_exited(process))
+
+
+def test_supervisor_exits_if_its_port_is_taken(tmp_path, capfd):
+    with EtcdCluster(tmp_path / "etcd", 1) as etcd, socket.create_server(get_client_address(etcd.spec.servers[0])):
+        etcd.start_members("s1")
+        assert etcd.get_supervisor("s1").wait(WAIT_TIMEOUT_S) == 1
+    assert "Address already in use" in capfd.readouterr().err
