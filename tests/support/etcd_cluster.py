@@ -8,13 +8,13 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
 import psutil
 import uvloop
-from tests.support.waiting import wait_until
 
 from runctl.etcd.client import open_store
 from runctl.etcd.daemon import run_member
@@ -147,7 +147,8 @@ class EtcdCluster:
         processes = self.signal_members(signal.SIGKILL, *servers)
         for server in servers:
             self._supervisors.pop(server).communicate()
-        wait_until(lambda: all(map(has_exited, processes)))
+        while not all(map(has_exited, processes)):
+            time.sleep(0.005)
 
     def wipe_disk(self, server):
         shutil.rmtree(self.directory / server / server)

@@ -6,7 +6,6 @@ import socket
 from contextlib import closing
 
 import pytest
-from tests.support.waiting import wait_until
 
 from runctl.etcd.addresses import get_client_address, get_supervisor_address
 from runctl.etcd.format import FORMAT
@@ -212,7 +211,7 @@ def test_etcd_exits_with_its_supervisor(start_etcd):
     process = etcd.get_etcd_process("s1")
     assert process.name() == "etcd"
     etcd.get_supervisor("s1").kill()
-    wait_until(lambda: has_exited(process))
+    asyncio.run(poll_until(lambda: has_exited(process)))
 
 
 def test_supervisor_exits_if_its_port_is_taken(tmp_path, capfd):
