@@ -1,4 +1,4 @@
-"""Fixtures that boot simulated clusters. A cluster ends with its fixture, or with the test process if that is killed."""
+"""Fixtures that boot simulated clusters. A cluster ends with its fixture, or with a killed test process."""
 
 from contextlib import ExitStack, contextmanager
 
