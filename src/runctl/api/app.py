@@ -12,7 +12,7 @@ from starlette.middleware.cors import CORSMiddleware
 from runctl.api.context import ApiContext
 from runctl.api.errors import ApiError, BadInputError, NotFoundError, TooLargeError, describe_validation_errors
 from runctl.api.middleware import RequestGuard, build_error_response
-from runctl.api.routes import load_route_modules
+from runctl.api.routes import load_route_modules, metrics
 from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, ErrorBody
 from runctl.api.token_registry import TokenRegistry
 
@@ -47,6 +47,8 @@ def create_app(context: ApiContext) -> FastAPI:
     app.state.context = context
     for module in _ROUTE_MODULES:
         app.include_router(module.router, prefix=API_PREFIX, tags=[module.__name__.rpartition(".")[2]])
+    # Prometheus scrapes this path by default.
+    app.include_router(metrics.router, include_in_schema=False)
     app.add_middleware(RequestGuard, tokens=context.get_service(TokenRegistry), public_roots=PUBLIC_ROOTS)
     # Any origin is safe: there are no cookies, so a page can use only a token that it was given.
     app.add_middleware(

@@ -1,27 +1,11 @@
-"""The API daemon: the application on uvicorn, over HTTPS."""
+"""The API daemon."""
 
-import asyncio
-import contextlib
 import socket
-from collections.abc import Iterator
 
-import uvicorn
-
-from runctl.api.app import create_app, list_service_types
 from runctl.api.context import ApiContext
+from runctl.api.server import serve_api
 from runctl.etcd.client import open_store
 from runctl.node.context import NodeContext
-from runctl.node.credentials import API_IDENTITY_FILE
-
-# Longer than a client's idle timeout, so that the server never closes a connection as a command is sent on it.
-_KEEP_ALIVE_TIMEOUT_S = 75
-
-
-class _Server(uvicorn.Server):
-    @contextlib.contextmanager
-    def capture_signals(self) -> Iterator[None]:
-        """Leave signals to the process's entry point."""
-        yield
 
 
 async def run_daemon(context: NodeContext) -> None:
@@ -29,31 +13,3 @@ async def run_daemon(context: NodeContext) -> None:
     with socket.create_server(address, family=socket.AF_INET6 if ":" in address.host else socket.AF_INET) as listener:
         async with open_store(context) as store:
             await serve_api(ApiContext(context, store), listener)
-
-
-async def serve_api(context: ApiContext, listener: socket.socket) -> None:
-    """Serve on the bound socket `listener` until cancelled."""
-    config = uvicorn.Config(
-        create_app(context),
-        ssl_certfile=context.node_context.credentials_directory / API_IDENTITY_FILE,
-        http="httptools",
-        ws="none",
-        lifespan="off",
-        log_config=None,
-        log_level="warning",
-        access_log=False,
-        proxy_headers=False,
-        server_header=False,
-        timeout_keep_alive=_KEEP_ALIVE_TIMEOUT_S,
-    )
-    server = _Server(config)
-    try:
-        async with asyncio.TaskGroup() as tasks:
-            for service_type in list_service_types():
-                tasks.create_task(context.get_service(service_type).run())
-            tasks.create_task(context.run())
-            await server.serve([listener])
-    finally:
-        if server.started:
-            server.force_exit = True
-            await server.shutdown([listener])

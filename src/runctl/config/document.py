@@ -5,6 +5,7 @@ slot `010` as 8, and the rate `1e9` as text.
 """
 
 import re
+from dataclasses import dataclass
 from typing import Any
 
 import yaml
@@ -22,6 +23,14 @@ class _Loader(yaml.CSafeLoader):
 
 _Loader.add_implicit_resolver(_MERGE_TAG, re.compile(r"^<<$"), ["<"])
 _Loader.add_implicit_resolver("tag:yaml.org,2002:null", re.compile(r"^(?:~|null|)$"), ["~", "n", ""])
+
+
+@dataclass(eq=False, slots=True)
+class _NodeSize:
+    """The size of a node with its aliases expanded."""
+
+    node_count: int = 1
+    depth: int = 0
 
 
 class Document:
@@ -65,27 +74,31 @@ class Document:
     def _check_events(self, content: bytes) -> None:
         """Enforce the limits before any recursive code sees the document."""
         node_count = 0
-        node_counts_by_anchor: dict[str | None, int] = {}
-        open_collections: list[tuple[str | None, int]] = []
+        sizes_by_anchor: dict[str | None, _NodeSize] = {}
+        ancestors = [_NodeSize()]
         for event in yaml.parse(content, _Loader):
             if tag := getattr(event, "tag", None):
                 raise self._build_error(event.start_mark, f"the tag {tag!r} is not supported; quote the value")
-            if isinstance(event, yaml.ScalarEvent):
-                # A long scalar counts as several values, which bounds the expanded size in bytes too.
-                node_counts_by_anchor[event.anchor] = 1 + len(event.value) // 32
-                node_count += node_counts_by_anchor[event.anchor]
-            elif isinstance(event, yaml.CollectionStartEvent):
-                open_collections.append((event.anchor, node_count))
-                node_count += 1
-            elif isinstance(event, yaml.CollectionEndEvent):
-                anchor, start_count = open_collections.pop()
-                node_counts_by_anchor[anchor] = node_count - start_count
+            if isinstance(event, yaml.CollectionEndEvent):
+                size = ancestors.pop()
             elif isinstance(event, yaml.AliasEvent):
-                if any(event.anchor == anchor for anchor, _ in open_collections):
+                size = sizes_by_anchor.get(event.anchor, _NodeSize())
+                if size in ancestors:
                     raise self._build_error(event.start_mark, f"the alias *{event.anchor} refers to its own parent")
-                node_count += node_counts_by_anchor.get(event.anchor, 1)
-            if len(open_collections) > MAX_NESTING_DEPTH:
+                node_count += size.node_count
+            elif isinstance(event, yaml.NodeEvent):
+                # A long scalar counts as several values, which bounds the expanded size in bytes too.
+                size = sizes_by_anchor[event.anchor] = _NodeSize(1 + len(getattr(event, "value", "")) // 32)
+                node_count += size.node_count
+            else:
+                continue
+            if len(ancestors) + size.depth > MAX_NESTING_DEPTH:
                 raise self._build_error(event.start_mark, f"nesting exceeds the limit of {MAX_NESTING_DEPTH} levels")
+            if isinstance(event, yaml.CollectionStartEvent):
+                ancestors.append(size)
+            else:
+                ancestors[-1].node_count += size.node_count
+                ancestors[-1].depth = max(ancestors[-1].depth, size.depth + 1)
             if node_count > MAX_EXPANDED_NODE_COUNT:
                 cause = f"with its aliases expanded, the file exceeds the limit of {MAX_EXPANDED_NODE_COUNT} values"
                 raise self._build_error(event.start_mark, cause)

@@ -37,7 +37,7 @@ class ResponseModel(BaseModel):
 class RequestModel(BaseModel):
     """Unknown fields are rejected, so a misspelt field changes nothing."""
 
-    model_config = ConfigDict(defer_build=True, extra="forbid", allow_inf_nan=False)
+    model_config = ConfigDict(extra="forbid", allow_inf_nan=False)
 
 
 class CommandRequest(RequestModel):

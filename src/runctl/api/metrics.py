@@ -1,0 +1,93 @@
+"""The cluster's state as Prometheus metrics."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from prometheus_client import generate_latest
+from prometheus_client.core import GaugeMetricFamily, Metric
+
+from runctl.api.schemas.status import ClusterStatus
+from runctl.model.health import Health
+from runctl.protocol.leases import CaptureState
+from runctl.protocol.queries import ServerState, ServerStatus, SlotStatus
+
+_HEALTH_LEVELS = {health: level for level, health in enumerate(Health)}
+
+
+class MetricSet:
+    def __init__(self) -> None:
+        self._families: list[Metric] = []
+
+    def collect(self) -> Iterable[Metric]:
+        return self._families
+
+    def encode(self) -> bytes:
+        return generate_latest(self)
+
+    def _add_gauge(self, name: str, description: str, labels: Sequence[str], rows: Iterable[Sequence[Any]]) -> None:
+        """Each row is the label values followed by the sample. A sample of None is omitted."""
+        family = GaugeMetricFamily(f"runctl_{name}", description, labels=labels)
+        for *label_values, value in rows:
+            if value is not None:
+                family.add_metric(list(map(str, label_values)), value)
+        self._families.append(family)
+
+    def add_status(self, status: ClusterStatus) -> None:
+        for name, description, value in (
+            ("health", "0 healthy, 1 at_risk, 2 degraded.", _HEALTH_LEVELS[status.health]),
+            ("store_available", "1 if this API server reaches a quorum of etcd.", status.is_store_available),
+            ("controller_available", "1 if it reaches an active controller.", bool(status.active_controller)),
+            ("controller_term", "Increases with each controller failover.", status.term),
+            ("config_generation", "The generation of the applied configuration.", status.generation),
+            ("capture_bytes_per_second", "The rate of saved payload.", status.bytes_per_s),
+            ("max_unsaved_age_seconds", "The highest unsaved age of any slot.", status.max_unsaved_age_s),
+            ("min_ring_headroom_seconds", "The lowest ring headroom of any slot.", status.min_ring_headroom_s),
+            ("stale_writes", "Stale-epoch writes that the running storage nodes rejected.", status.stale_write_count),
+            ("excluded_slots", "Slots that operators have excluded.", len(status.excluded)),
+            ("dump_in_progress", "1 during a dump or a drill.", status.dump_number is not None),
+            ("unacknowledged_alarms", "Alarms neither acknowledged nor shelved.", status.unacknowledged_alarm_count),
+        ):
+            self._add_gauge(name, description, [], [[value]])
+        self._add_gauge(
+            "partition_health",
+            "0 healthy, 1 at_risk, 2 degraded.",
+            ["partition"],
+            ((partition.name, _HEALTH_LEVELS[partition.health]) for partition in status.partitions),
+        )
+        self._add_gauge(
+            "partition_running",
+            "1 while the partition's state is running.",
+            ["partition"],
+            ((item.name, item.state == "running") for item in status.partitions if status.is_store_available),
+        )
+        self._add_gauge(
+            "run_number",
+            "The partition's current run.",
+            ["partition"],
+            ((partition.name, partition.run_number) for partition in status.partitions if status.is_store_available),
+        )
+
+    def add_servers(self, servers: Sequence[ServerStatus]) -> None:
+        counts = Counter((server.rack, server.state) for server in servers)
+        racks = dict.fromkeys(server.rack for server in servers)
+        rows = ((rack, state, counts[rack, state]) for rack in racks for state in ServerState)
+        self._add_gauge("servers", "Servers by rack and state.", ["rack", "state"], rows)
+
+    def add_slots(self, slots: Sequence[SlotStatus]) -> None:
+        counts = Counter((slot.module, slot.state) for slot in slots)
+        modules = dict.fromkeys(slot.module for slot in slots)
+        rows = ((module, state, counts[module, state]) for module in modules for state in CaptureState)
+        self._add_gauge("slots", "Slots by module and capture state.", ["module", "state"], rows)
+        self._add_gauge(
+            "slot_bytes_per_second",
+            "The rate of saved payload.",
+            ["slot", "module"],
+            ((slot.slot, slot.module, sum(slot.bytes_per_s.values())) for slot in slots),
+        )
+        self._add_gauge(
+            "slot_ring_headroom_seconds",
+            "The time until the oldest unsaved fragment is overwritten.",
+            ["slot", "module"],
+            ((slot.slot, slot.module, slot.ring_headroom_s) for slot in slots),
+        )

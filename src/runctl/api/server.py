@@ -1,0 +1,50 @@
+"""The application and its background services on uvicorn, over HTTPS."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Iterator
+
+import uvicorn
+
+from runctl.api.app import create_app, list_service_types
+from runctl.api.context import ApiContext
+from runctl.node.credentials import API_IDENTITY_FILE
+
+# Longer than a client's idle timeout, so that the server never closes a connection as a command is sent on it.
+_KEEP_ALIVE_TIMEOUT_S = 75
+
+
+class _Server(uvicorn.Server):
+    @contextlib.contextmanager
+    def capture_signals(self) -> Iterator[None]:
+        """Leave signals to the process's entry point."""
+        yield
+
+
+async def serve_api(context: ApiContext, listener: socket.socket) -> None:
+    """Serve on the bound socket `listener` until cancelled."""
+    config = uvicorn.Config(
+        create_app(context),
+        ssl_certfile=context.node_context.credentials_directory / API_IDENTITY_FILE,
+        http="httptools",
+        ws="none",
+        lifespan="off",
+        log_config=None,
+        log_level="warning",
+        access_log=False,
+        proxy_headers=False,
+        server_header=False,
+        timeout_keep_alive=_KEEP_ALIVE_TIMEOUT_S,
+    )
+    server = _Server(config)
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for service_type in list_service_types():
+                tasks.create_task(context.get_service(service_type).run())
+            tasks.create_task(context.run())
+            await server.serve([listener])
+    finally:
+        if server.started:
+            server.force_exit = True
+            await server.shutdown([listener])

@@ -1,0 +1,107 @@
+"""`apply` and `get config`."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from runctl.api.errors import BadInputError, CommandRefusedError
+from runctl.protocol.queries import GetServers, ServerState, ServerStatus, ServerStatusList
+from tests.support.api_server import CONFIG_TEXT
+
+
+def get_server(config, index):
+    return config["sites"][0]["racks"][index]["servers"][0]
+
+
+def test_apply_lists_the_changes_and_keeps_every_generation(api):
+    def edit_config(config):
+        config["dump"] = {"duration_s": 50}
+        config["processes"][0] |= {"replicas": 2, "environment": {"PASSWORD": "confidential"}}
+        config["modules"][1]["frontends"][0]["slots"] = "4-17"
+
+    expected = [
+        "dump.duration_s 100.0 -> 50.0",
+        "process dqm: replicas 12 -> 2; environment changed",
+        "slot 16-17 added",
+    ]
+    revision = api.store.revision
+    preview = api.apply_edit(edit_config, dry_run=True)
+    assert (preview.generation, preview.changes, api.store.revision) == (1, expected, revision)
+
+    result = api.apply_edit(edit_config)
+
+    assert (result.generation, result.changes) == (2, expected)
+    assert api.client.get_status().generation == 2
+    assert api.client.get_config(1).text == CONFIG_TEXT
+    assert [(item.generation, item.operator) for item in api.client.list_config_versions()] == [
+        (1, "admin"),
+        (2, "admin"),
+    ]
+    assert "confidential" not in repr(api.client.list_events())
+
+
+def test_output_of_get_config_applies_without_changes(run_command, tmp_path):
+    path = tmp_path / "copy.yaml"
+    for arguments in ([], ["--json"]):
+        path.write_text(run_command("get", "config", *arguments).stdout)
+        result = run_command("apply", "-f", path, "--json").parse_json()
+        assert (result["generation"], result["changes"]) == (1, [])
+
+
+def test_concurrent_applies_get_distinct_generations(api):
+    texts = [f"ring_depth_s: {20 + index}\n{CONFIG_TEXT}" for index in range(6)]
+    with ThreadPoolExecutor(len(texts)) as executor:
+        generations = [result.generation for result in executor.map(api.client.apply_config, texts)]
+    assert sorted(generations) == list(range(2, 8))
+    assert [api.client.get_config(generation).text for generation in generations] == texts
+
+
+@pytest.mark.parametrize(
+    ("edit_config", "expected_cause"),
+    [
+        (lambda config: config.update(grid_ticks=625_000), "grid_ticks must stay 1250000"),
+        (lambda config: config.update(name="other"), "this is cluster 'test'"),
+        (lambda config: config["modules"][0]["frontends"][0].update(streams=["raw"]), "streams of slot 0-3"),
+        (lambda config: get_server(config, 0).update(base_port=8000), "address of etcd-s1"),
+        (lambda config: get_server(config, 1)["roles"].append(get_server(config, 0)["roles"].pop(0)), "quorum"),
+    ],
+)
+def test_unsafe_change_is_refused(api, edit_config, expected_cause):
+    revision = api.store.revision
+    for dry_run in (True, False):
+        with pytest.raises(CommandRefusedError, match=expected_cause):
+            api.apply_edit(edit_config, dry_run=dry_run)
+    assert api.store.revision == revision
+
+
+def test_storage_server_can_be_removed_only_when_drained(api):
+    server = ServerStatus(
+        name="s3", site="", rack="r3", row=None, roles=[], state=ServerState.DRAINING, slot_capacity=0, slot_count=0
+    )
+    api.router.add(GetServers, lambda *_: ServerStatusList([server]))
+    with pytest.raises(CommandRefusedError, match="storage-s3 may hold data"):
+        api.apply_edit(lambda config: config["sites"][0]["racks"].pop())
+    server.state = ServerState.DRAINED
+    assert api.apply_edit(lambda config: config["sites"][0]["racks"].pop()).changes == ["server s3 removed"]
+
+
+@pytest.mark.parametrize("last_text", ["replicas: 1", "slots: 4", "slots: 0-3\n"])
+def test_truncated_copy_that_is_still_valid_yaml_is_refused(api, last_text):
+    text = CONFIG_TEXT[: CONFIG_TEXT.index(last_text)] + last_text
+    with pytest.raises(BadInputError, match=rf"lab.yaml:{len(text.splitlines())}: .*truncated"):
+        api.client.apply_config(text, "lab.yaml")
+    assert api.client.get_config().text == CONFIG_TEXT
+
+
+def test_deleting_the_last_process_is_not_a_truncation(api):
+    assert api.client.apply_config(CONFIG_TEXT.partition("processes:")[0]).changes == ["process dqm removed"]
+
+
+def test_invalid_file_exits_with_file_line_and_cause(api, run_command, tmp_path):
+    path = tmp_path / "lab.yaml"
+    path.write_text(CONFIG_TEXT.replace("replicas", "replicsa"))
+    revision = api.store.revision
+    result = run_command("apply", "-f", path)
+    assert result.exit_code == 2
+    assert f"{path}:26: " in result.stderr and "did you mean 'replicas'?" in result.stderr
+    assert api.store.revision == revision

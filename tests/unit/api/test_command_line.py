@@ -1,0 +1,65 @@
+"""The conventions that all commands share."""
+
+import pytest
+
+from runctl.cli.main import main
+from runctl.cli.registry import COMMANDS
+
+
+@pytest.mark.parametrize(
+    "template",
+    ["--json --config {} get events", "get --config={} events --json", "get events --json --config {}"],
+)
+def test_global_options_are_accepted_at_any_position(api, run_command, monkeypatch, template):
+    monkeypatch.delenv("RUNCTL_CONFIG")
+    (event,) = run_command(*(word.format(api.client_config_path) for word in template.split())).parse_json()
+    assert event["kind"] == "config_applied"
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_hint"),
+    [
+        (["move", "1", "2"], "extra argument"),
+        (["move", ""], "such as 0-3,7"),
+        (["move", "3-1"], "first <= last"),
+        (["move", "15-16"], "the slots are 0-15"),
+        (["move", "1", "--to", "s22"], "did you mean 's2'?"),
+        (["move", "1", "--to", ""], "expected one of: s1, s2, s3"),
+        (["rebalance", "s1"], "extra argument"),
+        (["lock", "take", "--partition", "mian"], "did you mean 'main'?"),
+        (["lock", "take", "--partition", ""], "expected one of: main"),
+        (["lock", "tkae"], "extra argument"),
+        (["logbook", "add", " "], "must not be blank"),
+        (["token", "revoke", "admn"], "did you mean 'admin'?"),
+        (["token", "create", "../x", "--role", "viewer"], "invalid name"),
+        (["alarm", "acknowledge", "x"], "unknown alarm"),
+        (["apply", "-f", "no-such-file.yaml"], "No such file"),
+        (["get", "events", "--since", "yesterday"], "ISO 8601"),
+        (["get", "slot"], "Did you mean 'slots'"),
+        (["stauts"], "Did you mean 'status'"),
+    ],
+)
+def test_surplus_misspelt_or_empty_target_fails_with_a_hint(api, run_command, arguments, expected_hint):
+    revision = api.store.revision
+    result = run_command(*arguments)
+    assert (result.exit_code, result.stdout) == (2, "")
+    assert expected_hint in result.stderr
+    assert api.store.revision == revision
+
+
+@pytest.mark.parametrize("content", ["", "endpoints: [", "endpoints: [http://a]\ntoken: t\nca_certificate: c"])
+def test_invalid_client_configuration_is_bad_input(run_command, tmp_path, content):
+    path = tmp_path / "invalid.yaml"
+    path.write_text(content)
+    result = run_command("status", "--config", path)
+    assert result.exit_code == 2
+    assert f"{path} is not a valid client configuration" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["", *COMMANDS])
+def test_every_command_has_help(name, capsys):
+    with pytest.raises(SystemExit) as exit_info:
+        main([*name.split(), "--help"])
+    output = capsys.readouterr()
+    assert exit_info.value.code == 0, output.err
+    assert f"Usage: runctl {name}" in output.out and "--json" in output.out
