@@ -47,6 +47,9 @@ class MemoryDisk:
         self._synced_sizes = {name: len(data) for name, data in snapshot.items()}
         self._allocated_sizes = {}
 
+    def has_synced(self, content):
+        return any(data.rfind(content, 0, self._synced_sizes.get(name, 0)) >= 0 for name, data in self.files.items())
+
     def flip_byte(self, name, offset):
         self.files[name][offset] ^= 0xFF
 

@@ -42,7 +42,7 @@ class Table(Generic[ValueT]):
         return key.removeprefix(self.prefix).split("/")
 
     def encode(self, value: ValueT) -> bytes:
-        return msgspec.json.encode(value, order="deterministic")
+        return msgspec.json.encode(value)
 
     def decode(self, data: bytes) -> ValueT:
         return self._decoder.decode(data)

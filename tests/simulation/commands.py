@@ -1,0 +1,91 @@
+"""An operator who sends seeded commands, using the transitions that the API uses."""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from runctl.etcd.keys import DIRECTIVES
+from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
+from runctl.model.control import RunSettings
+from runctl.model.directives import Directives
+from runctl.model.identifiers import NodeKind
+from runctl.node.controller_client import ControllerClient
+from runctl.protocol.queries import MoveSlots, RebalanceSlots
+from runctl.runs import dumps, transitions
+from runctl.runs.change import ControlChange
+from runctl.runs.tables import CONTROL
+from runctl.transport.errors import TransportError
+from runctl.transport.peers import PeerPool
+from tests.simulation.store import RemoteStore
+from tests.simulation.world import PARTITION
+
+OPERATOR_HOST = "operator"
+
+
+def update_directives(world, **fields):
+    directives = world.read_table(DIRECTIVES).get(DIRECTIVES.prefix, Directives())
+    world.store.apply_transaction(
+        Transaction({}, {DIRECTIVES.prefix: DIRECTIVES.encode(replace(directives, **fields))})
+    )
+
+
+class Operator:
+    def __init__(self, world):
+        self._world = world
+        self._store = RemoteStore(world.store, world.fabric, OPERATOR_HOST)
+        self.peers = PeerPool(world.create_network(OPERATOR_HOST))
+        self.controller = ControllerClient(
+            self.peers, [node.address for node in world.spec.list_nodes(NodeKind.CONTROLLER)]
+        )
+        self.started_run_numbers = []
+
+    async def start_run(self):
+        await self._commit_change(lambda change: transitions.configure_partition(change, PARTITION))
+        await asyncio.sleep(0.05)
+        await self._commit_change(lambda change: transitions.start_run(change, PARTITION, RunSettings(), []))
+
+    async def stop_run(self):
+        await self._commit_change(lambda change: transitions.stop_run(change, PARTITION, None))
+
+    async def send_commands(self, end_time):
+        world, random = self._world, self._world.random
+        run_transitions = [
+            transitions.start_next_run,
+            transitions.pause_run,
+            transitions.resume_run,
+            transitions.resume_run,
+        ]
+        commands = [
+            self.start_run,
+            self.start_run,
+            self.stop_run,
+            lambda: self._commit_change(self._record_alert),
+            *[
+                lambda step=step: self._commit_change(lambda change: self._apply_step(step, change))
+                for step in run_transitions
+            ],
+            lambda: self.controller.call(MoveSlots([random.choice(world.spec.slots).slot], None, "operator"), 0.5),
+            lambda: self.controller.call(RebalanceSlots("operator"), 0.5),
+        ]
+        while world.loop.time() + (delay_s := random.expovariate(0.7)) < end_time:
+            await asyncio.sleep(delay_s)
+            with contextlib.suppress(TransportError):
+                await random.choice(commands)()
+
+    def _apply_step(self, step, change):
+        step(change, PARTITION, None, *([[]] if step is transitions.start_next_run else []))
+
+    def _record_alert(self, change):
+        alert_id = str(change.present_tick)
+        dumps.record_alert(change, dumps.build_alert(change.spec, alert_id, "source", None, change.present_tick, False))
+
+    async def _commit_change(self, edit):
+        with contextlib.suppress(TransportError, StoreUnavailableError):
+            [entry], _ = await self._store.get_keys([CONTROL.prefix])
+            control = CONTROL.decode(entry.value) if entry.value else None
+            change = ControlChange(control, self._world.spec, self._world.get_present_tick(), "operator")
+            edit(change)
+            result = await self._store.commit(change.build_transaction(entry.revision))
+            if result.outcome is Outcome.APPLIED and change.control.last_run_number != change.original.last_run_number:
+                self.started_run_numbers.append(change.control.last_run_number)

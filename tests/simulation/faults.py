@@ -1,0 +1,236 @@
+"""Seeded faults. Each is a generator that applies the fault, yields while it lasts, and then repairs it."""
+
+import itertools
+import logging
+
+from runctl.etcd.keys import SLOTS, TERM
+from runctl.model.identifiers import NodeKind
+from tests.simulation.commands import OPERATOR_HOST, update_directives
+from tests.simulation.store import STORE_HOST
+from tests.simulation.world import FRONTEND
+
+logger = logging.getLogger(__name__)
+
+
+def choose_node(world, *kinds):
+    """Prefer the nodes that serve slot 1, so that successive faults hit the same log."""
+    kind = world.random.choice(kinds or [NodeKind.READOUT, NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER])
+    record = world.read_table(SLOTS)[SLOTS.build_key(1)]
+    involved = [record.owner.node, world.read_table(TERM)[TERM.prefix].node]
+    involved += [replica.node for chain in record.chains.values() for replica in chain.open_segment.replicas]
+    names = world.list_names(kind)
+    name = world.random.choices(names, [6 if name in involved else 1 for name in names])[0]
+    logger.info("the fault's target is %s", name)
+    return name
+
+
+def get_host(world, name):
+    return world.nodes[name].address.host
+
+
+def list_hosts(world):
+    return [server.host for server in world.spec.servers] + [STORE_HOST, FRONTEND.host, OPERATOR_HOST]
+
+
+def cut_links(world, hosts, other_hosts, is_one_way=False):
+    links = list(itertools.product(hosts, other_hosts))
+    reverse_links = [(target, source) for source, target in links]
+    links = world.random.choice([links, reverse_links]) if is_one_way else links + reverse_links
+    world.fabric.cut_counts.update(links)
+    yield
+    world.fabric.cut_counts.subtract(links)
+
+
+def cut_power(world, names):
+    cut = cut_links(world, [get_host(world, name) for name in names], list_hosts(world))
+    next(cut)
+    for name in names:
+        world.kill_node(name)
+        if name in world.disks:
+            world.disks[name].lose_power(world.random)
+    yield
+    next(cut, None)
+    for name in names:
+        world.start_node(name)
+
+
+def kill_process(world, *kinds):
+    name = choose_node(world, *kinds)
+    world.kill_node(name)
+    yield
+    world.start_node(name)
+
+
+def kill_owner(world):
+    return kill_process(world, NodeKind.READOUT)
+
+
+def pause_process(world):
+    process = world.processes[choose_node(world)]
+    process.is_paused = True
+    yield
+    process.resume()
+
+
+def lose_server_power(world):
+    return cut_power(world, [choose_node(world)])
+
+
+def lose_rack_power(world):
+    rack = world.nodes[choose_node(world)].server.rack
+    return cut_power(world, [name for name, node in world.nodes.items() if node.server.rack == rack])
+
+
+def lose_owner_and_replicas(world):
+    record = world.read_table(SLOTS)[SLOTS.build_key(1)]
+    replicas = next(iter(record.chains.values())).open_segment.replicas
+    return cut_power(world, [record.owner.node, *(replica.node for replica in replicas)])
+
+
+def isolate_owner_with_replicas(world):
+    """The old owner keeps saving while its successor, which cannot fence it, writes a spool."""
+    record = world.read_table(SLOTS)[SLOTS.build_key(1)]
+    replicas = next(iter(record.chains.values())).open_segment.replicas
+    hosts = [get_host(world, name) for name in [record.owner.node, *(replica.node for replica in replicas)]]
+    return cut_links(world, hosts, [host for host in list_hosts(world) if host not in [*hosts, FRONTEND.host]])
+
+
+def lose_all_power(world):
+    return cut_power(world, list(world.nodes))
+
+
+def isolate_server(world):
+    return cut_links(world, [get_host(world, choose_node(world))], list_hosts(world), world.random.random() < 0.5)
+
+
+def cut_owner_from_one_role(world):
+    roles = [
+        [get_host(world, name) for name in world.list_names(kind)] for kind in (NodeKind.STORAGE, NodeKind.CONTROLLER)
+    ]
+    hosts = world.random.choice([*roles, [FRONTEND.host]])
+    return cut_links(world, [get_host(world, choose_node(world, NodeKind.READOUT))], hosts, world.random.random() < 0.5)
+
+
+def cut_one_link(world):
+    other_host = world.random.choice(list_hosts(world))
+    logger.info("the link's other host is %s", other_host)
+    return cut_links(world, [get_host(world, choose_node(world))], [other_host], world.random.random() < 0.5)
+
+
+def lose_store_quorum(world):
+    return cut_links(world, [STORE_HOST], list_hosts(world), world.random.random() < 0.5)
+
+
+def delay_packets(world):
+    host = world.random.choice([STORE_HOST, get_host(world, choose_node(world))])
+    links = [link for other in list_hosts(world) for link in ((host, other), (other, host))]
+    world.fabric.extra_delays_s.update({link: world.random.choice([0.05, 0.3, 1.0]) for link in links})
+    yield
+    for link in links:
+        world.fabric.extra_delays_s.pop(link, None)
+
+
+def drop_packets(world):
+    world.fabric.loss_rate = world.random.choice([0.01, 0.1, 0.4])
+    yield
+    world.fabric.loss_rate = 0.0
+
+
+def drop_store_replies(world):
+    world.store.lost_reply_count = world.random.randint(1, 10)
+    yield
+    world.store.lost_reply_count = 0
+
+
+def slow_down_disk(world):
+    name = choose_node(world, NodeKind.STORAGE)
+    world.disk_latencies_s[name] = world.random.choice([0.1, 0.3, 1.0])
+    yield
+    world.disk_latencies_s[name] = 0.004
+
+
+def fail_syncs(world):
+    name = choose_node(world, NodeKind.STORAGE)
+    world.disks[name].is_sync_failing = True
+    yield
+    world.kill_node(name)
+    world.disks[name].is_sync_failing = False
+    world.disks[name].lose_power(world.random)
+    world.start_node(name)
+
+
+def fill_disks(world, count=None):
+    disks = world.random.sample(list(world.disks.values()), count or world.random.randint(2, len(world.disks)))
+    for disk in disks:
+        disk.total_bytes = disk.used_bytes
+    yield
+    for disk in disks:
+        disk.total_bytes = 2**30
+
+
+def fill_one_disk(world):
+    return fill_disks(world, 1)
+
+
+def drain_server(world):
+    update_directives(world, draining_servers=(world.nodes[choose_node(world)].server.name,))
+    yield
+    update_directives(world, draining_servers=())
+
+
+def choose_damaged_node(world):
+    name = choose_node(world, NodeKind.STORAGE)
+    if name not in world.damaged_nodes and len(world.damaged_nodes) < world.spec.replica_count - 1:
+        world.damaged_nodes.append(name)
+    return name if name in world.damaged_nodes else world.damaged_nodes[0]
+
+
+def roll_back_disk(world):
+    """The node restarts with an empty or older disk, perhaps just as the owner dies."""
+    name = choose_damaged_node(world)
+    snapshot = world.random.choice([{}, world.disks[name].take_snapshot()])
+    yield
+    restarted = [name, *[choose_node(world, NodeKind.READOUT)] * world.random.randint(0, 1)]
+    for node in restarted:
+        world.kill_node(node)
+    world.disks[name].restore_snapshot(snapshot)
+    for node in restarted:
+        world.start_node(node)
+
+
+def corrupt_tail_and_kill_owner(world):
+    disk = world.disks[choose_damaged_node(world)]
+    for file_name, data in disk.files.items():
+        if (offset := data.rfind(b"data")) >= 0:
+            disk.flip_byte(file_name, world.random.choice([offset, offset, world.random.randrange(len(data))]))
+    return kill_owner(world)
+
+
+# One of these at a time must cost no data.
+TOLERATED_FAULTS = [
+    kill_process,
+    kill_owner,
+    pause_process,
+    lose_server_power,
+    lose_rack_power,
+    isolate_server,
+    cut_owner_from_one_role,
+    cut_one_link,
+    drop_store_replies,
+    slow_down_disk,
+    fail_syncs,
+    fill_one_disk,
+    drain_server,
+    roll_back_disk,
+    corrupt_tail_and_kill_owner,
+]
+ALL_FAULTS = [
+    *TOLERATED_FAULTS,
+    lose_owner_and_replicas,
+    isolate_owner_with_replicas,
+    lose_all_power,
+    lose_store_quorum,
+    delay_packets,
+    drop_packets,
+    fill_disks,
+]

@@ -1,0 +1,188 @@
+"""Checks the promises: at every save and every transaction, and against the stored logs at the end."""
+
+from collections import Counter, defaultdict
+
+from msgspec.structs import replace
+
+from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS
+from runctl.etcd.store import Outcome
+from runctl.model.chunks import iterate_fragments
+from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
+from runctl.model.ticks import MAX_TICK, subtract_ranges, to_seconds
+from runctl.protocol.queries import GetLogLayouts
+from runctl.protocol.storage import Presence, ReadSegment
+from runctl.readout.capture import SlotCapture
+from runctl.runs.coverage import compute_coverage
+from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from tests.simulation.world import GRID_TICKS, build_payload
+
+
+class Oracle:
+    """It patches classes, so each scenario runs in its own process."""
+
+    def __init__(self, world):
+        self._world = world
+        # For each log, the epoch of each fragment and the gaps that an owner has counted as saved.
+        self._saved_epochs = defaultdict(dict)
+        self._saved_gaps = defaultdict(list)
+        self._listed_segment_ids = set()
+        self._sealed_ticks = defaultdict(int)
+        self._values = {}
+        self.counts = Counter()
+        self.peak_age_s = 0.0
+        handle_durable_chunks, apply_transaction = SlotCapture.handle_durable_chunks, world.store.apply_transaction
+
+        def observe_chunks(capture, stream, chunks):
+            self._run_check(self._check_durable_chunks, capture, stream, chunks)
+            handle_durable_chunks(capture, stream, chunks)
+
+        def observe_transaction(transaction):
+            result = apply_transaction(transaction)
+            if result.outcome is Outcome.APPLIED:
+                self._run_check(self._check_transaction, transaction)
+            return result
+
+        SlotCapture.handle_durable_chunks, world.store.apply_transaction = observe_chunks, observe_transaction
+
+    def _run_check(self, check, *arguments):
+        try:
+            check(*arguments)
+        except AssertionError as error:
+            self._world.errors.append(error)
+
+    def _check_synced(self, segment, tick):
+        payload = build_payload(segment.id.slot, segment.id.stream, tick)
+        for replica in segment.replicas:
+            is_synced = replica.node in self._world.damaged_nodes or self._world.disks[replica.node].has_synced(payload)
+            assert is_synced, f"S2: tick {tick} of {segment.id} counts as saved, but {replica.node} has not synced it"
+
+    def _check_durable_chunks(self, capture, stream, chunks):
+        segment, log = capture.log.writers[stream].segment, (capture.spec.slot, stream)
+        assert segment.id in self._listed_segment_ids, f"S2: {segment.id} counts as saved, but is not listed"
+        is_saved = capture.log.get_saved_tick(stream) >= chunks[-1].end_tick
+        for chunk in chunks:
+            if chunk.gap_reason is None:
+                self._check_synced(segment, chunk.end_tick - GRID_TICKS)
+            elif chunk.gap_reason.is_loss and chunk.gap_reason is not GapReason.STORAGE_FULL:
+                assert chunk.end_tick <= self._world.get_oldest_tick(), f"P1: {chunk} of {log} is still in the ring"
+            if is_saved and chunk.gap_reason:
+                self._saved_gaps[log].append(Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason))
+            elif is_saved:
+                # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.
+                if stream.code == 0 and chunk.epoch == segment.id.epoch:
+                    self.peak_age_s = max(
+                        self.peak_age_s, to_seconds(self._world.get_present_tick() - chunk.start_tick)
+                    )
+                for tick in range(chunk.start_tick, chunk.end_tick, GRID_TICKS):
+                    epoch = self._saved_epochs[log].setdefault(tick, chunk.epoch)
+                    assert epoch == chunk.epoch, f"P2: epochs {epoch} and {chunk.epoch} both saved tick {tick} of {log}"
+
+    def _check_transaction(self, transaction):
+        checks = {
+            SEGMENTS: self._check_sealed_segment,
+            SLOTS: self._check_slot_record,
+            CONTROL: self._check_control,
+            RUNS: self._check_run,
+            DUMPS: self._check_dump,
+        }
+        for table, check in checks.items():
+            for key in sorted(key for key in transaction.puts if key.startswith(table.prefix)):
+                old, self._values[key] = self._values.get(key), table.decode(transaction.puts[key])
+                check(old, self._values[key])
+
+    def _check_replicas(self, segment):
+        racks = {self._world.nodes[replica.node].server.rack for replica in segment.replicas}
+        assert len(racks) >= self._world.spec.replica_count, f"{segment} is in too few racks"
+
+    def _check_sealed_segment(self, old, new):
+        self._check_replicas(new)
+        log = new.id.slot, new.id.stream
+        if old:
+            self.counts["repairs"] += 1
+            assert replace(old, replicas=new.replicas) == new, f"P4: the sealed {old} became {new}"
+        else:
+            assert new.start_tick == self._sealed_ticks[log], f"P4: {new} does not start at {self._sealed_ticks[log]}"
+            self._sealed_ticks[log] = new.end_tick
+
+    def _check_slot_record(self, old, new):
+        if old:
+            assert new.epoch > old.epoch or (new.epoch, new.owner) == (old.epoch, old.owner), f"P2: {old} became {new}"
+            self.counts["grants" if new.epoch > old.epoch else "chain_changes"] += 1
+        for stream, chain in new.chains.items():
+            self._listed_segment_ids.add(chain.open_segment.id)
+            self._check_replicas(chain.open_segment)
+            sealed_tick = self._sealed_ticks[new.slot, stream]
+            assert chain.linked_segment.start_tick == sealed_tick, f"P4: {chain} does not start at {sealed_tick}"
+            if old and stream in old.chains and old.chains[stream].unlinked and not chain.unlinked:
+                self.counts["linked_spools"] += 1
+
+    def _check_control(self, old, new):
+        for field in ("last_run_number", "last_dump_number", "schedule_version", "last_tick") if old else ():
+            assert getattr(new, field) >= getattr(old, field), f"P3: {field} decreased"
+
+    def _check_run(self, old, new):
+        if old:
+            assert old.start_tick == new.start_tick, f"P3: run number {new.number} was reused"
+            assert old.stop_tick in (MAX_TICK, new.stop_tick), f"P6: run {new.number} has two ends"
+
+    def _check_dump(self, old, new):
+        if old:
+            assert new.start_tick <= old.start_tick and new.stop_tick >= old.stop_tick, f"P6: dump {new.number} shrank"
+
+    async def check_stored_logs(self, operator):
+        """Return the number of lost ticks."""
+        world = self._world
+        numbers = operator.started_run_numbers
+        assert len(set(numbers)) == len(numbers), f"P3: run numbers were reused: {numbers}"
+        records = [*world.read_table(RUNS).values(), *world.read_table(DUMPS).values()]
+        layouts = await operator.controller.call(GetLogLayouts())
+        assert len(layouts.layouts) == sum(len(slot.streams) for slot in world.spec.slots)
+        for layout in layouts.layouts:
+            log = layout.slot, layout.stream
+            epochs, gaps = await self._read_log(operator, layout)
+            missing = self._saved_epochs[log].items() - epochs.items()
+            assert not missing, f"P1: {log} lacks the saved (tick, epoch) pairs {sorted(missing)[:3]}"
+            for gap in self._saved_gaps[log]:
+                for part in clip_gaps([gap], 0, layout.saved_tick):
+                    assert clip_gaps(gaps, part.start_tick, part.end_tick) == [part], f"P1: {log} lacks the saved {gap}"
+            indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]
+            stored = [(tick, tick + GRID_TICKS) for tick in epochs]
+            assert subtract_ranges(indexed, stored) == subtract_ranges(indexed, []), f"P1: a loss of {log} hides data"
+            for gap in gaps:
+                is_indexed = clip_gaps(layout.losses, gap.start_tick, gap.end_tick) == [gap]
+                assert is_indexed or not gap.reason.is_loss, f"P1: the loss index of {log} lacks {gap}"
+            for record in records:
+                if coverage := compute_coverage(record, layout.slot).get(layout.stream):
+                    unaccounted = subtract_ranges(coverage.requested, stored + indexed)
+                    assert not unaccounted, f"P1: the requested ticks {unaccounted} of {log} are not stored or lost"
+            self.counts["fragments"] += len(epochs)
+        return sum(gap.end_tick - gap.start_tick for gap in world.read_table(LOSSES).values())
+
+    async def _read_log(self, operator, layout):
+        epochs, gaps = {}, []
+        position = 0
+        for segment in layout.segments:
+            assert segment.start_tick == position, f"P4: {segment} does not start at {position}"
+            while position < segment.end_tick:
+                for chunk in await self._read_chunks(operator, segment, position):
+                    assert chunk.start_tick == position, f"P4: {chunk} does not start at {position}"
+                    position = chunk.end_tick
+                    if chunk.gap_reason:
+                        gaps.append(Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason))
+                    for fragment in iterate_fragments(chunk):
+                        assert fragment.payload == build_payload(layout.slot, layout.stream, fragment.start_tick)
+                        epochs[fragment.start_tick] = chunk.epoch
+        assert position == layout.saved_tick, f"P4: the segments end at {position}, not at {layout.saved_tick}"
+        assert list(epochs.values()) == sorted(epochs.values()), f"P2: the epochs of slot {layout.slot} decrease"
+        return epochs, merge_gaps(gaps)
+
+    async def _read_chunks(self, operator, segment, tick):
+        """Every replica that no fault has damaged must hold the chunks."""
+        answers = []
+        for replica in segment.replicas:
+            if replica.node not in self._world.damaged_nodes:
+                request = ReadSegment(segment.id, tick, segment.end_tick)
+                data = await operator.peers.call(self._world.nodes[replica.node].address, request, 5.0)
+                assert data.presence is Presence.PRESENT, f"P1: {replica.node} lacks tick {tick} of {segment}"
+                answers.append(data.chunks)
+        return min(answers, key=lambda chunks: chunks[-1].end_tick)

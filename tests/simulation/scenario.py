@@ -1,0 +1,166 @@
+"""One seeded scenario: boot, inject faults while operators send commands, repair everything, and check.
+
+Run many seeds with `python -m tests.simulation.scenario FIRST_SEED COUNT`. A count of 1 prints the daemons' logs.
+"""
+
+import asyncio
+import gc
+import logging
+import multiprocessing
+import os
+import sys
+import traceback
+from collections import Counter
+from random import Random
+from typing import NamedTuple
+
+from runctl.protocol.leases import CaptureState
+from runctl.protocol.queries import GetSlots
+from runctl.runs.tables import CONTROL
+from runctl.transport.errors import TransportError
+from tests.simulation.commands import Operator
+from tests.simulation.faults import ALL_FAULTS, TOLERATED_FAULTS
+from tests.simulation.oracle import Oracle
+from tests.simulation.virtual_loop import CURRENT_PROCESS, VirtualLoop
+from tests.simulation.world import World, build_spec
+
+logger = logging.getLogger(__name__)
+
+SETTLE_TIMEOUT_S = 15.0
+# Half of the 10 s of P5, because a dump's look-back starts with only that much ring headroom.
+MAX_TOLERATED_AGE_S = 5.0
+
+
+class Result(NamedTuple):
+    seed: int
+    failure: str
+    counts: Counter
+    end_time: float
+
+
+async def hold_fault(world, fault, duration_s):
+    logger.info("fault %s begins, for %.2f s", fault.__name__, duration_s)
+    for _ in fault(world):
+        await asyncio.sleep(duration_s)
+    logger.info("fault %s ends", fault.__name__)
+
+
+async def inject_single_faults(world, operator, faults):
+    for duration_s in (world.random.uniform(0.1, 2.0), world.random.choice([1.0, 6.0])):
+        await asyncio.sleep(world.random.uniform(0.2, 1.0))
+        await hold_fault(world, world.random.choice(faults), duration_s)
+        await wait_until_capturing(world, operator)
+
+
+async def inject_overlapping_faults(world, faults):
+    random = world.random
+    async with asyncio.TaskGroup() as group:
+        for _ in range(random.randint(2, 8)):
+            # A takeover starts about 0.34 s after a fault, so many faults are timed to interrupt one.
+            await asyncio.sleep(
+                random.choice([random.uniform(0.32, 0.37), random.uniform(0, 0.1), random.uniform(0, 2)])
+            )
+            group.create_task(
+                hold_fault(world, random.choice(faults), random.choice([0.1, 1, 2.5, 5]) * random.random())
+            )
+
+
+async def wait_until_capturing(world, operator):
+    deadline = world.loop.time() + SETTLE_TIMEOUT_S
+    states = None
+    while states != {CaptureState.CAPTURING}:
+        assert world.loop.time() < deadline, f"P5: the slots are {states} although every fault has ended"
+        await asyncio.sleep(0.3)
+        try:
+            states = {slot.state for slot in (await operator.controller.call(GetSlots())).slots}
+        except TransportError:
+            states = None
+
+
+async def settle_runs(world, operator):
+    deadline = world.loop.time() + SETTLE_TIMEOUT_S
+    while records := world.read_table(CONTROL)[CONTROL.prefix].list_records():
+        assert world.loop.time() < deadline, f"P6: {records} never settled"
+        await operator.stop_run()
+        await asyncio.sleep(0.1)
+
+
+async def play_scenario(world, oracle, faults, is_tolerated):
+    operator = Operator(world)
+    await world.boot()
+    await wait_until_capturing(world, operator)
+    await operator.start_run()
+    injection = (
+        inject_single_faults(world, operator, faults) if is_tolerated else inject_overlapping_faults(world, faults)
+    )
+    await asyncio.gather(injection, *(operator.send_commands(world.loop.time() + 5) for _ in range(2)))
+    # Delayed requests take up to this long to arrive.
+    await asyncio.sleep(1.0)
+    await wait_until_capturing(world, operator)
+    await settle_runs(world, operator)
+    lost_ticks = await oracle.check_stored_logs(operator)
+    oracle.counts["scenarios_with_recorded_loss"] += lost_ticks > 0
+    if is_tolerated:
+        assert lost_ticks == 0, f"P1: {lost_ticks} ticks were lost to single faults"
+        assert oracle.peak_age_s < MAX_TOLERATED_AGE_S, f"P5: a fragment was unsaved for {oracle.peak_age_s:.2f} s"
+
+
+async def run_scenario(seed, faults, is_tolerated):
+    random, loop = Random(seed), asyncio.get_running_loop()
+    is_tolerated = seed % 4 == 0 if is_tolerated is None else is_tolerated
+    # A random subset of the fault kinds reaches deeper states than an even mixture of all.
+    faults = faults or (TOLERATED_FAULTS if is_tolerated else random.sample(ALL_FAULTS, random.randint(2, 8)))
+    world = World(build_spec(random.choice([2, 2, 2, 3]), 10.0 if is_tolerated else 3.0), random)
+    loop.set_exception_handler(lambda _, event: world.errors.append(event.get("exception") or Exception(event)))
+    logging.getLogger("runctl.transport.connection").addFilter(lambda record: world.errors.append(record.exc_info[1]))
+    oracle = Oracle(world)
+    scenario = asyncio.create_task(play_scenario(world, oracle, faults, is_tolerated))
+    while not scenario.done() and not world.errors:
+        await asyncio.sleep(0.1)
+    error = world.errors[0] if world.errors else scenario.exception()
+    return Result(seed, "".join(traceback.format_exception(error)) if error else "", oracle.counts, loop.time())
+
+
+def run_seed(seed, faults=None, is_tolerated=None, mutate=None):
+    """Run one scenario in a forked process, which exits without finalizing the simulated daemons."""
+    receiver, sender = multiprocessing.Pipe(duplex=False)
+    if (pid := os.fork()) == 0:
+        try:
+            gc.disable()
+            if mutate:
+                mutate()
+            loop = VirtualLoop()
+            sender.send(loop.run_until_complete(run_scenario(seed, faults, is_tolerated)))
+        except BaseException:
+            sender.send(Result(seed, traceback.format_exc(), Counter(), 0.0))
+        finally:
+            os._exit(0)
+    sender.close()
+    with receiver:
+        result = receiver.recv()
+    os.waitpid(pid, 0)
+    return result
+
+
+def add_virtual_origin(record):
+    process = CURRENT_PROCESS.get()
+    record.origin = f"{asyncio.get_running_loop().time():7.3f} {process.name if process else '-':14}"
+    return True
+
+
+def main(first_seed, count):
+    logging.basicConfig(level=logging.INFO if count == 1 else logging.CRITICAL, format="%(origin)s %(message)s")
+    logging.root.handlers[0].addFilter(add_virtual_origin)
+    totals = Counter()
+    with multiprocessing.get_context("fork").Pool(min(count, len(os.sched_getaffinity(0)))) as pool:
+        for result in pool.imap_unordered(run_seed, range(first_seed, first_seed + count)):
+            totals.update(result.counts, seeds=1, failures=bool(result.failure))
+            if result.failure:
+                summary = result.failure.strip(" +-\n").splitlines()[-1][:300]
+                print(f"seed {result.seed}: {result.failure if count == 1 else summary}")
+    print(dict(totals))
+    return bool(totals["failures"])
+
+
+if __name__ == "__main__":
+    sys.exit(main(int(sys.argv[1]), int(sys.argv[2])))

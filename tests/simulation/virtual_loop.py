@@ -1,0 +1,79 @@
+"""An event loop on virtual time, whose callbacks belong to simulated processes that can be paused or killed."""
+
+import asyncio
+import contextvars
+import heapq
+import itertools
+
+CURRENT_PROCESS = contextvars.ContextVar("process", default=None)
+MAX_CALLBACKS_PER_INSTANT = 200_000
+
+
+class Process:
+    def __init__(self, name, host):
+        self.name, self.host = name, host
+        self.is_killed = self.is_paused = False
+        self.deferred_handles = []
+        self.context = contextvars.Context()
+        self.context.run(CURRENT_PROCESS.set, self)
+
+    def kill(self):
+        """None of its code runs again, not even `finally` blocks."""
+        self.is_killed = self.is_paused = True
+
+    def resume(self):
+        if not self.is_killed:
+            self.is_paused = False
+            asyncio.get_running_loop()._ready.extend(self.deferred_handles)
+            self.deferred_handles = []
+
+
+class OrderedTask(asyncio.Task):
+    """asyncio iterates over sets of tasks, so their hashes must not depend on memory addresses."""
+
+    def __init__(self, index, coroutine, **options):
+        self.index = index
+        super().__init__(coroutine, **options)
+
+    def __hash__(self):
+        return self.index
+
+
+class VirtualLoop(asyncio.BaseEventLoop):
+    def __init__(self):
+        super().__init__()
+        self.now = 1.0
+        self._timers = []
+        self._timer_indexes = itertools.count()
+        # The references keep a killed process's coroutines from being finalized.
+        self._all_tasks = []
+
+    def time(self):
+        return self.now
+
+    def create_task(self, coro, **options):
+        self._all_tasks.append(OrderedTask(len(self._all_tasks), coro, loop=self, **options))
+        return self._all_tasks[-1]
+
+    def call_at(self, when, callback, *args, context=None):
+        timer = asyncio.TimerHandle(when, callback, args, self, context)
+        heapq.heappush(self._timers, (when, next(self._timer_indexes), timer))
+        return timer
+
+    def _run_once(self):
+        ready = self._ready
+        if not ready:
+            when, _, timer = heapq.heappop(self._timers)
+            self.now = max(self.now, when)
+            ready.append(timer)
+        for _ in range(MAX_CALLBACKS_PER_INSTANT):
+            if not ready:
+                return
+            handle = ready.popleft()
+            if not handle._cancelled:
+                process = handle._context.get(CURRENT_PROCESS)
+                if process and process.is_paused:
+                    process.deferred_handles.append(handle)
+                else:
+                    handle._run()
+        raise AssertionError(f"livelock: {MAX_CALLBACKS_PER_INSTANT} callbacks ran at one instant, lastly {handle}")

@@ -1,0 +1,146 @@
+"""A cluster of the real controller, readout and storage daemons on a simulated network, store and disks."""
+
+import asyncio
+import itertools
+import struct
+from pathlib import Path
+
+from crc32c import crc32c
+
+from runctl.controller.daemon import Controller
+from runctl.etcd.keys import SPEC
+from runctl.etcd.store import Transaction
+from runctl.model.chunks import Fragment, build_data_chunk
+from runctl.model.identifiers import Address, NodeKind, Stream
+from runctl.model.spec import ClusterSpec, DumpSpec, PartitionSpec, ServerSpec, SlotSpec
+from runctl.model.ticks import floor_to_grid, to_ticks
+from runctl.node.context import NodeContext
+from runctl.protocol.frontend import ReadRings, RingData
+from runctl.readout.daemon import Readout
+from runctl.storage.daemon import StorageDaemon
+from runctl.transport.connection import Router
+from tests.simulation.network import Fabric, SimulatedNetwork
+from tests.simulation.store import RemoteStore
+from tests.simulation.virtual_loop import Process
+from tests.support.memory_disk import MemoryDisk
+from tests.support.memory_store import MemoryStore
+
+FRONTEND = Address("frontend", 7300)
+PARTITION = "main"
+GRID_TICKS = to_ticks(0.05)
+FIRST_TICK = to_ticks(1_800_000_000)
+
+
+def build_spec(replica_count, ring_depth_s):
+    """Each daemon has its own host, so that any pair can be cut. There are two storage racks to spare."""
+    servers = []
+    for index in range(replica_count + 2):
+        roles = {f"s{index}": {"roles": (NodeKind.STORAGE,)}}
+        if index < 3:
+            roles |= {f"r{index}": {"slot_capacity": 2}, f"c{index}": {"roles": (NodeKind.CONTROLLER,)}}
+        servers += [ServerSpec(name=name, host=name, site="site", rack=f"rack{index}", **roles[name]) for name in roles]
+    return ClusterSpec(
+        name="simulation",
+        generation=1,
+        ring_depth_s=ring_depth_s,
+        grid_ticks=GRID_TICKS,
+        replica_count=replica_count,
+        dump=DumpSpec(pretrigger_s=ring_depth_s / 2, duration_s=2.0),
+        servers=tuple(servers),
+        slots=tuple(
+            SlotSpec(slot=slot, module="module", frontend=FRONTEND, streams=tuple(Stream) if slot else (Stream.RAW,))
+            for slot in range(3)
+        ),
+        partitions=(PartitionSpec(PARTITION, ("module",)),),
+    )
+
+
+def build_payload(slot, stream, tick):
+    return struct.pack("<IIQ", slot, stream.code, tick) + b"data"
+
+
+class World:
+    def __init__(self, spec, random):
+        self.spec, self.random = spec, random
+        self.loop = asyncio.get_running_loop()
+        self.fabric = Fabric(random)
+        self.store = MemoryStore()
+        self.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
+        self.nodes = {name: node for name, node in spec.nodes_by_name.items() if node.kind is not NodeKind.AGENT}
+        self.disk_latencies_s = dict.fromkeys(self.list_names(NodeKind.STORAGE), 0.004)
+        self.disks = {
+            name: MemoryDisk(get_latency=lambda name=name: random.random() * self.disk_latencies_s[name])
+            for name in self.disk_latencies_s
+        }
+        # Nodes whose disk a fault has wiped, rolled back or corrupted. There are fewer than `replica_count`.
+        self.damaged_nodes = []
+        self.processes, self.daemons = {}, {}
+        self.errors = []
+        self._pids = itertools.count(1)
+
+    def list_names(self, kind):
+        return [name for name, node in self.nodes.items() if node.kind is kind]
+
+    def get_present_tick(self):
+        return FIRST_TICK + to_ticks(self.loop.time())
+
+    def get_oldest_tick(self):
+        return floor_to_grid(self.get_present_tick(), GRID_TICKS) - to_ticks(self.spec.ring_depth_s)
+
+    def read_table(self, table):
+        entries = sorted(self.store.entries.items())
+        return {key: table.decode(entry.value) for key, entry in entries if key.startswith(table.prefix)}
+
+    def create_network(self, host):
+        return SimulatedNetwork(self.fabric, Process(host, host))
+
+    async def boot(self):
+        router = Router()
+        router.add(ReadRings, self._read_rings)
+        await self.create_network(FRONTEND.host).listen(FRONTEND, router)
+        for name in self.nodes:
+            self.start_node(name)
+
+    def start_node(self, name):
+        if name in self.processes and not self.processes[name].is_killed:
+            return
+        process = self.processes[name] = Process(name, self.nodes[name].address.host)
+        task = self.loop.create_task(self._run_daemon(self.nodes[name], process), context=process.context)
+        task.add_done_callback(lambda _: self.errors.append(task.exception()))
+
+    def kill_node(self, name):
+        process = self.processes[name]
+        if not process.is_killed:
+            process.kill()
+            self.fabric.reset_connections(process)
+
+    async def _run_daemon(self, node, process):
+        network = SimulatedNetwork(self.fabric, process)
+        context = NodeContext(
+            node=node,
+            spec=self.spec,
+            directory=Path("/nonexistent"),
+            credentials_directory=Path("/nonexistent"),
+            incarnation=self.random.getrandbits(63),
+            pid=next(self._pids),
+            network=network,
+            frontend_network=network,
+        )
+        if node.kind is NodeKind.CONTROLLER:
+            daemon = Controller(context, RemoteStore(self.store, self.fabric, process.host))
+        elif node.kind is NodeKind.STORAGE:
+            daemon = StorageDaemon(context, self.disks[node.name])
+        else:
+            daemon = Readout(context)
+        self.daemons[node.name] = daemon
+        await daemon.run()
+
+    def _read_rings(self, _, request):
+        oldest_tick, newest_tick = self.get_oldest_tick(), floor_to_grid(self.get_present_tick(), GRID_TICKS)
+        results = []
+        for read in request.reads:
+            ticks = range(max(read.start_tick, oldest_tick), min(read.end_tick, newest_tick), GRID_TICKS)
+            payloads = {tick: build_payload(read.slot, read.stream, tick) for tick in ticks[:16]}
+            fragments = [Fragment(tick, tick + GRID_TICKS, crc32c(data), data) for tick, data in payloads.items()]
+            results.append([build_data_chunk(fragments)] if fragments else [])
+        return RingData(self.get_present_tick(), oldest_tick, newest_tick, results)
