@@ -26,6 +26,11 @@ COMMANDS = {
     "undrain": "storage:undrain_server",
     "declare-lost": "storage:declare_lost",
     # Verification, export and archive
+    "verify": "data:verify_data",
+    "export": "data:export_data",
+    "follow": "data:follow_slot",
+    "get files": "archive:list_files",
+    "release": "archive:release_files",
     # The etcd store
     # Shift work
     "get alarms": "alarms:list_alarms",

@@ -81,9 +81,13 @@ class ClientBase:
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> ResponseT:
         """Read `path`, which is relative to /api/v1. Parameters that are None are omitted."""
+        return _decode_response(self.get_bytes(path, parameters, timeout_s=timeout_s), response_type)
+
+    def get_bytes(
+        self, path: str, parameters: QueryParameters | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> bytes:
         query = httpx.QueryParams({name: str(value) for name, value in (parameters or {}).items() if value is not None})
-        content = self._send_with_failover("GET", f"{path}?{query}" if query else path, None, timeout_s, True)
-        return _decode_response(content, response_type)
+        return self._send_with_failover("GET", f"{path}?{query}" if query else path, None, timeout_s, True)
 
     def post(
         self,

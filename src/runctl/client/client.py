@@ -1,6 +1,8 @@
 """The typed client: one base class per topic."""
 
+from runctl.client.archive import ArchiveMethods
 from runctl.client.config import ConfigMethods
+from runctl.client.data import DataMethods
 from runctl.client.events import EventMethods
 from runctl.client.locks import LockMethods
 from runctl.client.slots import SlotMethods
@@ -10,7 +12,9 @@ from runctl.client.tokens import TokenMethods
 
 
 class Client(
+    ArchiveMethods,
     ConfigMethods,
+    DataMethods,
     EventMethods,
     LockMethods,
     SlotMethods,

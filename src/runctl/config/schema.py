@@ -175,6 +175,14 @@ class DumpSection(Section):
     duration_s: Seconds = 100.0
 
 
+class ArchiveSection(Section):
+    """An archive file ends with its run or dump, after file_duration_s, or at about file_bytes."""
+
+    file_duration_s: Annotated[float, Field(ge=1, le=86400)] = 60.0
+    file_bytes: Annotated[int, Field(ge=2**18, le=2**62), BeforeValidator(_expand_exponent)] = 2_000_000_000
+    max_bytes_per_s: Annotated[float, Field(ge=1e5, le=1e15)] | None = None
+
+
 class ConfigFile(Section):
     """A runctl cluster."""
 
@@ -183,6 +191,7 @@ class ConfigFile(Section):
     grid_ticks: int = Field(1_250_000, ge=6_250, le=62_500_000)
     replica_count: int = Field(2, ge=1, le=5)
     dump: DumpSection = Field(default_factory=DumpSection)
+    archive: ArchiveSection = Field(default_factory=ArchiveSection)
     sites: list[SiteSection] = Field(min_length=1)
     modules: list[ModuleSection] = Field(min_length=1)
     partitions: list[PartitionSection] = []

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from runctl.controller.alarms import AlarmReconciler
 from runctl.controller.alerts import AlertRecorder
+from runctl.controller.archive import ArchiveReconciler
 from runctl.controller.assignments import AssignmentPublisher
 from runctl.controller.chains import ChainService
 from runctl.controller.context import ActiveContext
@@ -32,6 +33,7 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     TrimReconciler,
     RepairReconciler,
     DrainReconciler,
+    ArchiveReconciler,
     AlarmReconciler,
     HistoryPruner,
 ]

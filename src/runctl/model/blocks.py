@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from crc32c import crc32c
 from msgspec import Struct
+from msgspec.structs import replace
 
 from runctl.model.chunks import Blob
 from runctl.model.gaps import Gap, GapReason
@@ -54,6 +55,11 @@ class SavedFragment(NamedTuple):
 
 def build_gap_block(slot: SlotId, stream: Stream, gap: Gap) -> Block:
     return Block(slot, stream, gap.start_tick, gap.end_tick, gap.reason, Blob(b""), Blob(b""))
+
+
+def mark_requested(block: Block) -> Block:
+    """Return `block` as a window that requests it shows it: the owner skipped a range only if its alert came late."""
+    return replace(block, gap_reason=GapReason.ALERT_LATE) if block.gap_reason is GapReason.NOT_REQUESTED else block
 
 
 def compute_blocks_checksum(blocks: Iterable[Block]) -> int:

@@ -112,6 +112,13 @@ class DumpSpec(Struct, frozen=True, kw_only=True):
     duration_s: float = 100.0
 
 
+class ArchiveSpec(Struct, frozen=True, kw_only=True):
+    file_duration_s: float = 60.0
+    file_bytes: int = 2_000_000_000
+    # None follows the capture rate.
+    max_bytes_per_s: float | None = None
+
+
 class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     name: str
     generation: int = 0
@@ -119,6 +126,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     grid_ticks: int = 1_250_000
     replica_count: int = 2
     dump: DumpSpec = DumpSpec()
+    archive: ArchiveSpec = ArchiveSpec()
     servers: tuple[ServerSpec, ...] = ()
     slots: tuple[SlotSpec, ...] = ()
     partitions: tuple[PartitionSpec, ...] = ()

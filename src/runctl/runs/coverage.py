@@ -61,8 +61,11 @@ def compute_coverage(record: CaptureRecord, slot: SlotId) -> dict[Stream, Covera
     requested = subtract_ranges(included, record.pauses) if isinstance(record, RunRecord) else included
     gaps = [Gap(*item, GapReason.EXCLUDED) for item in subtract_ranges(whole, included)]
     gaps += [Gap(*item, GapReason.PAUSED) for item in subtract_ranges(included, requested)]
-    streams = group.streams if len(group.streams) == 1 else _list_requested_streams(record)
-    return dict.fromkeys(streams, Coverage(requested, sorted(gaps)))
+    return dict.fromkeys(list_group_streams(record, group), Coverage(requested, sorted(gaps)))
+
+
+def list_group_streams(record: CaptureRecord, group: SlotGroup) -> tuple[Stream, ...]:
+    return group.streams if len(group.streams) == 1 else _list_requested_streams(record)
 
 
 def group_equivalent_slots(record: CaptureRecord) -> list[tuple[SlotGroup, list[SlotId]]]:

@@ -1,0 +1,121 @@
+"""Resolves a selection of a run or dump into the ranges to read from each log."""
+
+from typing import Any
+from unicodedata import normalize
+
+import msgspec
+
+from runctl.api.context import ApiContext
+from runctl.api.errors import BadInputError, NotFoundError, UnavailableError
+from runctl.api.schemas.data import DataSelection, PlannedGap, PlannedLog, ReadPlan
+from runctl.archive.source import DataSource, SavedLog
+from runctl.model.blocks import LogId, LogRange
+from runctl.model.control import CaptureRecord, DumpRecord
+from runctl.model.gaps import clip_gaps
+from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId
+from runctl.model.names import parse_slots
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, ceil_to_grid, floor_to_grid
+from runctl.runs.coverage import (
+    compute_coverage,
+    compute_gaps,
+    group_equivalent_slots,
+    list_record_modules,
+    list_record_slots,
+)
+from runctl.runs.tables import DUMPS, RUNS
+
+
+async def build_read_plan(
+    context: ApiContext, source: DataSource, selection: DataSelection
+) -> tuple[ReadPlan, dict[LogId, SavedLog]]:
+    record, label = await _read_record(context, selection)
+    start_tick, stop_tick = _select_ticks(context, record, label, selection)
+    selected_slots = _select_slots(record, label, selection)
+    coverages = {
+        (slot, stream): (group.module, coverage)
+        for group, slots in group_equivalent_slots(record)
+        for stream, coverage in compute_coverage(record, slots[0]).items()
+        for slot in selected_slots.intersection(slots)
+    }
+    logs = await source.open_logs([LogRange(slot, stream, start_tick, stop_tick) for slot, stream in coverages])
+    planned_logs = []
+    for (slot, stream), (module, coverage) in sorted(coverages.items()):
+        saved_tick = logs[slot, stream].layout.saved_tick if (slot, stream) in logs else MIN_TICK
+        pending = compute_gaps(coverage, [], [], floor_to_grid(saved_tick, context.spec.grid_ticks), stop_tick)
+        if pending and record.is_settled:
+            raise UnavailableError(f"the controller has not learned the saved tick of slot {slot} yet; try again")
+        gaps = clip_gaps(sorted([*coverage.intended_gaps, *pending]), start_tick, stop_tick)
+        masked_gaps = [PlannedGap.model_validate(gap) for gap in gaps]
+        planned_logs.append(PlannedLog(slot=slot, module=module, stream=stream, masked_gaps=masked_gaps))
+    plan = ReadPlan(
+        kind="dump" if isinstance(record, DumpRecord) else "run",
+        number=record.number,
+        record=_convert_ticks(msgspec.to_builtins(record)),
+        start_tick=start_tick,
+        stop_tick=stop_tick,
+        is_final=record.is_closed if isinstance(record, DumpRecord) else record.stop_tick != MAX_TICK,
+        logs=planned_logs,
+    )
+    return plan, logs
+
+
+async def _read_record(context: ApiContext, selection: DataSelection) -> tuple[CaptureRecord, str]:
+    record: CaptureRecord | None
+    if selection.run is not None and selection.dump is None:
+        kind, number = "run", selection.run
+        record, _ = await context.read_record(RUNS, number)
+    elif selection.dump is not None and selection.run is None:
+        kind, number = "dump", selection.dump
+        record, _ = await context.read_record(DUMPS, number)
+    else:
+        raise BadInputError("give exactly one of run and dump")
+    if record is None:
+        raise NotFoundError(f"there is no {kind} {number}; see `runctl get {kind}s`")
+    return record, f"{kind} {number}"
+
+
+def _select_ticks(context: ApiContext, record: CaptureRecord, label: str, selection: DataSelection) -> TickRange:
+    grid_ticks = context.spec.grid_ticks
+    stop_tick = record.stop_tick
+    if stop_tick == MAX_TICK:
+        present_tick = context.clock.get_present_tick()
+        if present_tick is None:
+            raise UnavailableError(f"{label} is open, and no front-end has given the present tick")
+        stop_tick = ceil_to_grid(max(present_tick, record.start_tick + 1), grid_ticks)
+    first = max(record.start_tick, selection.start_tick or MIN_TICK)
+    end = stop_tick if selection.end_tick is None else min(stop_tick, selection.end_tick)
+    if first >= end:
+        raise BadInputError(
+            f"the selected time range has no tick of {label}, which is [{record.start_tick}, {stop_tick})"
+        )
+    return floor_to_grid(first, grid_ticks), ceil_to_grid(end, grid_ticks)
+
+
+def _select_slots(record: CaptureRecord, label: str, selection: DataSelection) -> set[SlotId]:
+    module = None if selection.module is None else normalize("NFC", selection.module)
+    if module is not None:
+        if module not in list_record_modules(record):
+            raise NotFoundError.from_name(f"module of {label}", module, list_record_modules(record))
+        label = f"module {module} of {label}"
+    available = set(list_record_slots(record, module))
+    if selection.slots is None:
+        return available
+    try:
+        slots = set(parse_slots(selection.slots))
+    except ValueError as error:
+        raise BadInputError(str(error)) from error
+    if unknown := slots - available:
+        raise NotFoundError(f"{label} has no slot {format_slots(unknown)}; its slots are {format_slots(available)}")
+    return slots
+
+
+def _convert_ticks(value: Any) -> Any:
+    """Replace the ticks in a JSON value, which exceed 2^53, with decimal strings, and MAX_TICK with null."""
+    if isinstance(value, dict):
+        return {key: _convert_ticks(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_convert_ticks, value))
+    if isinstance(value, int) and value > 2**53:
+        return None if value == MAX_TICK else str(value)
+    return value

@@ -1,0 +1,48 @@
+"""Listing and releasing archive files."""
+
+from fastapi import APIRouter
+from msgspec.structs import asdict
+
+from runctl.api.auth import Expert, Viewer
+from runctl.api.context import Context
+from runctl.api.errors import BadInputError
+from runctl.api.schemas.archive import FileInfo, ReleaseRequest, ReleaseResult
+from runctl.model.archive import iterate_log_ranges
+from runctl.model.health import format_slots
+from runctl.protocol.archive import FileLocation, FileSelection, GetArchiveFiles, ReleaseArchiveFiles
+
+router = APIRouter()
+
+_LIST_TIMEOUT_S = 5.0
+_RELEASE_TIMEOUT_S = 30.0
+
+
+def _describe_file(location: FileLocation) -> FileInfo:
+    file = location.file
+    slots = format_slots(item.slot for item in iterate_log_ranges(file.stream, file.extents))
+    return FileInfo.model_validate(asdict(file) | {"slots": slots, "copies": location.copies})
+
+
+@router.get("/files")
+async def list_files(
+    context: Context, _: Viewer, run: int | None = None, dump: int | None = None, after: str = ""
+) -> list[FileInfo]:
+    """List one page of the file catalogue, starting after the name `after`. The last page is empty."""
+    run_numbers, dump_numbers = (() if number is None else (number,) for number in (run, dump))
+    selection = FileSelection((), run_numbers, dump_numbers) if run_numbers or dump_numbers else None
+    page = await context.controller.call(GetArchiveFiles(selection, after), _LIST_TIMEOUT_S)
+    return list(map(_describe_file, page.files))
+
+
+@router.post("/files/release")
+async def release_files(context: Context, principal: Expert, request: ReleaseRequest) -> ReleaseResult:
+    """Delete every copy of the selected files. The run, dump and gap records remain."""
+    if not (request.names or request.runs or request.dumps):
+        raise BadInputError("give file names, --run N or --dump N")
+    selection = FileSelection(tuple(request.names), tuple(request.runs), tuple(request.dumps))
+    command = ReleaseArchiveFiles(selection, principal.name, request.reason, request.dry_run)
+    reply = await context.controller.call(command, _RELEASE_TIMEOUT_S)
+    released_bytes = sum(file.size_bytes for file in reply.released)
+    return ReleaseResult(
+        released=[file.name for file in reply.released], released_bytes=released_bytes, kept=reply.kept
+    )

@@ -1,0 +1,85 @@
+"""Bodies of the endpoints that read saved data."""
+
+from typing import Any, Literal
+
+from runctl.api.schemas.base import JsonTick, JsonTickCount, RequestModel, ResponseModel
+from runctl.model.gaps import GapReason
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import TickRange, subtract_ranges
+
+
+class DataSelection(RequestModel):
+    """One run or one dump, and filters that narrow it."""
+
+    run: int | None = None
+    dump: int | None = None
+    # Range notation, such as "0-3,7".
+    slots: str | None = None
+    module: str | None = None
+    # Widened to the grid.
+    start_tick: JsonTick | None = None
+    end_tick: JsonTick | None = None
+
+
+class PlannedGap(ResponseModel):
+    start_tick: JsonTick
+    end_tick: JsonTick
+    reason: GapReason
+
+
+class PlannedLog(ResponseModel):
+    slot: SlotId
+    module: str
+    stream: Stream
+    # The paused, excluded and pending ranges. Every other tick is saved, and is read from the log.
+    masked_gaps: list[PlannedGap]
+
+
+class ReadPlan(ResponseModel):
+    kind: Literal["run", "dump"]
+    number: int
+    record: dict[str, Any]
+    start_tick: JsonTick
+    stop_tick: JsonTick
+    # False if the run or dump may still grow past `stop_tick`.
+    is_final: bool
+    logs: list[PlannedLog]
+
+    def list_saved_ranges(self, log: PlannedLog) -> list[TickRange]:
+        masked_ranges = [(gap.start_tick, gap.end_tick) for gap in log.masked_gaps]
+        return subtract_ranges([(self.start_tick, self.stop_tick)], masked_ranges)
+
+    def count_pending_ticks(self) -> int:
+        gaps = (gap for log in self.logs for gap in log.masked_gaps)
+        return sum(gap.end_tick - gap.start_tick for gap in gaps if gap.reason is GapReason.PENDING)
+
+
+class VerificationReport(ResponseModel):
+    ok: bool = True
+    violations: list[str] = []
+    fragment_count: int = 0
+    payload_bytes: int = 0
+    # Summed over slots and streams.
+    lost_ticks: JsonTickCount = 0
+    pending_ticks: JsonTickCount = 0
+    released_ticks: JsonTickCount = 0
+
+    def add_report(self, other: "VerificationReport") -> None:
+        for name in type(self).model_fields.keys() - {"ok"}:
+            setattr(self, name, getattr(self, name) + getattr(other, name))
+        self.ok = not self.violations
+
+
+class ExportReport(ResponseModel):
+    files: list[str]
+    start_tick: JsonTick
+    stop_tick: JsonTick
+    is_final: bool
+    payload_bytes: int
+    lost_ticks: JsonTickCount
+    pending_ticks: JsonTickCount
+
+
+class LogPosition(ResponseModel):
+    stream: Stream
+    tick: JsonTick

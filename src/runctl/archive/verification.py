@@ -1,0 +1,87 @@
+"""Reads every byte of a log's requested ranges, and checks P1 and P4 on it."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from runctl.archive.source import ReleasedRangeError, SavedLog
+from runctl.archive.tables import get_fragment_table
+from runctl.log.reader import UnreadableRangeError
+from runctl.model.blocks import FRAGMENT_ROW, Block, find_corrupt_fragment, mark_requested
+from runctl.model.gaps import Gap, GapReason, clip_gaps
+from runctl.model.ticks import Tick, TickRange, subtract_ranges
+
+_MAX_VIOLATIONS_PER_LOG = 10
+
+
+@dataclass
+class LogVerification:
+    violations: list[str] = field(default_factory=list)
+    fragment_count: int = 0
+    payload_bytes: int = 0
+    lost_ticks: int = 0
+    released_ticks: int = 0
+
+
+async def verify_log(log: SavedLog, saved_ranges: list[TickRange], grid_ticks: int) -> LogVerification:
+    result = LogVerification()
+    indexed_losses = log.layout.losses
+    for position, end_tick in saved_ranges:
+        while position < end_tick and len(result.violations) < _MAX_VIOLATIONS_PER_LOG:
+            try:
+                blocks = await log.read_blocks(position, end_tick)
+            except ReleasedRangeError as error:
+                result.released_ticks += error.end_tick - position
+                position = error.end_tick
+                continue
+            except UnreadableRangeError as error:
+                result.violations.append(str(error))
+                return result
+            for block in blocks:
+                for problem in check_block(block, position, grid_ticks, indexed_losses):
+                    result.violations.append(f"slot={block.slot} stream={block.stream}: {problem}")
+                reason = mark_requested(block).gap_reason
+                if reason is not None and reason.is_loss:
+                    result.lost_ticks += block.end_tick - block.start_tick
+                result.fragment_count += len(block.table) // FRAGMENT_ROW.size
+                result.payload_bytes += len(block.payload)
+                position = block.end_tick
+    return result
+
+
+def check_block(block: Block, expected_start_tick: Tick, grid_ticks: int, indexed_losses: list[Gap]) -> list[str]:
+    problems = []
+    if block.start_tick != expected_start_tick:
+        problems.append(f"the record after tick={expected_start_tick} starts at tick={block.start_tick}")
+    losses = clip_gaps(indexed_losses, block.start_tick, block.end_tick)
+    if block.gap_reason is None:
+        # The archive can hold data whose underground replicas were declared lost afterwards.
+        for loss in losses:
+            if loss.reason is not GapReason.STORAGE_LOST:
+                problems.append(f"tick={loss.start_tick} is both stored and listed as {loss.reason}")
+        problems += _check_fragments(block, grid_ticks)
+    elif block.gap_reason.is_loss:
+        indexed_ranges = [(loss.start_tick, loss.end_tick) for loss in losses]
+        for start_tick, _ in subtract_ranges([(block.start_tick, block.end_tick)], indexed_ranges):
+            problems.append(f"the {block.gap_reason} record at tick={start_tick} is missing from the loss index")
+    return problems
+
+
+def _check_fragments(block: Block, grid_ticks: int) -> list[str]:
+    table = get_fragment_table(block)
+    start_ticks, end_ticks = table["start_tick"], table["end_tick"]
+    failed_rows = {
+        "does not end after its start": end_ticks <= start_ticks,
+        "does not end where the next one starts": end_ticks[:-1] != start_ticks[1:],
+        f"crosses a multiple of grid_ticks={grid_ticks}": start_ticks // grid_ticks < (end_ticks - 1) // grid_ticks,
+        "has a higher epoch than the next one": table["epoch"][:-1] > table["epoch"][1:],
+        "extends past the stored payload": table["offset"] + table["size"] > len(block.payload),
+    }
+    problems = [
+        f"the fragment at tick={start_ticks[np.argmax(rows)]} {description}"
+        for description, rows in failed_rows.items()
+        if rows.any()
+    ]
+    if (tick := find_corrupt_fragment(block)) is not None:
+        problems.append(f"the payload of the fragment at tick={tick} does not match its CRC-32C")
+    return problems

@@ -1,0 +1,120 @@
+"""Commands that read saved data."""
+
+import contextlib
+import itertools
+import json
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from runctl.api.errors import BadInputError
+from runctl.api.schemas.data import DataSelection
+from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_slots_argument, parse_time
+from runctl.cli.output import format_bytes, print_notice, print_result, print_text
+from runctl.cli.progress import show_transfer_progress
+from runctl.model.gaps import Gap
+from runctl.model.health import format_slots
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
+
+_TIME_HELP = "A tick, an ISO 8601 time, Unix seconds, or an age such as 5m."
+# Unix seconds have at most 10 digits.
+_MIN_TICK_DIGITS = 11
+
+RunOption = Annotated[int | None, typer.Option("--run", metavar="N", help="The run number.")]
+DumpOption = Annotated[int | None, typer.Option("--dump", metavar="N", help="The dump number.")]
+SlotsOption = Annotated[str | None, typer.Option("--slots", metavar="S", help="Only these slots, such as 0-3,7.")]
+ModuleOption = Annotated[str | None, typer.Option("--module", metavar="M", help="Only this module.")]
+FromOption = Annotated[str | None, typer.Option("--from", metavar="T", help=_TIME_HELP)]
+ToOption = Annotated[str | None, typer.Option("--to", metavar="T", help=_TIME_HELP)]
+
+
+def _parse_tick(text: str | None) -> Tick | None:
+    if text is None:
+        return None
+    is_tick = text.isascii() and text.isdigit() and _MIN_TICK_DIGITS <= len(text) <= len(str(MAX_TICK))
+    return Tick(max(0, min(MAX_TICK, int(text) if is_tick else to_ticks(parse_time(text).timestamp()))))
+
+
+def _build_selection(
+    run: int | None, dump: int | None, slots: str | None, module: str | None, start: str | None, end: str | None
+) -> DataSelection:
+    if (run is None) == (dump is None):
+        raise BadInputError("give exactly one of --run N and --dump N")
+    return DataSelection(
+        run=run,
+        dump=dump,
+        slots=None if slots is None else format_slots(parse_slots_argument(slots)),
+        module=module,
+        start_tick=_parse_tick(start),
+        end_tick=_parse_tick(end),
+    )
+
+
+def _warn_of_missing_ticks(lost_ticks: int, pending_ticks: int) -> None:
+    if lost_ticks:
+        print_notice(f"{to_seconds(lost_ticks):.2f} slot-seconds were lost; `runctl get gaps` lists them.")
+    if pending_ticks:
+        print_notice(f"{to_seconds(pending_ticks):.2f} slot-seconds are still pending; repeat the command later.")
+
+
+def verify_data(
+    run: RunOption = None,
+    dump: DumpOption = None,
+    slots: SlotsOption = None,
+    module: ModuleOption = None,
+    start: FromOption = None,
+    end: ToOption = None,
+) -> None:
+    """Read every stored byte of a run or dump, and check it."""
+    selection = _build_selection(run, dump, slots, module, start, end)
+    with show_transfer_progress("Verifying") as on_progress:
+        report = create_client().verify_data(selection, on_progress)
+    verdict = "OK" if report.ok else f"FAILED with {len(report.violations)} violations"
+    summary = f"{verdict}: read {report.fragment_count:,} fragments with {format_bytes(report.payload_bytes)}."
+    print_result(report, "\n".join([*report.violations, summary]))
+    _warn_of_missing_ticks(report.lost_ticks, report.pending_ticks)
+    if report.released_ticks:
+        print_notice(f"{to_seconds(report.released_ticks):.2f} slot-seconds were not read: their files are released.")
+    if not report.ok:
+        raise typer.Exit(1)
+
+
+def export_data(
+    output: Annotated[Path, typer.Option(metavar="DIR", help="The output directory. No file in it is overwritten.")],
+    run: RunOption = None,
+    dump: DumpOption = None,
+    slots: SlotsOption = None,
+    module: ModuleOption = None,
+    start: FromOption = None,
+    end: ToOption = None,
+) -> None:
+    """Write a run or dump as HDF5 files on this machine."""
+    selection = _build_selection(run, dump, slots, module, start, end)
+    with show_transfer_progress("Exporting") as on_progress:
+        report = create_client().export_data(selection, output, on_progress)
+    print_result(report, "\n".join(report.files))
+    _warn_of_missing_ticks(report.lost_ticks, report.pending_ticks)
+    if not report.is_final:
+        print_notice(
+            f"The {'dump' if run is None else 'run'} has not ended; the files stop at tick {report.stop_tick}."
+        )
+
+
+def follow_slot(
+    slot: int,
+    stream: Stream = Stream.REDUCED,
+    start: FromOption = None,
+    count: Annotated[int | None, typer.Option(min=1, metavar="N", help="Exit after this many records.")] = None,
+) -> None:
+    """Print a slot's fragments and gap records as they are saved. With --json, one object per line."""
+    with contextlib.suppress(KeyboardInterrupt):
+        for record in itertools.islice(create_client().follow_slot(slot, stream, _parse_tick(start)), count):
+            fields: dict[str, object] = {"start_tick": str(record.start_tick), "end_tick": str(record.end_tick)}
+            if isinstance(record, Gap):
+                fields["reason"] = record.reason
+            else:
+                fields |= {"epoch": record.epoch, "size": len(record.payload)}
+            text = " ".join(f"{name}={value}" for name, value in fields.items())
+            print_text(json.dumps(fields) if GLOBAL_OPTIONS.is_json else text)

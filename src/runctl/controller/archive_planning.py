@@ -1,0 +1,204 @@
+"""Pure decisions about which saved ticks go into which archive file.
+
+Every record of a log is archived, whether or not a window requests it, so a trim can never lose what a late alert
+asks for. Runs and dumps decide only where files end and which are written first.
+"""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from runctl.model.archive import ArchiveFile, Extent, SlotRanges, build_extents, expand_slots
+from runctl.model.blocks import LogId, LogRange
+from runctl.model.control import CaptureRecord, DumpRecord, SlotGroup
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import (
+    MAX_TICK,
+    Tick,
+    TickRange,
+    ceil_to_grid,
+    clip_ranges,
+    count_ticks,
+    merge_ranges,
+    subtract_ranges,
+    to_seconds,
+)
+from runctl.protocol.archive import WriteTask
+from runctl.runs.coverage import get_group_slots, list_group_streams
+
+
+class Span(NamedTuple):
+    """A dump, or one unpaused interval of a run, on one stream."""
+
+    start_tick: Tick
+    stop_tick: Tick
+    stream: Stream
+    slots: frozenset[SlotId]
+    is_dump: bool
+    number: int
+
+
+class LogBacklog(NamedTuple):
+    slot: SlotId
+    stream: Stream
+    bytes_per_s: float
+    # The saved ranges that no file and no running task holds.
+    unassigned: list[TickRange]
+    # The saved ranges that lack verified copies at the surface.
+    unprotected: list[TickRange]
+    # Recent `not_requested` records.
+    skipped: list[Gap]
+
+
+class FileKey(NamedTuple):
+    """The ranges of different logs share a file if they have the same key."""
+
+    stream: Stream
+    stop_tick: Tick
+    run_numbers: tuple[int, ...]
+    dump_numbers: tuple[int, ...]
+
+
+class PlannedFile(NamedTuple):
+    key: FileKey
+    extents: tuple[Extent, ...]
+    estimated_bytes: float
+
+
+def build_spans(record: CaptureRecord) -> list[Span]:
+    pauses = () if isinstance(record, DumpRecord) else record.pauses
+    spans = []
+    for stream in Stream:
+        if groups := tuple(group for group in record.slot_groups if stream in list_group_streams(record, group)):
+            for ticks in subtract_ranges([(record.start_tick, record.stop_tick)], pauses):
+                spans.append(
+                    Span(*ticks, stream, _collect_slots(groups), isinstance(record, DumpRecord), record.number)
+                )
+    return spans
+
+
+@lru_cache(maxsize=256)
+def _collect_slots(groups: tuple[SlotGroup, ...]) -> frozenset[SlotId]:
+    return frozenset(slot for group in groups for slot in get_group_slots(group))
+
+
+def list_overlapping_spans(file: ArchiveFile, spans: Iterable[Span]) -> list[Span]:
+    return [
+        span
+        for span in spans
+        if span.start_tick < file.stop_tick
+        and file.start_tick < span.stop_tick
+        and span.stream is file.stream
+        and any(not span.slots.isdisjoint(expand_slots(extent.slot_ranges)) for extent in file.extents)
+    ]
+
+
+def collect_log_ranges(holders: Iterable[ArchiveFile | WriteTask]) -> dict[LogId, list[TickRange]]:
+    """Return the ranges of each log that `holders` cover. They may overlap and are not sorted."""
+    grouped: dict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
+    for holder in holders:
+        for extent in holder.extents:
+            grouped[holder.stream, extent.slot_ranges].append((extent.start_tick, extent.end_tick))
+    ranges_by_log: dict[LogId, list[TickRange]] = defaultdict(list)
+    for (stream, slot_ranges), ranges in grouped.items():
+        merged = merge_ranges(ranges)
+        for slot in expand_slots(slot_ranges):
+            ranges_by_log[slot, stream] += merged
+    return ranges_by_log
+
+
+class FilePlanner:
+    """One planning pass: call `add_log` for each log, then `list_due_files`.
+
+    Ticks before `settled_tick` have been saved and reported by every healthy slot. `file_ticks` is on the grid.
+    """
+
+    def __init__(self, spans: Sequence[Span], settled_tick: Tick, file_ticks: int, file_bytes: float) -> None:
+        """`spans` must be sorted by stop_tick."""
+        self._spans = spans
+        self._settled_tick = settled_tick
+        self._file_ticks = file_ticks
+        self._file_bytes = file_bytes
+        self._pieces: dict[FileKey, dict[SlotId, tuple[LogRange, float]]] = defaultdict(dict)
+        self.backlog_bytes = 0.0
+        self.oldest_backlog_tick = MAX_TICK
+
+    def add_log(self, log: LogBacklog) -> None:
+        first_tick = _skip_unrequested(log, log.unprotected[0][0])
+        first_index = bisect_right(self._spans, first_tick, key=lambda span: span.stop_tick)
+        spans = [span for span in self._spans[first_index:] if span.stream is log.stream and log.slot in span.slots]
+        requested = merge_ranges((span.start_tick, span.stop_tick) for span in spans)
+        for start_tick, end_tick in log.unprotected:
+            if backlog := clip_ranges(requested, max(start_tick, first_tick), end_tick):
+                self.backlog_bytes += to_seconds(count_ticks(backlog)) * log.bytes_per_s
+                self.oldest_backlog_tick = min(self.oldest_backlog_tick, backlog[0][0])
+        if not log.unassigned:
+            return
+        # Each log offers its oldest piece and, so that a dump overtakes a backlog, the oldest later piece of a dump.
+        later = clip_ranges(log.unassigned, self._add_piece(log, spans, *log.unassigned[0]), MAX_TICK)
+        dump_pieces = [
+            (max(start_tick, span.start_tick), end_tick)
+            for span in spans
+            for start_tick, end_tick in later
+            if span.is_dump and start_tick < span.stop_tick and span.start_tick < end_tick
+        ]
+        if dump_pieces:
+            self._add_piece(log, spans, *min(dump_pieces))
+
+    def list_due_files(self) -> list[PlannedFile]:
+        """Return the files that have reached their end or their size: dumps first, then oldest first."""
+        files = []
+        for key in sorted(self._pieces, key=lambda key: (not key.dump_numbers, key.stop_tick, key)):
+            pieces = sorted(self._pieces[key].values())
+            total_bytes = sum(byte_count for _, byte_count in pieces)
+            if key.stop_tick <= self._settled_tick or total_bytes >= self._file_bytes:
+                files += _split_pieces(key, pieces, total_bytes / max(1, math.floor(total_bytes / self._file_bytes)))
+        return files
+
+    def _add_piece(self, log: LogBacklog, spans: list[Span], start_tick: Tick, end_tick: Tick) -> Tick:
+        """Add the prefix of [start_tick, end_tick) that belongs in one file, and return its end."""
+        first_tick = _skip_unrequested(log, start_tick)
+        spans = [span for span in spans if span.stop_tick > first_tick]
+        data_tick = max(first_tick, min((span.start_tick for span in spans), default=MAX_TICK))
+        if data_tick >= end_tick:
+            # No window requests it. Unless the next window's file takes it first, it gets a file of its own.
+            stop_tick = ceil_to_grid(start_tick + self._file_ticks, self._file_ticks)
+            log_range = LogRange(log.slot, log.stream, start_tick, end_tick)
+            self._pieces[FileKey(log.stream, stop_tick, (), ())].setdefault(log.slot, (log_range, 0.0))
+            return end_tick
+
+        current = [span for span in spans if span.start_tick <= data_tick]
+        next_start_tick = min((span.start_tick for span in spans if span.start_tick > data_tick), default=MAX_TICK)
+        origin_tick = max(span.start_tick for span in current)
+        period_end_tick = Tick(origin_tick + ceil_to_grid(data_tick - origin_tick + 1, self._file_ticks))
+        stop_tick = min(period_end_tick, next_start_tick, *(span.stop_tick for span in current))
+        # The last file of a window also takes what the owners stored past the window's end.
+        is_last = all(span.stop_tick == stop_tick for span in current) and stop_tick <= self._settled_tick
+        end_tick = min(end_tick, next_start_tick if is_last else min(stop_tick, self._settled_tick))
+        if data_tick < end_tick:
+            run_numbers = tuple(sorted(span.number for span in current if not span.is_dump))
+            dump_numbers = tuple(sorted(span.number for span in current if span.is_dump))
+            byte_count = to_seconds(min(end_tick, stop_tick) - data_tick) * log.bytes_per_s
+            piece = (LogRange(log.slot, log.stream, start_tick, end_tick), byte_count)
+            self._pieces[FileKey(log.stream, stop_tick, run_numbers, dump_numbers)].setdefault(log.slot, piece)
+        return max(start_tick, end_tick)
+
+
+def _skip_unrequested(log: LogBacklog, tick: Tick) -> Tick:
+    return max((gap.end_tick for gap in log.skipped if gap.start_tick <= tick < gap.end_tick), default=tick)
+
+
+def _split_pieces(key: FileKey, pieces: list[tuple[LogRange, float]], file_bytes: float) -> list[PlannedFile]:
+    parts: dict[int, list[tuple[LogRange, float]]] = defaultdict(list)
+    offset = 0.0
+    for piece in pieces:
+        parts[int((offset + piece[1] / 2) / (file_bytes + 1))].append(piece)
+        offset += piece[1]
+    return [
+        PlannedFile(key, build_extents(log_range for log_range, _ in part), sum(byte_count for _, byte_count in part))
+        for part in parts.values()
+    ]

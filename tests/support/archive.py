@@ -1,0 +1,48 @@
+"""Blocks whose content follows from their ticks, and a reader of HDF5 files that uses only h5py."""
+
+import random
+from collections import defaultdict
+
+import h5py
+from crc32c import crc32c
+
+from runctl.archive.tables import convert_chunks
+from runctl.model.chunks import Fragment, build_data_chunk
+from runctl.model.identifiers import Stream
+
+FRAGMENT_TICKS = 5
+
+
+def build_payload(start_tick, max_size=100):
+    generator = random.Random(start_tick)
+    return generator.randbytes(generator.choice([0, max_size // 2, max_size]))
+
+
+def build_chunk(start_tick, end_tick, epoch=1, max_size=100):
+    payloads = {tick: build_payload(tick, max_size) for tick in range(start_tick, end_tick, FRAGMENT_TICKS)}
+    fragments = [Fragment(tick, tick + FRAGMENT_TICKS, crc32c(data), data) for tick, data in payloads.items()]
+    return build_data_chunk(fragments, epoch)
+
+
+def build_block(start_tick, end_tick, slot=0, **options):
+    [block] = convert_chunks(slot, Stream.RAW, [build_chunk(start_tick, end_tick, **options)])
+    return block
+
+
+def read_records(paths):
+    """Return the sorted (start_tick, end_tick, payload or gap reason) of each (slot, stream), with CRCs checked."""
+    records = defaultdict(list)
+    for path in paths:
+        with h5py.File(path) as file:
+            for slot, streams in file["slots"].items():
+                for stream, group in streams.items():
+                    log, payload = records[int(slot), stream], group["payload"][:].tobytes()
+                    for start_tick, end_tick, _, offset, size, checksum in group["fragments"][:].tolist():
+                        assert crc32c(payload[offset : offset + size]) == checksum
+                        log.append((start_tick, end_tick, payload[offset : offset + size]))
+                    log += [(start, end, reason.decode()) for start, end, reason in group["gaps"][:].tolist()]
+    return {log: sorted(items, key=lambda item: item[:2]) for log, items in records.items()}
+
+
+def assert_tiling(records, start_tick, stop_tick):
+    assert [record[0] for record in records] + [stop_tick] == [start_tick] + [record[1] for record in records]

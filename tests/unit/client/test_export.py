@@ -1,0 +1,87 @@
+import json
+import tracemalloc
+
+import h5py
+import pytest
+
+from runctl.api.errors import CommandRefusedError, UnavailableError
+from runctl.api.schemas.data import DataSelection, PlannedLog, ReadPlan
+from runctl.client.export import Export
+from runctl.model.blocks import build_gap_block
+from runctl.model.gaps import Gap, GapReason
+from tests.support.archive import assert_tiling, build_block, read_records
+
+
+def read_log(log_range, wait_s, max_size=100):
+    slot, stream, start_tick, end_tick = log_range
+    if start_tick < 20:
+        return [build_gap_block(slot, stream, Gap(start_tick, 20, GapReason.NOT_REQUESTED))]
+    return [build_block(start_tick, min(end_tick, start_tick + 20), slot, max_size=max_size)]
+
+
+def export_dump(output_directory, read_log=read_log, masked_gaps=(), stop_tick=100, on_progress=None):
+    logs = [PlannedLog(slot=slot, module=f"m{slot // 2}", stream="raw", masked_gaps=masked_gaps) for slot in range(3)]
+    plan = ReadPlan(
+        kind="dump", number=4, record={"number": 4}, start_tick=0, stop_tick=stop_tick, is_final=True, logs=logs
+    )
+    return Export(plan, read_log, on_progress).write_files(DataSelection(dump=4), output_directory)
+
+
+def test_masked_and_late_ranges_are_gaps_that_complete_the_tiling(tmp_path):
+    masked_gaps = [Gap(40, 50, GapReason.EXCLUDED), Gap(90, 100, GapReason.PENDING)]
+    fractions = []
+    report = export_dump(tmp_path, masked_gaps=masked_gaps, on_progress=lambda fraction, _: fractions.append(fraction))
+
+    assert report.files == [str(tmp_path / f"dump000004_m{index}_pending.hdf5") for index in range(2)]
+    assert (report.lost_ticks, report.pending_ticks) == (3 * 20, 3 * 10)
+    assert fractions == sorted(fractions) and fractions[-1] == 1
+    logs = read_records(report.files)
+    assert len(logs) == 3
+    for records in logs.values():
+        assert_tiling(records, 0, 100)
+        gaps = [record for record in records if isinstance(record[2], str)]
+        assert gaps == [(0, 20, "alert_late"), (40, 50, "excluded"), (90, 100, "pending")]
+    with h5py.File(report.files[0]) as file:
+        assert [file.attrs[name] for name in ("format_version", "start_tick", "stop_tick")] == [1, 0, 100]
+        assert json.loads(file.attrs["dump"]) == {"number": 4}
+
+
+@pytest.mark.parametrize("error_type", [UnavailableError, KeyboardInterrupt])
+def test_interrupted_export_leaves_no_file(tmp_path, error_type):
+    def fail_in_last_module(log_range, wait_s):
+        assert not list(tmp_path.glob("*.hdf5"))
+        if log_range.slot == 2 and log_range.start_tick > 50:
+            raise error_type
+        return read_log(log_range, wait_s)
+
+    with pytest.raises(error_type):
+        export_dump(tmp_path, fail_in_last_module)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_existing_file_is_not_overwritten(tmp_path):
+    existing_path = tmp_path / "dump000004_m1.hdf5"
+    existing_path.write_text("earlier export")
+    with pytest.raises(CommandRefusedError, match="already exists"):
+        export_dump(tmp_path)
+    assert list(tmp_path.iterdir()) == [existing_path]
+    assert existing_path.read_text() == "earlier export"
+
+
+def test_output_directory_that_is_a_file_is_refused(tmp_path):
+    (tmp_path / "output").touch()
+    with pytest.raises(CommandRefusedError, match="cannot write to"):
+        export_dump(tmp_path / "output")
+
+
+def test_memory_does_not_grow_with_the_data(tmp_path):
+    tracemalloc.start()
+    try:
+        report = export_dump(tmp_path, lambda *arguments: read_log(*arguments, max_size=400_000), stop_tick=1500)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+        for path in tmp_path.iterdir():
+            path.unlink()
+    assert report.payload_bytes > 150e6
+    assert peak_bytes < 30e6
