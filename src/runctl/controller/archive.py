@@ -19,7 +19,7 @@ from runctl.controller.archivers import ArchiverPool
 from runctl.controller.context import ActiveContext
 from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
-from runctl.model.archive import ArchiveFile, FileState, SlotRanges, expand_slots
+from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
@@ -116,7 +116,7 @@ class ArchiveReconciler:
         catalogue, views = self._catalogue, self._pool.views.values()
         new_names = catalogue.unsettled_names - catalogue.files.keys()
         return [
-            *(file for file in catalogue.untrimmed_files.values() if file.state is not FileState.WITHDRAWN),
+            *catalogue.list_untrimmed_files(),
             *(view.copies[name].file for name in new_names for view in views if name in view.copies),
             *(view.task for view in views if isinstance(view.task, WriteTask)),
         ]

@@ -75,6 +75,10 @@ class Catalogue:
                     self._apply_entry(entry)
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
+    def list_untrimmed_files(self) -> list[ArchiveFile]:
+        """Return the files that, with the trimmed prefixes, hold every archived tick."""
+        return [file for file in self.untrimmed_files.values() if file.state is not FileState.WITHDRAWN]
+
     def locate_tick(self, slot: SlotId, stream: Stream, tick: Tick) -> tuple[ArchiveFile | None, Tick]:
         """Return the stored file that holds `tick`, and the first tick from `tick` on that a stored file holds."""
         next_tick = MAX_TICK

@@ -5,6 +5,7 @@ after a restore of etcd, is added to the catalogue.
 """
 
 import asyncio
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -15,7 +16,8 @@ from runctl.controller.context import ActiveContext
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
-from runctl.model.ticks import MIN_TICK, Tick, clip_ranges
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges
 from runctl.protocol.archive import CopyState
 
 # For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
@@ -33,6 +35,8 @@ class CopyReconciler:
         self.underreplicated_files: list[ArchiveFile] = []
         # Those of them that are trimmed underground and have lost a copy.
         self.endangered_files: list[ArchiveFile] = []
+        context.list_archived_ranges = self._list_archived_ranges
+        context.drain_blocker_sources.append(self._list_drain_blockers)
         trims = context.mirror.get_view(TRIMS)
         trims.listeners.append(self._record_trim)
         for key, tick in trims.values.items():
@@ -68,15 +72,25 @@ class CopyReconciler:
             and sum(map(_is_expected_back, self._pool.list_holders(file))) < self._context.spec.replica_count
         ]
 
-    def count_sole_copies(self, view: ArchiverView) -> int:
-        others = [other for other in self._pool.views.values() if other is not view]
-        others = [other for other in others if other.is_current and not other.is_draining]
-        files = (self._catalogue.files.get(name) for name in self._catalogue.unsettled_names)
-        return sum(
-            view.has_intact_copy(file) and not any(other.has_intact_copy(file) for other in others)
-            for file in {*files, *self.underreplicated_files}
-            if file and file.state is FileState.STORED
-        )
+    def _list_drain_blockers(self, server: str) -> Iterator[str]:
+        draining_servers = self._context.directives.draining_servers
+        views = self._pool.views.values()
+        remaining = [view for view in views if view.is_current and view.member.node.server.name not in draining_servers]
+        for view in views:
+            if view.member.node.server.name == server:
+                files = [file for file in self._catalogue.files.values() if file.state is FileState.STORED]
+                files = [file for file in files if not any(other.has_intact_copy(file) for other in remaining)]
+                if count := sum(view.has_intact_copy(file) and self.is_partly_trimmed(file) for file in files):
+                    yield f"it holds the only copy of {count} archive files"
+
+    def _list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
+        if not self._catalogue.loaded.is_set():
+            return None
+        ranges = [(MIN_TICK, self.trimmed_ticks.get((slot, stream), MIN_TICK))]
+        for file in self._catalogue.list_untrimmed_files():
+            if file.stream is stream and (extent := file.find_extent(slot)):
+                ranges.append((extent.start_tick, extent.end_tick))
+        return clip_ranges(merge_ranges(ranges), *ticks)
 
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
         file = holders[0].copies[name].file
@@ -87,8 +101,7 @@ class CopyReconciler:
             await self._catalogue.commit_files({name: file})
 
     def _overlaps_archive(self, file: ArchiveFile) -> bool:
-        files = self._catalogue.untrimmed_files.values()
-        archived = collect_log_ranges(other for other in files if other.state is not FileState.WITHDRAWN)
+        archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
         return self.is_partly_trimmed(file) or any(
             clip_ranges(archived.get((slot, stream), ()), start_tick, end_tick)
             for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.extents)

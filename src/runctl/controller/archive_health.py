@@ -8,7 +8,7 @@ from runctl.controller.context import ActiveContext
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds
-from runctl.protocol.archive import ArchiverStatus, ArchiveStatus, GetArchiveStatus
+from runctl.protocol.maintenance import DiskState, DiskStatus
 
 # Beyond the duration of one file, which is the backlog's normal age.
 _BACKLOG_TOLERANCE_FILES = 5
@@ -23,40 +23,32 @@ class ArchiveHealth:
         self._backlog_bytes = 0
         self._backlog_age_s = 0.0
         context.condition_sources.append(self._list_conditions)
-        context.router.add(GetArchiveStatus, lambda *_: self._build_status())
+        context.disk_sources.append(self._list_disks)
 
     def set_backlog(self, byte_count: float, age_ticks: int) -> None:
         self._backlog_bytes, self._backlog_age_s = round(byte_count), to_seconds(max(0, age_ticks))
 
-    def _build_status(self) -> ArchiveStatus:
+    def _list_disks(self) -> Iterator[DiskStatus]:
         context = self._context
-        archivers = [self._describe_archiver(view) for view in self._pool.views.values()]
+        members = context.membership.list_members(NodeKind.ARCHIVER)
         capture_rate = sum(map(context.progress.get_rate, context.slot_records))
-        free_bytes = sum(archiver.free_bytes for archiver in archivers) / context.spec.replica_count
-        return ArchiveStatus(
-            archivers=archivers,
-            backlog_bytes=self._backlog_bytes,
-            backlog_age_s=self._backlog_age_s,
-            time_to_full_s=max(0, free_bytes - self._backlog_bytes) / capture_rate if capture_rate else None,
-        )
-
-    def _describe_archiver(self, view: ArchiverView) -> ArchiverStatus:
-        node, report = view.member.node, view.report
-        return ArchiverStatus(
-            name=node.name,
-            server=node.server.name,
-            site=node.server.site,
-            rack=node.server.rack,
-            is_reachable=view.is_current,
-            is_draining=view.is_draining,
-            capacity_bytes=report.capacity_bytes if report else 0,
-            used_bytes=report.used_bytes if report else 0,
-            free_bytes=view.free_bytes,
-            file_count=len(view.copies),
-            sole_copy_count=self._copies.count_sole_copies(view),
-            task=view.task.name if view.task else None,
-            error=report.error if report else "",
-        )
+        for member in members:
+            server, view = member.node.server, self._pool.views.get(member.node.name)
+            report = view.report if view else None
+            # Files arrive in bursts, so a disk's rate and backlog are its expected share of the cluster's.
+            share = min(1.0, context.spec.replica_count / len(members))
+            yield DiskStatus(
+                server=server.name,
+                site=server.site,
+                rack=server.rack,
+                kind=NodeKind.ARCHIVER,
+                state=_classify_disk(view) if member.is_alive else DiskState.DOWN,
+                capacity_bytes=report.capacity_bytes if report else 0,
+                used_bytes=report.used_bytes if report else 0,
+                free_bytes=report.free_bytes if report else 0,
+                backlog_bytes=round(share * self._backlog_bytes),
+                write_bytes_per_s=share * capture_rate,
+            )
 
     def _list_conditions(self) -> Iterator[Condition]:
         replica_count = self._context.spec.replica_count
@@ -109,3 +101,11 @@ class ArchiveHealth:
                 f"{self._context.spec.replica_count} copies, and their data is no longer underground",
                 remedy="the copies are restored automatically if another archiver is up and has space",
             )
+
+
+def _classify_disk(view: ArchiverView | None) -> DiskState:
+    if view and view.is_draining:
+        return DiskState.DRAINING
+    if view and view.report and view.free_bytes <= _FILLING_FREE_FRACTION * view.report.capacity_bytes:
+        return DiskState.FILLING if view.free_bytes else DiskState.FULL
+    return DiskState.READY

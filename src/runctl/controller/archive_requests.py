@@ -128,8 +128,7 @@ class CatalogueService:
             DUMPS.build_key(span.number) if span.is_dump else RUNS.build_key(span.number)
         ) in self._history.unsettled_keys:
             raise RefusedError(f"{label} has not ended, or has pending ticks; wait, or release its files by name")
-        files = self._catalogue.untrimmed_files.values()
-        archived = collect_log_ranges(file for file in files if file.state is not FileState.WITHDRAWN)
+        archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
         for slot in sorted(span.slots):
             log = (slot, span.stream)
             start_tick = max(span.start_tick, self._copies.trimmed_ticks.get(log, MIN_TICK))

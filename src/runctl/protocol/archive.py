@@ -159,34 +159,3 @@ class ReleaseArchiveFiles(Request[ReleasedFiles]):
     operator: str
     reason: str
     is_dry_run: bool = False
-
-
-class ArchiverStatus(Struct, kw_only=True):
-    name: str
-    server: str
-    site: str
-    rack: str
-    is_reachable: bool
-    is_draining: bool
-    capacity_bytes: int
-    used_bytes: int
-    free_bytes: int
-    file_count: int
-    # Stored files that have no intact copy on another archiver that is reachable and not draining.
-    sole_copy_count: int
-    # The file that it is writing.
-    task: str | None
-    error: str
-
-
-class ArchiveStatus(Message, kw_only=True):
-    archivers: list[ArchiverStatus]
-    # Saved data that does not have `replica_count` verified copies at the surface: its estimated size and its age.
-    backlog_bytes: int
-    backlog_age_s: float
-    # At the present capture rate, if nothing is released. None while nothing is captured.
-    time_to_full_s: float | None
-
-
-class GetArchiveStatus(Request[ArchiveStatus]):
-    pass

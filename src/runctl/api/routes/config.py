@@ -23,7 +23,6 @@ from runctl.etcd.store import StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.spec import ClusterSpec
-from runctl.protocol.archive import GetArchiveStatus
 from runctl.protocol.queries import GetServers, GetSlots, ServerState
 from runctl.runs.change import ControlChange
 from runctl.runs.spec_change import apply_spec_change
@@ -142,6 +141,3 @@ async def _list_undrained_nodes(
         for node in nodes:
             if states.get(node.server.name) is not ServerState.DRAINED:
                 yield f"{node.name} may hold data; `runctl drain` or `runctl declare-lost` its server before removal"
-        for archiver in (await context.controller.call(GetArchiveStatus())).archivers:
-            if archiver.sole_copy_count and any(node.name == archiver.name for node in nodes):
-                yield f"{archiver.name} has the only copy of {archiver.sole_copy_count} files; wait for their copies"
