@@ -10,6 +10,7 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from runctl.api.schemas.status import ClusterStatus
 from runctl.model.health import Health
 from runctl.protocol.leases import CaptureState
+from runctl.protocol.maintenance import DiskStatus
 from runctl.protocol.queries import ServerState, ServerStatus, SlotStatus
 
 _HEALTH_LEVELS = {health: level for level, health in enumerate(Health)}
@@ -73,6 +74,17 @@ class MetricSet:
         racks = dict.fromkeys(server.rack for server in servers)
         rows = ((rack, state, counts[rack, state]) for rack in racks for state in ServerState)
         self._add_gauge("servers", "Servers by rack and state.", ["rack", "state"], rows)
+
+    def add_disks(self, disks: Sequence[DiskStatus]) -> None:
+        for name, field, description in (
+            ("capacity_bytes", "capacity_bytes", "The space that the storage node or archiver may use."),
+            ("free_bytes", "free_bytes", "Free space, the dump reserve included."),
+            ("dump_reserve_bytes", "dump_reserve_bytes", "The space that only dumps may use."),
+            ("backlog_bytes", "backlog_bytes", "Data that waits to be archived (storage) or released (archiver)."),
+            ("sync_latency_seconds", "sync_latency_s", "The recent duration of a sync."),
+        ):
+            rows = ((disk.server, disk.kind, getattr(disk, field)) for disk in disks if disk.capacity_bytes)
+            self._add_gauge(f"disk_{name}", description, ["server", "kind"], rows)
 
     def add_slots(self, slots: Sequence[SlotStatus]) -> None:
         counts = Counter((slot.module, slot.state) for slot in slots)

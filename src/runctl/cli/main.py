@@ -24,6 +24,8 @@ _JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON value.
 
 def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
+    # httpx imports its own optional command line if it can, which is a fifth of this command's start-up time.
+    sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]
     GLOBAL_OPTIONS.config_path, GLOBAL_OPTIONS.is_json = None, False
     try:
         build_application(_select_commands(arguments))(args=arguments, prog_name="runctl")

@@ -73,8 +73,6 @@ def list_unsafe_changes(old: ClusterSpec, new: ClusterSpec) -> Iterator[str]:
     removed, added = dict(old_members - new_members), dict(new_members - old_members)
     for name in sorted(removed.keys() & added.keys()):
         yield f"the address of {name} cannot change; remove the etcd role, apply, and add it again"
-    if len(removed) > 1 or (removed and 2 * len(old_members & new_members) < len(old_members)):
-        yield "this change could cost etcd its quorum; add members first, and remove one member per apply"
     for kind in (NodeKind.CONTROLLER, NodeKind.API):
         if not _list_endpoints(old, kind) & _list_endpoints(new, kind):
             yield f"at least one {kind} must keep its server and address; replace them in separate applies"

@@ -128,4 +128,6 @@ class Document:
             line_number, cause = len(lines), f"{cause}; the file may be truncated"
         elif re.match(r" *\t", lines[line_number - 1]):
             cause += "; indent with spaces, not tabs"
+        else:
+            cause += f"; the line is {lines[line_number - 1].strip()[:100]!r}"
         return ConfigError(self._filename, [(line_number, cause)])

@@ -11,15 +11,16 @@ from msgspec.structs import replace
 from runctl.api.auth import Expert, Operator, Viewer
 from runctl.api.commands import Decision, commit_command, describe_store_outage
 from runctl.api.context import ApiContext, Context
-from runctl.api.errors import CommandRefusedError, NotFoundError, UnavailableError
+from runctl.api.errors import CommandRefusedError, NotFoundError, TooLargeError, UnavailableError
 from runctl.api.locks import check_control_lock
 from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion
 from runctl.api.schemas.tokens import Principal
 from runctl.config import ConfigError, load_config
 from runctl.config.changes import describe_changes, is_truncated_copy, list_removed_data_nodes, list_unsafe_changes
 from runctl.etcd.keys import DIRECTIVES, SPEC
+from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
-from runctl.etcd.store import StoreUnavailableError, Transaction
+from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.spec import ClusterSpec
@@ -100,6 +101,8 @@ async def _plan_apply(
         puts.update(transaction.puts)
     record = ConfigRecord(generation=generation, time=time.time(), operator=principal.name, changes=changes)
     puts |= {SPEC.build_key(): SPEC.encode(spec), CONFIGS.build_key(generation): CONFIGS.encode(record)}
+    if sum(map(len, puts.values())) > MAX_TRANSACTION_BYTES // 2:
+        raise TooLargeError(f"the resolved configuration exceeds the limit of {MAX_TRANSACTION_BYTES // 2} bytes")
     summary = "; ".join(changes[:5]) + (f"; and {len(changes) - 5} more changes" if len(changes) > 5 else "")
     return Decision(result, f"applied generation {generation}: {summary}", compares, puts)
 
@@ -112,6 +115,8 @@ async def _plan_transition(
         context.read_record(CONTROL), context.read_record(DIRECTIVES)
     )
     causes = list(list_unsafe_changes(old_spec, spec))
+    if cause := explain_unsafe_member_change(old_spec, spec, context.store.list_voting_servers()):
+        causes.append(cause)
     causes += [cause async for cause in _list_undrained_nodes(context, old_spec, spec, directives or Directives())]
     if (control or ControlRecord()).list_records() and _count_excess_slots(spec) > _count_excess_slots(old_spec):
         causes.append(

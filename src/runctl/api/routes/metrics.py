@@ -10,6 +10,7 @@ from runctl.api.auth import Viewer
 from runctl.api.context import Context
 from runctl.api.metrics import MetricSet
 from runctl.api.status_cache import StatusCache
+from runctl.protocol.maintenance import GetDisks
 from runctl.protocol.queries import GetServers, GetSlots
 from runctl.transport.errors import TransportError
 
@@ -27,5 +28,6 @@ async def get_metrics(context: Context, _: Viewer) -> Response:
     if status.active_controller:
         with contextlib.suppress(TransportError):
             metrics.add_servers((await context.controller.call(GetServers())).servers)
+            metrics.add_disks((await context.controller.call(GetDisks())).disks)
             metrics.add_slots((await context.controller.call(GetSlots())).slots)
     return Response(await asyncio.to_thread(metrics.encode), media_type=_MEDIA_TYPE)

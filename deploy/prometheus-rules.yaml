@@ -1,0 +1,55 @@
+# Every API server reports the whole cluster, so each rule aggregates over the instances of the job `runctl`.
+groups:
+  - name: runctl
+    rules:
+      - alert: RunctlDegraded
+        expr: min by (partition) (runctl_partition_health) == 2
+        labels: {severity: critical}
+        annotations:
+          summary: Partition {{ $labels.partition }} is degraded, and new runs are refused.
+          remedy: "`runctl status` names the cause and the remedy."
+      - alert: RunctlAtRisk
+        expr: min by (partition) (runctl_partition_health) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Partition {{ $labels.partition }} would not survive another failure.
+          remedy: "`runctl status` names the cause and the remedy."
+      - alert: RunctlNoController
+        expr: max(runctl_controller_available) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: No controller is active, so failures do not heal.
+          remedy: Restore the controller and etcd servers.
+      - alert: RunctlNoQuorum
+        expr: max(runctl_store_available) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: etcd has no quorum, so failures do not heal and no run can start.
+          remedy: Restore the etcd servers.
+      - alert: RunctlApiDown
+        expr: absent(up{job="runctl"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No API server answers, so a supernova alert cannot be delivered.
+          remedy: Check the API servers, and the token and certificate that Prometheus uses.
+      - alert: RunctlRingHeadroomLow
+        expr: min(runctl_min_ring_headroom_seconds) < 2
+        labels: {severity: critical}
+        annotations:
+          summary: A slot loses data in {{ $value }} s unless it catches up.
+          remedy: Find the slot with `runctl get slots`, and check its server and its storage.
+      - alert: RunctlDumpReserveInUse
+        expr: min by (server) (runctl_disk_free_bytes - runctl_disk_dump_reserve_bytes) < 0
+        labels: {severity: critical}
+        annotations:
+          summary: Server {{ $labels.server }} no longer has room for two dumps.
+          remedy: Restore archiving or add disk space; see `runctl get storage`.
+      - alert: RunctlDiskFilling
+        expr: min by (server, kind) (predict_linear(runctl_disk_free_bytes[1h], 6 * 3600) - runctl_disk_dump_reserve_bytes) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.kind }} disk of server {{ $labels.server }} fills within six hours.
+          remedy: Restore archiving, or release archived files; see `runctl get storage`.
