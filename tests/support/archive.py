@@ -8,7 +8,8 @@ from crc32c import crc32c
 
 from runctl.archive.tables import convert_chunks
 from runctl.model.chunks import Fragment, build_data_chunk
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import NodeKind, Stream
+from tests.support.waiting import wait_until
 
 FRAGMENT_TICKS = 5
 
@@ -46,3 +47,22 @@ def read_records(paths):
 
 def assert_tiling(records, start_tick, stop_tick):
     assert [record[0] for record in records] + [stop_tick] == [start_tick] + [record[1] for record in records]
+
+
+def list_surface_paths(cluster, pattern="*"):
+    nodes = cluster.spec.list_nodes(NodeKind.ARCHIVER)
+    return sorted(path for node in nodes for path in (cluster.get_node_directory(node.name) / "files").glob(pattern))
+
+
+def wait_until_archived(cluster, stop_tick, **selection):
+    """Return the files of a run or dump once they reach `stop_tick`, and no saved data waits for a copy."""
+
+    def list_complete_files():
+        disks = [disk for disk in cluster.client.list_storage() if disk.kind == NodeKind.ARCHIVER]
+        files = cluster.client.list_files(**selection)
+        is_complete = any(file.stop_tick >= stop_tick for file in files) and not any(
+            disk.backlog_bytes for disk in disks
+        )
+        return is_complete and all(len(file.copies) == cluster.spec.replica_count for file in files) and files
+
+    return wait_until(list_complete_files, 60)

@@ -1,0 +1,113 @@
+from types import SimpleNamespace
+
+import pytest
+
+from runctl.archive import transfers
+from runctl.archive.disk import RateLimiter
+from runctl.archive.file_server import FileServer
+from runctl.archive.hdf5_reader import DamagedFileError
+from runctl.archive.repository import FileRepository
+from runctl.archive.scrub import Scrubber
+from runctl.log.reader import UnreadableRangeError
+from runctl.model.archive import Extent
+from runctl.model.blocks import LogRange
+from runctl.model.identifiers import Stream
+from runctl.protocol.archive import CopyState, CopyTask, ReadArchivedBlocks, WriteTask
+from runctl.transport.errors import RefusedError
+from tests.support.archive import build_block
+from tests.support.storage_node import run_in_loop
+
+NAME = "run000001_raw_0001-000001.hdf5"
+EXTENTS = (Extent(0, 100, ((0, 2),)),)
+
+
+def open_repository(directory):
+    repository = FileRepository(directory)
+    repository.load_copies()
+    return repository
+
+
+async def stage_from_logs(repository, unreadable_slot=None, max_bytes=2**20):
+    def open_log(slot):
+        async def read_blocks(start_tick, end_tick):
+            if slot == unreadable_slot:
+                raise UnreadableRangeError("both replicas are down")
+            return [build_block(start_tick, start_tick + 50, slot)]
+
+        layout = SimpleNamespace(saved_tick=100)
+        return SimpleNamespace(layout=layout, has_available_replica=lambda _: True, read_blocks=read_blocks)
+
+    async def open_logs(ranges):
+        return {(item.slot, item.stream): open_log(item.slot) for item in ranges}
+
+    task = WriteTask(
+        name=NAME, stream=Stream.RAW, extents=EXTENTS, run_numbers=(1,), dump_numbers=(), max_bytes=max_bytes
+    )
+    await transfers.Transfer(repository, SimpleNamespace(open_logs=open_logs), RateLimiter(1e12)).stage_file(task)
+    return repository.copies[NAME].file
+
+
+async def serve_published_file(directory):
+    repository = open_repository(directory)
+    await stage_from_logs(repository)
+    await repository.change_state(NAME, CopyState.STAGED, CopyState.PUBLISHED)
+    return repository, FileServer(repository, Scrubber(repository))
+
+
+def corrupt_payload(path):
+    data = bytearray(path.read_bytes())
+    data[data.index(build_block(0, 50).payload.view)] ^= 1
+    path.write_bytes(data)
+
+
+@run_in_loop
+async def test_restart_keeps_a_staged_file_and_deletes_an_unfinished_one(tmp_path):
+    repository = open_repository(tmp_path)
+    await stage_from_logs(repository)
+    repository.get_path("unfinished.hdf5", CopyState.STAGED).write_bytes(b"partial")
+    assert open_repository(tmp_path).copies == repository.copies
+    assert [path.name for path in repository.directory.iterdir()] == [f"{NAME}.writing"]
+
+
+@run_in_loop
+async def test_file_that_reads_back_wrong_is_not_staged(tmp_path, monkeypatch):
+    monkeypatch.setattr(transfers, "sync_and_evict", corrupt_payload)
+    repository = open_repository(tmp_path)
+    with pytest.raises(DamagedFileError, match="differs from what was written"):
+        await stage_from_logs(repository)
+    assert not repository.copies and not list(repository.directory.iterdir())
+
+
+@run_in_loop
+async def test_extents_list_only_what_was_written(tmp_path):
+    file = await stage_from_logs(open_repository(tmp_path / "a"), unreadable_slot=1)
+    assert file.extents == (Extent(0, 100, ((0, 0), (2, 2))),)
+    file = await stage_from_logs(open_repository(tmp_path / "b"), max_bytes=1)
+    assert file.extents == (Extent(0, 50, ((0, 0),)),)
+
+
+@run_in_loop
+async def test_damage_is_not_copied(tmp_path):
+    source, server = await serve_published_file(tmp_path / "source")
+    corrupt_payload(source.get_path(NAME))
+
+    async def call(address, request, timeout_s):
+        reply = server.dispatch_message(None, request)
+        return reply and await reply
+
+    target = open_repository(tmp_path / "target")
+    transfer = transfers.Transfer(target, SimpleNamespace(peers=SimpleNamespace(call=call)), RateLimiter(1e12))
+    with pytest.raises(DamagedFileError, match="SHA-256"):
+        await transfer.stage_file(CopyTask(source.copies[NAME].file, None))
+    assert not target.copies
+
+
+@run_in_loop
+async def test_damaged_payload_is_not_served(tmp_path):
+    repository, server = await serve_published_file(tmp_path)
+    request = ReadArchivedBlocks(NAME, LogRange(0, Stream.RAW, 0, 100), 2**20)
+    assert (await server.dispatch_message(None, request)).blocks == [build_block(0, 100)]
+    corrupt_payload(repository.get_path(NAME))
+    with pytest.raises(RefusedError, match="damaged"):
+        await server.dispatch_message(None, request)
+    assert repository.copies[NAME].state is CopyState.DAMAGED

@@ -1,0 +1,164 @@
+import asyncio
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from runctl.controller.archive_catalogue import Catalogue
+from runctl.controller.archive_copies import ABSENCE_TOLERANCE_S, CopyReconciler
+from runctl.controller.archivers import ArchiverPool, ArchiverView
+from runctl.controller.membership import Membership
+from runctl.etcd.keys import LIVE_PREFIX
+from runctl.etcd.mirror import Mirror
+from runctl.model.archive import ArchiveFile, Extent, FileState
+from runctl.model.directives import Directives
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.spec import ClusterSpec, ServerSpec
+from runctl.protocol.archive import CopyState, FileCopy
+from tests.support.memory_store import MemoryStore
+from tests.support.storage_node import run_in_loop
+
+
+def build_file(name, start_tick, end_tick):
+    extents = (Extent(start_tick, end_tick, ((0, 0),)),)
+    return ArchiveFile(
+        name=name,
+        stream=Stream.RAW,
+        extents=extents,
+        start_tick=start_tick,
+        stop_tick=end_tick,
+        size_bytes=1,
+        sha256="a",
+    )
+
+
+FILE = build_file("first.hdf5", 0, 100)
+
+
+class Surface:
+    """Three archivers that answer, with a replica_count of 2."""
+
+    def __init__(self):
+        servers = [ServerSpec(name=name, site="s", rack="r", host=name, roles=(NodeKind.ARCHIVER,)) for name in "abc"]
+        spec, mirror = ClusterSpec(name="test", servers=tuple(servers)), Mirror(MemoryStore(), LIVE_PREFIX)
+        self.context = SimpleNamespace(
+            spec=spec,
+            mirror=mirror,
+            store=mirror.store,
+            commit=mirror.commit,
+            membership=Membership(spec),
+            directives=Directives(),
+            drain_blocker_sources=[],
+            record_event=lambda *_: None,
+        )
+        self.catalogue = Catalogue(self.context)
+        pool = ArchiverPool(self.context, self.catalogue.unsettled_names)
+        for member in self.context.membership.list_members(NodeKind.ARCHIVER):
+            now = asyncio.get_running_loop().time()
+            pool.views[member.node.name] = ArchiverView(member, now, report=SimpleNamespace(), is_current=True)
+        self.views = list(pool.views.values())
+        self.reconciler = CopyReconciler(self.context, self.catalogue, pool)
+
+    async def report_copies(self, file, *states):
+        for view, state in zip(self.views, states, strict=False):
+            view.copies.pop(file.name, None)
+            if state:
+                view.copies[file.name] = FileCopy(file, state)
+        self.catalogue.unsettled_names.add(file.name)
+        await self.reconciler.reconcile_copies()
+
+    def trim_file(self, file):
+        self.reconciler.trimmed_ticks[0, Stream.RAW] = file.end_tick
+        del self.catalogue.untrimmed_files[file.name]
+
+    async def read_stored_files(self):
+        catalogue = Catalogue(self.context)
+        await catalogue.load_files()
+        return list(catalogue.files.values())
+
+
+@run_in_loop
+async def test_file_is_protected_only_by_two_published_copies_on_answering_archivers():
+    surface = Surface()
+    for second_state in (None, CopyState.STAGED, CopyState.DAMAGED):
+        await surface.report_copies(FILE, CopyState.PUBLISHED, second_state)
+        assert not surface.reconciler.is_protected(FILE)
+    await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
+    assert surface.reconciler.is_protected(FILE)
+    assert not surface.reconciler.is_protected(replace(FILE, sha256="b"))
+    surface.views[1].is_current = False
+    assert not surface.reconciler.is_protected(FILE)
+
+
+@run_in_loop
+async def test_staged_file_that_overlaps_the_archive_is_deleted():
+    surface = Surface()
+    await surface.report_copies(FILE, CopyState.STAGED)
+    await surface.report_copies(build_file("before_trim.hdf5", 90, 200), None, CopyState.STAGED)
+    surface.trim_file(FILE)
+    await surface.report_copies(build_file("after_trim.hdf5", 90, 200), None, CopyState.STAGED)
+    assert await surface.read_stored_files() == [FILE]
+    assert surface.views[0].publish_names == {FILE.name}
+    assert surface.views[1].delete_names == {"before_trim.hdf5", "after_trim.hdf5"}
+
+
+@run_in_loop
+async def test_published_file_that_an_older_store_lacks_is_catalogued_again():
+    surface = Surface()
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = FILE.end_tick
+    await surface.report_copies(FILE, CopyState.PUBLISHED)
+    assert await surface.read_stored_files() == [FILE]
+    assert not surface.views[0].delete_names
+
+
+@run_in_loop
+async def test_file_without_copies_is_archived_again_only_if_it_is_untrimmed():
+    for is_trimmed, expected_state in ((False, FileState.WITHDRAWN), (True, FileState.STORED)):
+        surface = Surface()
+        await surface.report_copies(FILE, CopyState.PUBLISHED)
+        if is_trimmed:
+            surface.trim_file(FILE)
+        await surface.report_copies(FILE, CopyState.DAMAGED)
+        assert surface.catalogue.files[FILE.name].state is expected_state
+        assert surface.reconciler.endangered_files == [FILE] * is_trimmed
+
+
+@run_in_loop
+async def test_copy_of_a_silent_archiver_is_replaced_after_the_tolerance_and_the_surplus_is_deleted():
+    surface = Surface()
+    surface.views[0].is_current = False
+    await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
+    assert surface.reconciler.underreplicated_files == []
+    surface.views[0].heard_time -= ABSENCE_TOLERANCE_S
+    await surface.reconciler.reconcile_copies()
+    assert surface.reconciler.underreplicated_files == [FILE]
+
+    await surface.report_copies(FILE, *[CopyState.PUBLISHED] * 3)
+    assert not any(view.delete_names for view in surface.views)
+    surface.views[0].is_current = True
+    await surface.report_copies(FILE)
+    assert [len(view.delete_names) for view in surface.views] == [0, 0, 1]
+
+
+@run_in_loop
+async def test_key_of_a_released_file_is_deleted_after_its_copies_and_its_underground_data():
+    surface = Surface()
+    await surface.catalogue.commit_files({FILE.name: replace(FILE, state=FileState.RELEASED)})
+    await surface.report_copies(FILE, CopyState.PUBLISHED)
+    assert surface.views[0].release_names == {FILE.name}
+    await surface.report_copies(FILE, None)
+    assert len(await surface.read_stored_files()) == 1
+    surface.trim_file(FILE)
+    await surface.reconciler.reconcile_copies()
+    assert await surface.read_stored_files() == []
+
+
+@run_in_loop
+async def test_drain_waits_while_only_draining_servers_hold_a_trimmed_file():
+    surface = Surface()
+    [list_blockers] = surface.context.drain_blocker_sources
+    await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
+    surface.trim_file(FILE)
+    surface.context.directives = Directives(draining_servers=("a",))
+    assert list(list_blockers("a")) == []
+    surface.context.directives = Directives(draining_servers=("a", "b"))
+    assert list(list_blockers("a")) == ["it holds the only copy of 1 archive files"]
