@@ -14,6 +14,7 @@ from runctl.etcd.gateway import (
     RangeResponse,
     Response,
     ResponseT,
+    ResponseTooLargeError,
     TxnResponse,
     WatchResponse,
     open_gateway,
@@ -30,7 +31,6 @@ from runctl.etcd.requests import (
 )
 from runctl.etcd.store import (
     DEFAULT_TIMEOUT_S,
-    MAX_OPERATION_COUNT,
     Entry,
     Outcome,
     Snapshot,
@@ -66,10 +66,13 @@ class EtcdStore:
         # The format key also makes a read of no keys linearizable: etcd answers an empty transaction locally.
         all_keys = [FORMAT.build_key(), *keys]
         entries: list[Entry] = []
-        revision = 0
-        for offset in range(0, len(all_keys), MAX_OPERATION_COUNT):
-            page = all_keys[offset : offset + MAX_OPERATION_COUNT]
-            response = await self.call("kv/txn", {"success": build_reads(page, revision)}, TxnResponse, timeout_s)
+        revision, page_size = 0, PAGE_KEY_COUNT
+        while page := all_keys[len(entries) : len(entries) + page_size]:
+            try:
+                response = await self.call("kv/txn", {"success": build_reads(page, revision)}, TxnResponse, timeout_s)
+            except ResponseTooLargeError:
+                page_size = _reduce_page_size(len(page))
+                continue
             entries += parse_reads(page, response)
             revision = revision or response.header.revision
         if entries[0].value is not None:
@@ -88,32 +91,26 @@ class EtcdStore:
     ) -> Snapshot:
         """`timeout_s` applies to each page."""
         await self._check_format(timeout_s)
+        # etcd loads the whole range for each descending page, so an unlimited listing is reversed here instead.
+        is_reversed = descending and not limit
+        request: JsonObject = {"key": start_key.encode(), "range_end": end_key.encode()}
         if descending and limit:
-            # etcd loads the whole range for each descending request, so pages would only repeat that work.
-            request = {
-                "key": start_key.encode(),
-                "range_end": end_key.encode(),
-                "limit": limit,
-                "sort_order": "DESCEND",
-            }
-            response = await self.call("kv/range", request, RangeResponse, timeout_s)
-            return Snapshot([parse_entry(item) for item in response.kvs], response.header.revision)
+            request["sort_order"] = "DESCEND"
         entries: list[Entry] = []
-        revision = 0
+        page_size = PAGE_KEY_COUNT
         while True:
-            page_size = min(PAGE_KEY_COUNT, limit - len(entries)) if limit else PAGE_KEY_COUNT
-            request = {
-                "key": start_key.encode(),
-                "range_end": end_key.encode(),
-                "limit": page_size,
-                "revision": revision,
-            }
-            response = await self.call("kv/range", request, RangeResponse, timeout_s)
+            request["limit"] = min(page_size, limit - len(entries)) if limit else page_size
+            try:
+                response = await self.call("kv/range", request, RangeResponse, timeout_s)
+            except ResponseTooLargeError:
+                page_size = _reduce_page_size(request["limit"])
+                continue
             entries += map(parse_entry, response.kvs)
-            revision = revision or response.header.revision
+            revision = request.setdefault("revision", response.header.revision)
             if not response.more or len(entries) == limit:
-                return Snapshot(entries[::-1] if descending else entries, revision)
-            start_key = entries[-1].key + "\0"
+                return Snapshot(entries[::-1] if is_reversed else entries, revision)
+            last_key = response.kvs[-1].key
+            request |= {"range_end": last_key} if "sort_order" in request else {"key": last_key + b"\0"}
 
     async def commit(self, transaction: Transaction, timeout_s: float = DEFAULT_TIMEOUT_S) -> TransactionResult:
         validate_transaction(transaction)
@@ -141,7 +138,9 @@ class EtcdStore:
             async with aclosing(self._watch_route(request)) as responses:
                 async for response in responses:
                     if response.canceled or response.compact_revision:
-                        raise StoreUnavailableError(f"the history after revision {after_revision} has been compacted")
+                        raise StoreUnavailableError(
+                            f"the history after revision {after_revision} is compacted or too large"
+                        )
                     if entries := [
                         parse_entry(event.kv, is_deleted=event.type == "DELETE")
                         for event in response.events
@@ -193,6 +192,9 @@ class EtcdStore:
                 try:
                     response = await self.gateway.call(route.url, method, request, response_type, None)
                 except GatewayError as error:
+                    # A commit that is resent gets a small answer from its receipt.
+                    if isinstance(error, ResponseTooLargeError) and "compare" not in request and not answer.done():
+                        answer.set_exception(error)
                     errors.append(str(error))
                     await asyncio.sleep(min(RETRY_DELAY_S * 2 ** min(failure_count, 10), MAX_RETRY_DELAY_S))
                     await self.monitor.changed.wait_until(lambda: self.monitor.route == route)
@@ -256,8 +258,11 @@ class EtcdStore:
         async def read_stream() -> None:
             with suppress(GatewayError):
                 async with aclosing(self.gateway.watch(route.url, request, WATCH_IDLE_TIMEOUT_S)) as stream:
-                    async for response in stream:
-                        await responses.put(response)
+                    try:
+                        async for response in stream:
+                            await responses.put(response)
+                    except ResponseTooLargeError:
+                        await responses.put(WatchResponse(canceled=True))
             with monitor.probe_fast():
                 await asyncio.sleep(RETRY_DELAY_S)
             await responses.put(None)
@@ -275,6 +280,12 @@ class EtcdStore:
         finally:
             for task in tasks:
                 task.cancel()
+
+
+def _reduce_page_size(page_size: int) -> int:
+    if page_size == 1:
+        raise StoreUnavailableError("one value is too large for the gateway of this etcd version")
+    return max(1, page_size // 4)
 
 
 @asynccontextmanager

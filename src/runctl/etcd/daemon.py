@@ -20,7 +20,7 @@ from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
 from runctl.etcd.members import change_membership, fetch_member_reports, find_member, list_members
 from runctl.etcd.process import MemberProcess, MemberSettings
-from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError
+from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
 from runctl.model.spec import ServerSpec
 from runctl.node.context import NodeContext
@@ -255,6 +255,8 @@ class MemberSupervisor:
             return
         if status.is_learner:
             await change_membership(self._store, "promote", {"ID": status.header.member_id})
+            # A member syncs its commit index only with the next entry. Until then it would restart as a learner.
+            await self._store.commit(Transaction({}))
         logger.info("the member has caught up to index=%d and votes", status.raft_applied_index)
         self._process.pin_data_directory()
         self._report.state, self._report.is_verified, self._report.is_damaged = MemberState.VOTER, True, False

@@ -19,10 +19,15 @@ from runctl.node.credentials import CA_BUNDLE_FILE, ETCD_IDENTITY_FILE
 ResponseT = TypeVar("ResponseT")
 
 KEEPALIVE_TIMEOUT_S = 300.0
+TOO_LARGE_MESSAGE = b"received message larger than max"
 
 
 class GatewayError(Exception):
     """The member was unreachable or answered with an error. A write may still have been applied."""
+
+
+class ResponseTooLargeError(GatewayError):
+    """The gateway of etcd 3.4.16 refuses to relay a response of more than 4 MiB."""
 
 
 class Header(Struct, frozen=True):
@@ -129,8 +134,10 @@ class Gateway:
                     if b"\n" in data:
                         *lines, buffer = buffer.split(b"\n")
                         for line in lines:
-                            if result := msgspec.json.decode(line, type=WatchLine, strict=False).result:
-                                yield result
+                            result = msgspec.json.decode(line, type=WatchLine, strict=False).result
+                            if result is None:
+                                raise _build_error(url, line)
+                            yield result
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise GatewayError(f"the watch on {url} failed: {error!r}") from error
         raise GatewayError(f"{url} ended the watch")
@@ -142,10 +149,15 @@ class Gateway:
             async with asyncio.timeout(timeout_s), self._session.request(verb, url, data=body) as response:
                 content = await response.read()
             if not response.ok:
-                raise GatewayError(f"{url} answered {response.status}: {content[:300].decode(errors='replace')}")
+                raise _build_error(url, content)
             return msgspec.json.decode(content, type=response_type, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise GatewayError(f"{url} did not answer: {str(error) or type(error).__name__}") from error
+
+
+def _build_error(url: str, content: bytes | bytearray) -> GatewayError:
+    error_type = ResponseTooLargeError if TOO_LARGE_MESSAGE in content else GatewayError
+    return error_type(f"{url} answered {content[:300].decode(errors='replace')}")
 
 
 @asynccontextmanager

@@ -7,10 +7,13 @@ from contextlib import aclosing, nullcontext
 import pytest
 
 from runctl.etcd.client import PAGE_KEY_COUNT
+from runctl.etcd.keys import Table
+from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import (
     ABSENT_REVISION,
     MAX_OPERATION_COUNT,
     MAX_TRANSACTION_BYTES,
+    MAX_VALUE_BYTES,
     Entry,
     Outcome,
     Transaction,
@@ -104,11 +107,27 @@ def test_watch_yields_whole_transactions_after_the_revision(run_scenario):
             assert await anext(batches) == ([Entry(prefix + "new", b"3", revision)], revision)
 
 
+def test_largest_values_can_be_read_and_mirrored(run_scenario):
+    @run_scenario
+    async def check_reads(store, prefix):
+        table, mirror = Table(prefix, str), Mirror(store, prefix)
+        mirror_task = asyncio.create_task(mirror.run())
+        assert await mirror.changed.wait_until(lambda: mirror.revision, WAIT_TIMEOUT_S)
+        puts = {table.build_key(index): table.encode("x" * (MAX_VALUE_BYTES - 2)) for index in range(2)}
+        result = await store.commit(Transaction(dict.fromkeys(puts, 0), puts), WAIT_TIMEOUT_S)
+        refused = await store.commit(Transaction(dict.fromkeys(puts, 0), deletes=list(puts)), WAIT_TIMEOUT_S)
+        listing = await store.get_range(prefix, table.prefix_end, limit=2, descending=True, timeout_s=WAIT_TIMEOUT_S)
+        assert refused.current == listing.entries[::-1] == [Entry(*item, result.revision) for item in puts.items()]
+        assert await mirror.changed.wait_until(lambda: len(mirror.get_view(table).values) == 2, WAIT_TIMEOUT_S)
+        mirror_task.cancel()
+
+
 @pytest.mark.parametrize(
     ("build_transaction", "message"),
     [
         (lambda: Transaction({}, deletes=[str(index) for index in range(MAX_OPERATION_COUNT + 1)]), "operations"),
-        (lambda: Transaction({}, {"key": bytes(MAX_TRANSACTION_BYTES)}), "bytes"),
+        (lambda: Transaction({}, {"key": bytes(MAX_TRANSACTION_BYTES)}), "transaction has .* bytes"),
+        (lambda: Transaction({}, {"key": bytes(MAX_VALUE_BYTES + 1)}), "value of key"),
         (lambda: Transaction({}, {"key": b""}, ["key"]), "both puts and deletes"),
     ],
 )

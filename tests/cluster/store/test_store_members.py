@@ -105,8 +105,9 @@ def test_cold_start_of_five_members_tolerates_an_absent_one_and_an_older_disk(st
 def test_cold_start_keeps_the_largest_transaction_and_replaces_a_corrupt_log(etcd):
     @run_with_store(etcd)
     async def check_cold_start(store):
-        value = secrets.token_bytes(MAX_TRANSACTION_BYTES - 100)
-        await put_value(store, "/key", value)
+        value = secrets.token_bytes(MAX_TRANSACTION_BYTES // 4 - 10)
+        transaction = Transaction({"/key": 0}, dict.fromkeys(["/key", "/key2", "/key3", "/key4"], value))
+        assert (await store.commit(transaction, WAIT_TIMEOUT_S)).outcome is Outcome.APPLIED
         await put_value(store, "/later", b"1")
         etcd.kill_members(*etcd.servers)
         with next(etcd.get_data_directory("s3").glob("member/wal/*.wal")).open("r+b") as log_file:
