@@ -12,6 +12,7 @@ import typer
 from runctl.api.errors import BadInputError
 from runctl.model.identifiers import SlotId
 from runctl.model.names import parse_slots
+from runctl.model.ticks import MAX_TICK, Tick, convert_time_to_tick
 
 if TYPE_CHECKING:
     from runctl.client.client import Client
@@ -81,3 +82,10 @@ def parse_time(text: str) -> datetime:
 
 def parse_optional_time(text: str | None) -> datetime | None:
     return None if text is None else parse_time(text)
+
+
+def parse_tick(text: str) -> Tick:
+    """Parse a tick, which has too many digits to be Unix seconds or microseconds, or any form of `parse_time`."""
+    if re.fullmatch(r"[0-9]{17,19}", text):
+        return Tick(min(int(text), MAX_TICK))
+    return convert_time_to_tick(parse_time(text))

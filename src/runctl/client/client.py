@@ -3,8 +3,10 @@
 from runctl.client.archive import ArchiveMethods
 from runctl.client.config import ConfigMethods
 from runctl.client.data import DataMethods
+from runctl.client.dumps import DumpMethods
 from runctl.client.events import EventMethods
 from runctl.client.locks import LockMethods
+from runctl.client.runs import RunMethods
 from runctl.client.slots import SlotMethods
 from runctl.client.status import StatusMethods
 from runctl.client.storage import StorageMethods
@@ -15,8 +17,10 @@ class Client(
     ArchiveMethods,
     ConfigMethods,
     DataMethods,
+    DumpMethods,
     EventMethods,
     LockMethods,
+    RunMethods,
     SlotMethods,
     StatusMethods,
     StorageMethods,

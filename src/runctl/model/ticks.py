@@ -1,6 +1,7 @@
 """Detector time, and set operations on half-open tick ranges."""
 
 from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
 from typing import NewType
 
 Tick = NewType("Tick", int)
@@ -10,6 +11,7 @@ TICKS_PER_SECOND = 62_500_000
 MIN_TICK = Tick(0)
 # The end of a range that is still open.
 MAX_TICK = Tick(2**63 - 1)
+_UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 
 
 def to_ticks(seconds: float) -> int:
@@ -18,6 +20,16 @@ def to_ticks(seconds: float) -> int:
 
 def to_seconds(tick_count: int) -> float:
     return tick_count / TICKS_PER_SECOND
+
+
+def convert_time_to_tick(time: datetime) -> Tick:
+    """A `time` outside the range of ticks gives MIN_TICK or MAX_TICK."""
+    microseconds = (time - _UNIX_EPOCH) // timedelta(microseconds=1)
+    return Tick(min(max(microseconds * TICKS_PER_SECOND // 10**6, MIN_TICK), MAX_TICK))
+
+
+def convert_tick_to_time(tick: int) -> datetime:
+    return _UNIX_EPOCH + timedelta(microseconds=tick * 10**6 // TICKS_PER_SECOND)
 
 
 def floor_to_grid(tick: int, grid_ticks: int) -> Tick:

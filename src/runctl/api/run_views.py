@@ -1,0 +1,79 @@
+"""The response bodies of runs, dumps and exclusions."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import asdict
+
+from runctl.api.schemas.dumps import DumpInfo, DumpState
+from runctl.api.schemas.runs import ExclusionInfo, PartitionInfo, RunInfo, SlotLoss
+from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.gaps import GapReason
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.schedule import Exclusion
+from runctl.model.spec import PartitionSpec
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, convert_tick_to_time, count_ticks
+from runctl.runs.accounting import LogGap
+from runctl.runs.coverage import compute_coverage, group_equivalent_slots
+
+
+def omit_max_tick(tick: Tick) -> Tick | None:
+    return None if tick == MAX_TICK else tick
+
+
+def build_partition_info(control: ControlRecord, spec: PartitionSpec) -> PartitionInfo:
+    return PartitionInfo.model_validate(asdict(control.get_partition(spec.name)) | asdict(spec))
+
+
+def build_run_info(run: RunRecord, missing: Iterable[LogGap] = ()) -> RunInfo:
+    fields = {"stop_tick": omit_max_tick(run.stop_tick), "start_time": convert_tick_to_time(run.start_tick)}
+    return RunInfo.model_validate({**asdict(run), **asdict(run.settings), **fields, **count_missing_ticks(missing)})
+
+
+def build_dump_info(dump: DumpRecord, missing: Sequence[LogGap], present_tick: Tick) -> DumpInfo:
+    counts = count_missing_ticks(missing)
+    late_ticks = count_missing_ticks(row for row in missing if row.gap.reason is GapReason.ALERT_LATE)["lost_ticks"]
+    requested_ticks = elapsed_ticks = 0
+    for _, slots in group_equivalent_slots(dump):
+        (coverage,) = compute_coverage(dump, slots[0]).values()
+        requested_ticks += len(slots) * count_ticks(coverage.requested)
+        elapsed_ticks += len(slots) * count_ticks(clip_ranges(coverage.requested, MIN_TICK, present_tick))
+    finished_ticks = requested_ticks if dump.is_settled else elapsed_ticks - counts["pending_ticks"]
+    if dump.is_closed and counts["lost_ticks"]:
+        state = DumpState.INCOMPLETE
+    else:
+        state = DumpState.COMPLETE if dump.is_settled else DumpState.CAPTURING
+    fields = {
+        "state": state,
+        "start_time": convert_tick_to_time(dump.start_tick),
+        "is_clamped": any(alert.is_clamped for alert in dump.alerts),
+        "requested_ticks": requested_ticks,
+        "saved_ticks": max(0, finished_ticks - counts["lost_ticks"]),
+        "alert_late_ticks": late_ticks,
+        "system_lost_ticks": counts["lost_ticks"] - late_ticks,
+        "progress": finished_ticks / requested_ticks if requested_ticks else 1.0,
+    }
+    return DumpInfo.model_validate({**asdict(dump), **counts, **fields})
+
+
+def count_missing_ticks(missing: Iterable[LogGap]) -> dict[str, int]:
+    counts = {"lost_ticks": 0, "pending_ticks": 0}
+    for _, _, gap in missing:
+        counts["pending_ticks" if gap.reason is GapReason.PENDING else "lost_ticks"] += gap.end_tick - gap.start_tick
+    return counts
+
+
+def list_slot_losses(missing: Iterable[LogGap]) -> list[SlotLoss]:
+    counts: Counter[tuple[SlotId, Stream, GapReason]] = Counter()
+    for slot, stream, gap in missing:
+        if gap.reason.is_loss:
+            counts[slot, stream, gap.reason] += gap.end_tick - gap.start_tick
+    return [
+        SlotLoss(slot=slot, stream=stream, reason=reason, lost_ticks=tick_count)
+        for (slot, stream, reason), tick_count in sorted(counts.items())
+    ]
+
+
+def build_exclusion_info(exclusion: Exclusion) -> ExclusionInfo:
+    ticks = {"start_tick": omit_max_tick(exclusion.start_tick), "stop_tick": omit_max_tick(exclusion.stop_tick)}
+    return ExclusionInfo.model_validate({**asdict(exclusion), **ticks, "slots": sorted(exclusion.slots)})

@@ -1,0 +1,171 @@
+"""Partitions, runs, exclusions, gaps and uptime."""
+
+from datetime import datetime
+from typing import Annotated
+
+from pydantic import AfterValidator, Field
+
+from runctl.api.schemas.base import CommandRequest, JsonTick, JsonTickCount, NonBlankText, ResponseModel, UserText
+from runctl.model.control import DEFAULT_RUN_TYPE, DeferredAction, PartitionState, RunState
+from runctl.model.gaps import GapReason
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.names import MAX_SLOT_COUNT, validate_name
+
+MIN_RUN_DURATION_S = 1.0
+MAX_RUN_DURATION_S = 366 * 86400.0
+MAX_COMMENT_LENGTH = 1000
+
+RecordNumber = Annotated[int, Field(ge=1, lt=2**63)]
+RunDuration = Annotated[float, Field(ge=MIN_RUN_DURATION_S, le=MAX_RUN_DURATION_S)]
+
+
+class PartitionRequest(CommandRequest):
+    """`partition` is optional when there is only one."""
+
+    partition: str | None = None
+
+
+class RunRequest(PartitionRequest):
+    """The command is refused unless `run_number`, if given, is the partition's current run."""
+
+    run_number: RecordNumber | None = None
+
+
+class RunSettingsRequest(PartitionRequest):
+    run_type: Annotated[str, AfterValidator(validate_name)] = DEFAULT_RUN_TYPE
+    is_raw: bool = False
+    comment: str = Field(default="", max_length=MAX_COMMENT_LENGTH)
+
+
+class StartRunRequest(RunSettingsRequest):
+    """With `from_queue`, the settings are those of the first queued run."""
+
+    duration_s: RunDuration | None = None
+    rolls_over: bool = True
+    from_queue: bool = False
+
+
+class QueueRunRequest(RunSettingsRequest):
+    duration_s: RunDuration
+    rolls_over: bool = False
+
+
+class IncludeRequest(CommandRequest):
+    slots: list[SlotId] = Field(default=[], max_length=MAX_SLOT_COUNT)
+    module: str | None = None
+    reason: UserText = ""
+
+
+class ExcludeRequest(IncludeRequest):
+    reason: NonBlankText = Field(max_length=MAX_COMMENT_LENGTH)
+    applies_to_dumps: bool = True
+
+
+class RunSettingsInfo(ResponseModel):
+    run_type: str
+    is_raw: bool
+    duration_s: float | None
+    rolls_over: bool
+    comment: str
+    operator: str
+
+
+class PartitionInfo(ResponseModel):
+    name: str
+    state: PartitionState
+    run_number: int | None
+    modules: list[str]
+    configure_failure: str
+    queue: list[RunSettingsInfo]
+
+
+class RunInfo(RunSettingsInfo):
+    """Tick counts are sums over slots and streams. `stop_tick` is null until the stop takes effect."""
+
+    number: int
+    partition: str
+    state: RunState
+    start_tick: JsonTick
+    stop_tick: JsonTick | None
+    start_time: datetime
+    lost_ticks: JsonTickCount
+    pending_ticks: JsonTickCount
+    deferred_action: DeferredAction | None
+    end_reason: str
+    stopped_by: str
+    process_failures: list[str]
+    config_generation: int
+    software_version: str
+
+
+class RunResult(RunInfo):
+    """`is_finished` is false if the transition is recorded, but was not seen to finish."""
+
+    is_finished: bool = False
+    warnings: list[str] = []
+
+
+class ExclusionInfo(ResponseModel):
+    """`start_tick` is null while the exclusion waits for a dump to end, and `stop_tick` until it is ended."""
+
+    slots: list[SlotId]
+    start_tick: JsonTick | None
+    stop_tick: JsonTick | None
+    applies_to_dumps: bool
+    operator: str
+    reason: str
+
+
+class ExclusionList(ResponseModel):
+    exclusions: list[ExclusionInfo]
+
+
+class SlotLoss(ResponseModel):
+    slot: SlotId
+    stream: Stream
+    reason: GapReason
+    lost_ticks: JsonTickCount
+
+
+class RunDescription(RunInfo):
+    modules: list[str]
+    pauses: list[tuple[JsonTick, JsonTick | None]]
+    exclusions: list[ExclusionInfo]
+    losses: list[SlotLoss]
+
+
+class GapInfo(ResponseModel):
+    """A range that `is_open` is still growing, and its `end_tick` is the present tick."""
+
+    slot: SlotId
+    stream: Stream
+    start_tick: JsonTick
+    end_tick: JsonTick
+    reason: GapReason
+    is_open: bool
+
+
+class StoredRecord(ResponseModel):
+    """A run or dump record as etcd holds it. It is JSON inside a string, because its ticks are integers."""
+
+    record: str
+
+
+class UptimeInfo(ResponseModel):
+    """`live_fraction` is of slot-time. `all_live_fraction` is of time in which every slot was live."""
+
+    module: str | None
+    live_fraction: float
+    all_live_fraction: float
+    live_slot_s: float
+    all_live_s: float
+    meets_goal: bool
+    downtime_slot_s: dict[str, float]
+
+
+class UptimeReport(ResponseModel):
+    start_tick: JsonTick
+    end_tick: JsonTick
+    goal: float
+    detector: UptimeInfo
+    modules: list[UptimeInfo]

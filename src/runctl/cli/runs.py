@@ -1,0 +1,92 @@
+"""Commands that read the run registry, gaps and uptime."""
+
+from typing import Annotated
+
+import typer
+
+from runctl.api.schemas.runs import ExclusionInfo, GapInfo, RunInfo, SlotLoss, UptimeInfo
+from runctl.cli.exclusions import EXCLUSION_COLUMNS
+from runctl.cli.options import create_client, parse_slots_argument, parse_tick
+from runctl.cli.output import Column, format_fields, format_table, format_value, print_notice, print_result, print_table
+from runctl.model.ticks import convert_tick_to_time, to_seconds
+
+RUN_COLUMNS: list[Column[RunInfo]] = [
+    "number",
+    "partition",
+    "state",
+    ("type", lambda run: run.run_type),
+    "start_time",
+    ("length_s", lambda run: run.stop_tick and to_seconds(run.stop_tick - run.start_tick)),
+    "lost_ticks",
+    "pending_ticks",
+    "operator",
+    "comment",
+]
+_TIME_HELP = "A tick, an ISO 8601 time, or an age such as 2h."
+
+FromOption = Annotated[str | None, typer.Option("--from", "--since", metavar="T", help=_TIME_HELP)]
+ToOption = Annotated[str | None, typer.Option("--to", "--until", metavar="T", help=_TIME_HELP)]
+
+
+def list_partitions() -> None:
+    """List the partitions and their states."""
+    print_table(create_client().list_partitions(), ["name", "state", "run_number", "modules", "configure_failure"])
+
+
+def list_runs(
+    partition: Annotated[str | None, typer.Option(metavar="NAME", help="Only this partition's runs.")] = None,
+    limit: Annotated[int | None, typer.Option(metavar="N", min=1, help="Only the latest N runs.")] = None,
+) -> None:
+    """List the runs, oldest first."""
+    print_table(create_client().list_runs(partition, limit=limit), RUN_COLUMNS)
+
+
+def describe_run(number: int) -> None:
+    """Show a run's registry entry, with its exclusions and lost ticks per slot."""
+    run = create_client().get_run(number)
+    fields = run.model_dump(exclude={"exclusions", "losses"})
+    fields["pauses"] = [f"{start}-{stop or ''}" for start, stop in run.pauses]
+    fields["configuration"] = f"runctl get config --generation {run.config_generation}"
+    print_result(run, format_fields(fields) + format_missing_data(run.exclusions, run.losses))
+
+
+def format_missing_data(exclusions: list[ExclusionInfo], losses: list[SlotLoss]) -> str:
+    text = f"\n\nExclusions:\n{format_table(exclusions, EXCLUSION_COLUMNS)}" if exclusions else ""
+    columns: list[Column[SlotLoss]] = ["slot", "stream", "reason", "lost_ticks"]
+    table = format_table(losses, [*columns, ("lost_s", lambda loss: to_seconds(loss.lost_ticks))])
+    return text + (f"\n\nLosses:\n{table}" if losses else "")
+
+
+def list_gaps(
+    run: Annotated[int | None, typer.Option(metavar="N", help="The gaps of one run.")] = None,
+    dump: Annotated[int | None, typer.Option(metavar="N", help="The gaps of one dump.")] = None,
+    slots: Annotated[str | None, typer.Option(metavar="S", help="Slot numbers and ranges, such as 0-3,7.")] = None,
+    start: FromOption = None,
+    end: ToOption = None,
+) -> None:
+    """List the tick ranges that hold no saved data, each with its reason."""
+    gaps = create_client().list_gaps(
+        run,
+        dump,
+        slots=None if slots is None else parse_slots_argument(slots),
+        start_tick=None if start is None else parse_tick(start),
+        end_tick=None if end is None else parse_tick(end),
+    )
+    columns: list[Column[GapInfo]] = ["slot", "stream", "start_tick", "end_tick", "reason"]
+    print_table(gaps, [*columns, ("length_s", lambda gap: to_seconds(gap.end_tick - gap.start_tick)), "is_open"])
+    if (run, dump, start) == (None, None, None) and all(gap.start_tick for gap in gaps):
+        print_notice("Only the period of the latest runs and dumps is listed; use --from or --to for earlier ones.")
+
+
+def report_uptime(start: FromOption = None, end: ToOption = None) -> None:
+    """Report live time per module, and downtime by cause. The default period starts with the first run."""
+    report = create_client().report_uptime(*(None if text is None else parse_tick(text) for text in (start, end)))
+    columns: list[Column[UptimeInfo]] = [
+        ("module", lambda row: row.module or "(detector)"),
+        ("live_slot_time", lambda row: f"{row.live_fraction:.3%}"),
+        ("all_slots_live", lambda row: f"{row.all_live_fraction:.3%}"),
+        (f"meets_{report.goal:.0%}", lambda row: row.meets_goal),
+        ("downtime_slot_s", lambda row: [f"{cause}={seconds:.1f}" for cause, seconds in row.downtime_slot_s.items()]),
+    ]
+    period = " to ".join(format_value(convert_tick_to_time(tick)) for tick in (report.start_tick, report.end_tick))
+    print_result(report, f"Uptime from {period}\n\n{format_table([*report.modules, report.detector], columns)}")

@@ -1,0 +1,171 @@
+"""Commands of the partition state machine, and the run queue."""
+
+import contextlib
+import threading
+from collections.abc import Iterator
+from typing import Annotated
+
+import typer
+
+from runctl.api.schemas.runs import PartitionInfo, RunResult
+from runctl.cli.options import PartitionOption, RequestIdOption, create_client, parse_duration
+from runctl.cli.output import format_table, print_notice, print_result
+from runctl.cli.runs import RUN_COLUMNS
+from runctl.model.control import DEFAULT_RUN_TYPE
+
+_NOTICE_DELAY_S = 3.0
+_QUEUE_COLUMNS = ["run_type", "is_raw", "duration_s", "rolls_over", "operator", "comment"]
+
+WaitOption = Annotated[bool, typer.Option("--wait/--no-wait", help="Wait until the transition has finished.")]
+RunOption = Annotated[int | None, typer.Option("--run", metavar="N", help="Refuse unless N is the current run.")]
+TypeOption = Annotated[str, typer.Option("--type", metavar="NAME", help="The run type, such as calibration.")]
+RawOption = Annotated[bool, typer.Option("--raw", help="Capture the raw stream too.")]
+CommentOption = Annotated[str, typer.Option(help="Stored in the run registry.")]
+RolloverOption = Annotated[
+    bool, typer.Option(help="When the duration ends and the queue is empty, repeat the run instead of stopping.")
+]
+
+
+def configure_partition(
+    partition: PartitionOption = None, request_id: RequestIdOption = None, wait: WaitOption = True
+) -> None:
+    """Make a partition's declared processes ready for a run."""
+    result = create_client().configure_partition(partition, request_id=request_id, wait=wait)
+    print_result(result, f"Partition {result.name} is {result.state}.")
+
+
+def scrap_partition(
+    partition: PartitionOption = None, request_id: RequestIdOption = None, wait: WaitOption = True
+) -> None:
+    """Return an idle partition to the initial state."""
+    result = create_client().scrap_partition(partition, request_id=request_id, wait=wait)
+    print_result(result, f"Partition {result.name} is {result.state}.")
+
+
+def start_run(
+    run_type: TypeOption = DEFAULT_RUN_TYPE,
+    is_raw: RawOption = False,
+    duration: Annotated[str | None, typer.Option(metavar="D", help="Roll over after, say, 90s or 1h30m.")] = None,
+    rollover: RolloverOption = True,
+    comment: CommentOption = "",
+    from_queue: Annotated[bool, typer.Option("--queued", help="Start the first run of the queue.")] = False,
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+    wait: WaitOption = True,
+) -> None:
+    """Start a run, configuring first if needed."""
+    result = create_client().start_run(
+        partition,
+        run_type=run_type,
+        is_raw=is_raw,
+        duration_s=None if duration is None else parse_duration(duration),
+        rolls_over=rollover,
+        comment=comment,
+        from_queue=from_queue,
+        request_id=request_id,
+        wait=wait,
+    )
+    _print_run_result(result)
+
+
+def stop_run(
+    run: RunOption = None,
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+    wait: WaitOption = True,
+) -> None:
+    """Stop the current run. During a dump, the stop waits for the dump's end."""
+    with _explain_long_wait():
+        result = create_client().stop_run(partition, run, request_id=request_id, wait=wait)
+    _print_run_result(result)
+
+
+def start_next_run(
+    run: RunOption = None,
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+    wait: WaitOption = True,
+) -> None:
+    """End the current run and start another at the same tick."""
+    _print_run_result(create_client().next_run(partition, run, request_id=request_id, wait=wait))
+
+
+def pause_run(
+    run: RunOption = None,
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+    wait: WaitOption = True,
+) -> None:
+    """Pause the current run. During a dump, the pause waits for the dump's end."""
+    with _explain_long_wait():
+        result = create_client().pause_run(partition, run, request_id=request_id, wait=wait)
+    _print_run_result(result)
+
+
+def resume_run(
+    run: RunOption = None,
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+    wait: WaitOption = True,
+) -> None:
+    """Resume the paused run."""
+    _print_run_result(create_client().resume_run(partition, run, request_id=request_id, wait=wait))
+
+
+def enqueue_run(
+    duration: Annotated[str, typer.Option(metavar="D", help="Such as 90s or 1h30m.")],
+    run_type: TypeOption = DEFAULT_RUN_TYPE,
+    is_raw: RawOption = False,
+    rollover: RolloverOption = False,
+    comment: CommentOption = "",
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+) -> None:
+    """Queue a timed run. It starts at a rollover, at `run next`, or with `run start --queued`."""
+    result = create_client().enqueue_run(
+        parse_duration(duration),
+        partition,
+        run_type=run_type,
+        is_raw=is_raw,
+        rolls_over=rollover,
+        comment=comment,
+        request_id=request_id,
+    )
+    print_result(result, _format_queue(result))
+
+
+def clear_queue(partition: PartitionOption = None, request_id: RequestIdOption = None) -> None:
+    """Remove every queued run of a partition."""
+    result = create_client().clear_queue(partition, request_id=request_id)
+    print_result(result, _format_queue(result))
+
+
+def list_queues() -> None:
+    """List the queued runs of each partition."""
+    partitions = create_client().list_partitions()
+    print_result(partitions, "\n\n".join(map(_format_queue, partitions)))
+
+
+@contextlib.contextmanager
+def _explain_long_wait() -> Iterator[None]:
+    notice = "Still waiting. A dump defers this command until it ends; `runctl get dumps` shows its progress."
+    timer = threading.Timer(_NOTICE_DELAY_S, print_notice, [notice])
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+
+
+def _format_queue(partition: PartitionInfo) -> str:
+    if not partition.queue:
+        return f"The queue of partition {partition.name} is empty."
+    return f"Queue of partition {partition.name}:\n{format_table(partition.queue, _QUEUE_COLUMNS)}"
+
+
+def _print_run_result(result: RunResult) -> None:
+    print_result(result, format_table([result], RUN_COLUMNS))
+    if result.deferred_action:
+        print_notice(f"The {result.deferred_action} is recorded, and takes effect when the dump ends.")
+    for warning in [*result.process_failures, *result.warnings]:
+        print_notice(f"Warning: {warning}")

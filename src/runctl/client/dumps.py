@@ -1,0 +1,60 @@
+"""Client methods for alerts and dumps."""
+
+from datetime import datetime
+
+import msgspec
+
+from runctl.api.errors import BadInputError
+from runctl.api.schemas.base import generate_request_id
+from runctl.api.schemas.dumps import (
+    AlertRequest,
+    AlertResult,
+    CancelDrillRequest,
+    DumpDescription,
+    DumpInfo,
+    MutedSources,
+    MuteRequest,
+    NoticeRequest,
+    UnmuteRequest,
+)
+from runctl.api.schemas.runs import StoredRecord
+from runctl.client.base import ClientBase
+from runctl.client.runs import build_command
+from runctl.model.control import DumpRecord
+from runctl.runs.notices import decode_notice
+
+
+class DumpMethods(ClientBase):
+    def send_alert(
+        self, alert_id: str | None = None, trigger_time: datetime | None = None, is_drill: bool = False
+    ) -> AlertResult:
+        alert_id = generate_request_id() if alert_id is None else alert_id
+        body = AlertRequest(id=alert_id, trigger_time=trigger_time, is_drill=is_drill)
+        return self.post("/alerts", AlertResult, body, is_idempotent=True)
+
+    def send_notice(self, content: bytes, is_drill: bool = False) -> AlertResult:
+        """`content` is the JSON of a SNEWS 2.0 alert or a GCN notice."""
+        try:
+            body = NoticeRequest.model_validate(decode_notice(content))
+        except ValueError as error:
+            raise BadInputError(str(error)) from error
+        return self.post(f"/alerts/notice?drill={is_drill}", AlertResult, body, is_idempotent=True)
+
+    def list_dumps(self) -> list[DumpInfo]:
+        return self.get("/dumps", list[DumpInfo])
+
+    def get_dump(self, number: int) -> DumpDescription:
+        return self.get(f"/dumps/{number}", DumpDescription)
+
+    def get_dump_record(self, number: int) -> DumpRecord:
+        return msgspec.json.decode(self.get(f"/dumps/{number}/record", StoredRecord).record, type=DumpRecord)
+
+    def cancel_drill(self, number: int, *, request_id: str | None = None) -> DumpDescription:
+        return self.post("/dumps/cancel", DumpDescription, build_command(CancelDrillRequest, request_id, number=number))
+
+    def mute_source(self, source: str, reason: str, *, request_id: str | None = None) -> MutedSources:
+        body = build_command(MuteRequest, request_id, source=source, reason=reason)
+        return self.post("/alerts/mute", MutedSources, body)
+
+    def unmute_source(self, source: str, *, request_id: str | None = None) -> MutedSources:
+        return self.post("/alerts/unmute", MutedSources, build_command(UnmuteRequest, request_id, source=source))

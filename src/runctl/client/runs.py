@@ -1,0 +1,197 @@
+"""Client methods for partitions, runs, exclusions, gaps and uptime."""
+
+from collections.abc import Iterable
+from typing import Any, TypeVar
+
+import msgspec
+
+from runctl.api.errors import OutcomeUnknownError
+from runctl.api.schemas.base import CommandRequest
+from runctl.api.schemas.runs import (
+    ExcludeRequest,
+    ExclusionInfo,
+    ExclusionList,
+    GapInfo,
+    IncludeRequest,
+    PartitionInfo,
+    PartitionRequest,
+    QueueRunRequest,
+    RunDescription,
+    RunInfo,
+    RunRequest,
+    RunResult,
+    StartRunRequest,
+    StoredRecord,
+    UptimeReport,
+)
+from runctl.client.base import ClientBase
+from runctl.model.control import DEFAULT_RUN_TYPE, RunRecord
+from runctl.model.health import format_slots
+
+CommandT = TypeVar("CommandT", bound=CommandRequest)
+
+# The server bounds the wait, which lasts as long as a dump defers the transition.
+_TRANSITION_TIMEOUT_S = 86400.0
+
+
+def build_command(request_type: type[CommandT], request_id: str | None, **fields: Any) -> CommandT:
+    return request_type(**fields) if request_id is None else request_type(request_id=request_id, **fields)
+
+
+class RunMethods(ClientBase):
+    """`partition` is optional when there is only one. With `wait`, a command returns when it has finished."""
+
+    def list_partitions(self) -> list[PartitionInfo]:
+        return self.get("/partitions", list[PartitionInfo])
+
+    def configure_partition(
+        self, partition: str | None = None, *, request_id: str | None = None, wait: bool = True
+    ) -> PartitionInfo:
+        body = build_command(PartitionRequest, request_id, partition=partition)
+        return self.post(f"/partitions/configure?wait={wait}", PartitionInfo, body, timeout_s=_TRANSITION_TIMEOUT_S)
+
+    def scrap_partition(
+        self, partition: str | None = None, *, request_id: str | None = None, wait: bool = True
+    ) -> PartitionInfo:
+        body = build_command(PartitionRequest, request_id, partition=partition)
+        return self.post(f"/partitions/scrap?wait={wait}", PartitionInfo, body, timeout_s=_TRANSITION_TIMEOUT_S)
+
+    def start_run(
+        self,
+        partition: str | None = None,
+        *,
+        run_type: str = DEFAULT_RUN_TYPE,
+        is_raw: bool = False,
+        duration_s: float | None = None,
+        rolls_over: bool = True,
+        comment: str = "",
+        from_queue: bool = False,
+        request_id: str | None = None,
+        wait: bool = True,
+    ) -> RunResult:
+        settings = {"run_type": run_type, "is_raw": is_raw, "duration_s": duration_s, "rolls_over": rolls_over}
+        body = build_command(
+            StartRunRequest, request_id, partition=partition, comment=comment, from_queue=from_queue, **settings
+        )
+        return self._send_transition("start", body, wait)
+
+    def stop_run(
+        self,
+        partition: str | None = None,
+        run_number: int | None = None,
+        *,
+        request_id: str | None = None,
+        wait: bool = True,
+    ) -> RunResult:
+        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
+        return self._send_transition("stop", body, wait)
+
+    def next_run(
+        self,
+        partition: str | None = None,
+        run_number: int | None = None,
+        *,
+        request_id: str | None = None,
+        wait: bool = True,
+    ) -> RunResult:
+        """End the current run and return the one that starts at the same tick."""
+        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
+        return self._send_transition("next", body, wait)
+
+    def pause_run(
+        self,
+        partition: str | None = None,
+        run_number: int | None = None,
+        *,
+        request_id: str | None = None,
+        wait: bool = True,
+    ) -> RunResult:
+        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
+        return self._send_transition("pause", body, wait)
+
+    def resume_run(
+        self,
+        partition: str | None = None,
+        run_number: int | None = None,
+        *,
+        request_id: str | None = None,
+        wait: bool = True,
+    ) -> RunResult:
+        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
+        return self._send_transition("resume", body, wait)
+
+    def enqueue_run(
+        self,
+        duration_s: float,
+        partition: str | None = None,
+        *,
+        run_type: str = DEFAULT_RUN_TYPE,
+        is_raw: bool = False,
+        rolls_over: bool = False,
+        comment: str = "",
+        request_id: str | None = None,
+    ) -> PartitionInfo:
+        settings = {"run_type": run_type, "is_raw": is_raw, "duration_s": duration_s, "rolls_over": rolls_over}
+        body = build_command(QueueRunRequest, request_id, partition=partition, comment=comment, **settings)
+        return self.post("/queue", PartitionInfo, body)
+
+    def clear_queue(self, partition: str | None = None, *, request_id: str | None = None) -> PartitionInfo:
+        body = build_command(PartitionRequest, request_id, partition=partition)
+        return self.post("/queue/clear", PartitionInfo, body)
+
+    def list_runs(self, partition: str | None = None, *, limit: int | None = None) -> list[RunInfo]:
+        return self.get("/runs", list[RunInfo], {"partition": partition, "limit": limit})
+
+    def get_run(self, number: int) -> RunDescription:
+        return self.get(f"/runs/{number}", RunDescription)
+
+    def get_run_record(self, number: int) -> RunRecord:
+        return msgspec.json.decode(self.get(f"/runs/{number}/record", StoredRecord).record, type=RunRecord)
+
+    def list_exclusions(self) -> list[ExclusionInfo]:
+        return self.get("/exclusions", list[ExclusionInfo])
+
+    def exclude_slots(
+        self,
+        slots: Iterable[int],
+        reason: str,
+        *,
+        module: str | None = None,
+        applies_to_dumps: bool = True,
+        request_id: str | None = None,
+    ) -> list[ExclusionInfo]:
+        """Exclude `slots`, or else every slot of `module`. Return all exclusions."""
+        fields = {"slots": list(slots), "module": module, "reason": reason, "applies_to_dumps": applies_to_dumps}
+        return self.post(
+            "/slots/exclude", ExclusionList, build_command(ExcludeRequest, request_id, **fields)
+        ).exclusions
+
+    def include_slots(
+        self, slots: Iterable[int], reason: str = "", *, module: str | None = None, request_id: str | None = None
+    ) -> list[ExclusionInfo]:
+        body = build_command(IncludeRequest, request_id, slots=list(slots), module=module, reason=reason)
+        return self.post("/slots/include", ExclusionList, body).exclusions
+
+    def list_gaps(
+        self,
+        run_number: int | None = None,
+        dump_number: int | None = None,
+        *,
+        slots: Iterable[int] | None = None,
+        start_tick: int | None = None,
+        end_tick: int | None = None,
+    ) -> list[GapInfo]:
+        filters = {"run": run_number, "dump": dump_number, "start_tick": start_tick, "end_tick": end_tick}
+        return self.get("/gaps", list[GapInfo], {**filters, "slots": None if slots is None else format_slots(slots)})
+
+    def report_uptime(self, start_tick: int | None = None, end_tick: int | None = None) -> UptimeReport:
+        return self.get("/reports/uptime", UptimeReport, {"start_tick": start_tick, "end_tick": end_tick})
+
+    def _send_transition(self, command: str, body: PartitionRequest, wait: bool) -> RunResult:
+        result = self.post(f"/runs/{command}?wait={wait}", RunResult, body, timeout_s=_TRANSITION_TIMEOUT_S)
+        if wait and not result.is_finished:
+            raise OutcomeUnknownError(
+                f"`{command}` is recorded for run {result.number}, but no controller has finished it; "
+                f"see `runctl status`, and repeat the command with --request-id {body.request_id} to wait again"
+            )
+        return result
