@@ -15,7 +15,7 @@ from runctl.model.health import Condition, Health, compute_health
 # An unacknowledged alarm leaves the list this long after it cleared. It stays in the history.
 CLEARED_RETENTION_S = 86400.0
 RACK_KEY_PREFIX = "rack_down/"
-CONSEQUENCE_KEY_PREFIXES = ("no_spare_capacity",)
+CONSEQUENCE_KEYS = ("no_spare_capacity", "slots_recovering", "storage_copy_missing")
 
 
 class AlarmState(StrEnum):
@@ -84,7 +84,7 @@ def group_conditions(conditions: Sequence[Condition]) -> list[Condition]:
     consequences = [
         condition
         for condition in conditions
-        if causes and condition.health is not Health.DEGRADED and condition.key.startswith(CONSEQUENCE_KEY_PREFIXES)
+        if causes and condition.health is not Health.DEGRADED and condition.key in CONSEQUENCE_KEYS
     ]
     grouped = [
         replace(

@@ -1,0 +1,144 @@
+"""The alarm reconciler and the history pruner, observed through the API."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from runctl.api import outage_alarm
+from runctl.controller import alarms, history_retention
+from runctl.etcd.keys import EVENTS, LIVE_PREFIX, SPEC
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS
+from runctl.model.health import Condition, Health
+from tests.support.waiting import wait_until
+
+CONDITION = Condition(key="rack_down/r1", health=Health.AT_RISK, cause="rack r1 is down", remedy="restore power")
+
+
+@pytest.fixture(autouse=True)
+def shorten_intervals(monkeypatch):
+    monkeypatch.setattr(alarms, "POLL_INTERVAL_S", 0.02)
+    monkeypatch.setattr(alarms, "WEBHOOK_RETRY_INTERVAL_S", 0.02)
+    monkeypatch.setattr(outage_alarm, "POLL_INTERVAL_S", 0.1)
+    monkeypatch.setattr(history_retention, "PAGE_SIZE", 3)
+
+
+@pytest.fixture
+def webhook(api):
+    receiver = SimpleNamespace(status=200, accepted=[], request_count=0)
+
+    async def handle_request(request):
+        body = await request.json()
+        receiver.request_count += 1
+        if receiver.status == 200:
+            receiver.accepted.append((body["key"], body["state"]))
+        return web.Response(status=receiver.status)
+
+    async def start_receiver():
+        runner = web.ServerRunner(web.Server(handle_request))
+        await runner.setup()
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+        return runner
+
+    runner = api.run_coroutine(start_receiver())
+    api.apply_edit(lambda config: config.update(alarm_webhook_url=f"http://127.0.0.1:{runner.addresses[0][1]}/secret"))
+    yield receiver
+    api.run_coroutine(runner.cleanup())
+
+
+@contextlib.contextmanager
+def run_alarm_reconciler(api):
+    async def run_term():
+        mirror = Mirror(api.store, LIVE_PREFIX)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(mirror.run())
+            await mirror.wait_for_revision(1)
+            context = SimpleNamespace(
+                mirror=mirror,
+                commit=mirror.commit,
+                spec=mirror.get_view(SPEC).get(),
+                slot_records={0: None},
+                is_store_reachable=True,
+                list_conditions=lambda: api.conditions,
+                record_event=lambda *_: None,
+            )
+            await alarms.AlarmReconciler(context).run()
+
+    async def start_term():
+        return asyncio.create_task(run_term())
+
+    task = api.run_coroutine(start_term())
+    yield
+    assert not task.done(), task
+    task.get_loop().call_soon_threadsafe(task.cancel)
+    wait_until(task.done)
+
+
+def list_states(api):
+    return [alarm.state for alarm in api.client.list_alarms()]
+
+
+def test_alarm_is_raised_acknowledged_cleared_and_kept_in_the_history(api, webhook):
+    with run_alarm_reconciler(api):
+        api.conditions = [CONDITION]
+        (alarm,) = wait_until(api.client.list_alarms)
+        assert (alarm.state, alarm.severity, alarm.remedy) == ("active", "warning", "restore power")
+        assert api.client.acknowledge_alarm(alarm.key).state == "acknowledged"
+        wait_until(lambda: webhook.accepted)
+        api.conditions = []
+        wait_until(lambda: webhook.accepted == [(alarm.key, "raised"), (alarm.key, "cleared")])
+    assert list_states(api) == []
+    (past,) = api.client.list_alarm_history()
+    assert (past.raised_time, past.acknowledged_by, past.state) == (alarm.raised_time, "admin", "cleared")
+
+
+def test_next_controller_delivers_what_the_webhook_rejected(api, webhook, caplog):
+    webhook.status = 500
+    api.conditions = [CONDITION]
+    with run_alarm_reconciler(api):
+        wait_until(lambda: webhook.request_count >= 2)
+    raised = api.client.list_alarms()
+    webhook.status = 200
+    with run_alarm_reconciler(api):
+        wait_until(lambda: webhook.accepted)
+    assert api.client.list_alarms() == raised
+    assert "HTTP status 500" in caplog.text and "secret" not in caplog.text
+
+
+def test_shelved_alarm_recurs_silently_until_unshelved(api, webhook):
+    api.conditions = [CONDITION]
+    with run_alarm_reconciler(api):
+        wait_until(lambda: webhook.accepted)
+        api.client.shelve_alarm(CONDITION.key, 3600, "the rack is being replaced")
+        api.conditions = []
+        wait_until(api.client.list_alarm_history)
+        api.conditions = [CONDITION]
+        wait_until(lambda: api.client.list_alarms()[0].cleared_time is None)
+        assert (list_states(api), len(webhook.accepted)) == (["shelved"], 1)
+        assert api.client.get_status().unacknowledged_alarm_count == 0
+        api.client.unshelve_alarm(CONDITION.key)
+        wait_until(lambda: len(webhook.accepted) == 2)
+        assert list_states(api) == ["active"]
+
+
+def test_api_notifies_the_webhook_when_no_controller_is_left(api, webhook):
+    api.stop_controller()
+    wait_until(lambda: webhook.accepted == [("controller_unavailable", "raised")])
+    api.start_controller()
+    wait_until(lambda: webhook.accepted[1:] == [("controller_unavailable", "cleared")])
+
+
+def test_pruner_keeps_the_newest_events_and_command_results(api):
+    for index in range(5):
+        lock = api.client.acquire_lock(request_id=f"r{index}")
+        api.client.release_lock()
+    events = api.client.list_events()
+    pruner = history_retention.HistoryPruner(SimpleNamespace(store=api.store, commit=api.store.commit))
+    for table in (EVENTS, COMMAND_INDEX):
+        api.run_coroutine(pruner.prune_table(table, 4))
+    assert api.client.list_events() == events[-4:]
+    assert sum(key.startswith(COMMANDS.prefix) for key in api.store.entries) == 4
+    assert api.client.acquire_lock(request_id="r4") == lock
