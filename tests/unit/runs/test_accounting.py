@@ -1,0 +1,78 @@
+"""Gap listings, completeness reports and uptime."""
+
+import pytest
+
+from runctl.api.run_views import build_dump_info
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import to_ticks
+from runctl.protocol.runs import LogProgress
+from runctl.runs import dumps, exclusions, transitions
+from runctl.runs.accounting import CaptureSnapshot, LogGap, list_all_gaps, list_record_gaps
+from runctl.runs.uptime import compute_uptime
+from tests.support.run_control import SPEC, convert_to_seconds
+
+
+def build_gap(start_s, end_s, reason):
+    return Gap(to_ticks(start_s), to_ticks(end_s), GapReason(reason))
+
+
+def describe_gaps(rows):
+    return [(slot, stream, *convert_to_seconds(gap.start_tick, gap.end_tick), gap.reason) for slot, stream, gap in rows]
+
+
+def test_dump_report_separates_late_alerts_from_system_losses_and_pending_ticks(scenario):
+    dump = scenario.send_alert(1000)
+    progress = [LogProgress(0, Stream.RAW, to_ticks(1040), [build_gap(0, 997, "not_requested")] * 2)]
+    losses = [LogGap(0, Stream.RAW, build_gap(1010, 1013, "ring_overrun"))]
+    rows = list_record_gaps(dump, CaptureSnapshot(losses, progress, to_ticks(1050)))
+    assert describe_gaps(rows) == [
+        (0, "raw", 995, 997, "alert_late"),
+        (0, "raw", 1010, 1013, "ring_overrun"),
+        (0, "raw", 1040, 1050, "pending"),
+    ]
+    info = build_dump_info(dump, rows, to_ticks(1050))
+    assert (info.alert_late_ticks, info.system_lost_ticks, info.pending_ticks) == tuple(map(to_ticks, (2, 3, 10)))
+    assert (info.state, info.progress, info.saved_ticks) == ("capturing", 0.5, to_ticks(205))
+    scenario.apply_transition(1100, dumps.close_dump, 1, True)
+    assert build_dump_info(scenario.get_dump(1), rows[:1], to_ticks(1101)).state == "incomplete"
+
+
+def test_unknown_progress_is_pending(scenario):
+    scenario.start_run(100)
+    rows = list_record_gaps(scenario.get_run(1), CaptureSnapshot([], None, to_ticks(110)))
+    assert describe_gaps(rows) == [(0, "reduced", 100, 110, "pending"), (1, "reduced", 100, 110, "pending")]
+
+
+def test_detector_gaps_account_for_all_time_and_omit_what_a_dump_saved(scenario):
+    scenario.start_run(100, "b")
+    scenario.apply_transition(110, transitions.pause_run, "b", None)
+    scenario.finish_run(120, "b")
+    records = [scenario.get_run(1), scenario.send_alert(122)]
+    losses = [LogGap(3, Stream.REDUCED, build_gap(108, 112, "frontend_down"))]
+    rows = list_all_gaps(records, CaptureSnapshot(losses, [], to_ticks(300)), SPEC, (0, to_ticks(300)), {3})
+    assert [row[2:] for row in describe_gaps(rows)] == [
+        (0, 100, "not_requested"),
+        (108, 110, "frontend_down"),
+        (110, 117, "paused"),
+        (222, 300, "not_requested"),
+    ]
+
+
+def test_uptime_counts_each_cause_once(scenario):
+    scenario.start_run(100)
+    scenario.start_run(100, "b")
+    scenario.apply_transition(110, exclusions.exclude_slots, frozenset({0}), True, "noisy")
+    scenario.apply_transition(118, transitions.pause_run, "a", None)
+    scenario.apply_transition(120, exclusions.include_slots, frozenset({0}), "")
+    scenario.apply_transition(122, transitions.resume_run, "a", None)
+    scenario.finish_run(190)
+    scenario.finish_run(200, "b")
+    losses = [LogGap(2, stream, build_gap(150, 151, "no_capacity")) for stream in Stream]
+    snapshot = CaptureSnapshot(losses, None, to_ticks(300))
+    runs = [scenario.get_run(1), scenario.get_run(2)]
+    detector, (first, second) = compute_uptime(runs, snapshot, SPEC, to_ticks(100), to_ticks(200))
+    assert first.downtime_slot_s == {"between_runs": 20, "excluded": 10, "paused": 6}
+    assert (first.live_fraction, first.all_live_fraction, first.meets_goal) == (0.82, 0.78, False)
+    assert (second.downtime_slot_s, second.meets_goal) == ({"no_capacity": 1}, True)
+    assert (detector.live_fraction, detector.all_live_fraction) == pytest.approx((363 / 400, 0.77))

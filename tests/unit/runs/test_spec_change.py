@@ -1,0 +1,73 @@
+"""Changes to the configuration leave every tick of every run accounted for."""
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.model.identifiers import Stream
+from runctl.model.schedule import compute_requested_ranges
+from runctl.model.spec import PartitionSpec
+from runctl.model.ticks import MAX_TICK, to_ticks
+from runctl.runs.coverage import derive_schedule, list_record_slots
+from runctl.runs.exclusions import exclude_slots, list_active_exclusions
+from runctl.runs.spec_change import apply_spec_change
+from runctl.transport.errors import RefusedError
+from tests.support.run_control import SPEC, build_slot, describe_coverage
+
+
+def change_spec(scenario, time_s, saved_s=0, **fields):
+    new_spec = replace(scenario.spec, **fields)
+    saved_ticks = {slot.slot: dict.fromkeys(slot.streams, to_ticks(saved_s)) for slot in scenario.spec.slots}
+
+    def apply_change(change):
+        change.spec = new_spec
+        apply_spec_change(change, scenario.spec, saved_ticks)
+
+    scenario.apply_transition(time_s, apply_change)
+    scenario.spec = new_spec
+
+
+def test_added_slot_is_not_asked_for_earlier_ticks(scenario):
+    scenario.start_run(100)
+    scenario.start_run(100, "b")
+    added = build_slot(4, "m1")
+    change_spec(scenario, 200, slots=(*SPEC.slots, added))
+    assert describe_coverage(scenario.get_run(1), 4) == [(100, 200, "excluded"), (200, None, "requested")]
+    assert list_record_slots(scenario.get_run(2)) == [2, 3]
+    assert describe_coverage(scenario.send_alert(202), 4) == [(197, 200, "excluded"), (200, 302, "requested")]
+    schedule = derive_schedule(scenario.control)
+    assert compute_requested_ranges(schedule, added, Stream.REDUCED) == [(to_ticks(200), MAX_TICK)]
+    assert list_active_exclusions(scenario.control) == []
+
+
+def test_slot_is_removed_only_when_excluded_and_saved_and_may_return(scenario):
+    scenario.start_run(100)
+    with pytest.raises(RefusedError, match="runctl exclude 0"):
+        change_spec(scenario, 110, saved_s=110, slots=SPEC.slots[1:])
+    scenario.apply_transition(120, exclude_slots, frozenset({0}), True, "to be removed")
+    with pytest.raises(RefusedError, match="not saved yet"):
+        change_spec(scenario, 121, saved_s=119, slots=SPEC.slots[1:])
+    change_spec(scenario, 122, saved_s=120, slots=SPEC.slots[1:])
+    assert list_active_exclusions(scenario.control) == []
+    change_spec(scenario, 150, slots=SPEC.slots)
+    expected = [(100, 120, "requested"), (120, 150, "excluded"), (150, None, "requested")]
+    assert describe_coverage(scenario.get_run(1), 0) == expected
+
+
+def test_slot_cannot_be_removed_from_a_dump(scenario):
+    scenario.send_alert(100)
+    with pytest.raises(RefusedError, match="cannot remove slots 0"):
+        change_spec(scenario, 110, saved_s=110, slots=SPEC.slots[1:])
+
+
+def test_modules_move_only_between_idle_partitions(scenario):
+    swapped = (PartitionSpec("a", ("m2",)), PartitionSpec("b", ("m1",)))
+    scenario.start_run(100)
+    with pytest.raises(RefusedError, match="stop the run before you move modules m1, m2"):
+        change_spec(scenario, 110, partitions=swapped)
+    with pytest.raises(RefusedError, match="module or streams of slots 3"):
+        change_spec(scenario, 110, slots=(*SPEC.slots[:3], replace(SPEC.slots[3], module="m1")))
+    scenario.finish_run(120)
+    change_spec(scenario, 130, partitions=swapped)
+    assert scenario.control.get_partition("a").state == "initial"
+    scenario.start_run(140)
+    assert [list_record_slots(scenario.get_run(number)) for number in (1, 2)] == [[0, 1], [2, 3]]
