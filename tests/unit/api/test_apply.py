@@ -63,7 +63,7 @@ def test_concurrent_applies_get_distinct_generations(api):
         (lambda config: config.update(name="other"), "this is cluster 'test'"),
         (lambda config: config["modules"][0]["frontends"][0].update(streams=["raw"]), "streams of slot 0-3"),
         (lambda config: get_server(config, 0).update(base_port=8000), "address of etcd-s1"),
-        (lambda config: get_server(config, 1)["roles"].append(get_server(config, 0)["roles"].pop(0)), "quorum"),
+        (lambda config: get_server(config, 1)["roles"].append(get_server(config, 0)["roles"].pop(0)), "etcd needs 1"),
     ],
 )
 def test_unsafe_change_is_refused(api, edit_config, expected_cause):
