@@ -72,6 +72,9 @@ class MemoryStore:
     def list_voting_servers(self):
         return self.member_servers if self.is_available else []
 
+    def count_discontinuities(self):
+        return self._rollback_count
+
     async def transfer_leadership(self, excluded_servers, timeout_s=DEFAULT_TIMEOUT_S):
         await self.get_keys([], timeout_s)
 

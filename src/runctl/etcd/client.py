@@ -155,6 +155,9 @@ class EtcdStore:
     def list_voting_servers(self) -> list[str]:
         return sorted(server for server, status in self.monitor.get_statuses().items() if not status.is_learner)
 
+    def count_discontinuities(self) -> int:
+        return self.monitor.discontinuity_count + (not self.monitor.is_continuous())
+
     def list_receipt_keys(self) -> list[str]:
         return [receipt.key for receipt in self._idle_receipts]
 

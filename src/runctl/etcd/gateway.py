@@ -26,6 +26,10 @@ class GatewayError(Exception):
     """The member was unreachable or answered with an error. A write may still have been applied."""
 
 
+class NoAnswerError(GatewayError):
+    """The member was unreachable, or did not answer in time."""
+
+
 class ResponseTooLargeError(GatewayError):
     """The gateway of etcd 3.4.16 refuses to relay a response of more than 4 MiB."""
 
@@ -140,7 +144,8 @@ class Gateway:
                             yield result
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise GatewayError(f"the watch on {url} failed: {error!r}") from error
-        raise GatewayError(f"{url} ended the watch")
+        # The gateway of etcd 3.4 writes a final error without a newline.
+        raise _build_error(url, buffer)
 
     async def _fetch(
         self, verb: str, url: str, body: bytes | None, response_type: type[ResponseT], timeout_s: float | None
@@ -152,7 +157,7 @@ class Gateway:
                 raise _build_error(url, content)
             return msgspec.json.decode(content, type=response_type, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise GatewayError(f"{url} did not answer: {str(error) or type(error).__name__}") from error
+            raise NoAnswerError(f"{url} did not answer: {str(error) or type(error).__name__}") from error
 
 
 def _build_error(url: str, content: bytes | bytearray) -> GatewayError:

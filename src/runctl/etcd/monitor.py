@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, StatusResponse
+from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, NoAnswerError, StatusResponse
 from runctl.node.signals import Broadcast
 
 PROBE_INTERVAL_S = 0.25
@@ -39,6 +39,7 @@ class ProbedMember:
     url: str
     # None if the last probe failed, which it also does when the member has no leader.
     status: StatusResponse | None = None
+    is_reachable: bool = False
     # When the unanswered probe was sent.
     probe_time: float = math.inf
 
@@ -73,6 +74,10 @@ class MemberMonitor:
     def get_leader_server(self) -> str | None:
         status = self.get_statuses().get(self.route.server) if self.route else None
         return self.route.server if self.route and status and status.is_leader else None
+
+    def is_continuous(self) -> bool:
+        """Return False if `discontinuity_count` will increase when a member next answers."""
+        return self._loop.time() < self._route_time + self._interval_s + CONTINUITY_TIMEOUT_S
 
     @contextmanager
     def probe_fast(self) -> Iterator[None]:
@@ -132,10 +137,14 @@ class MemberMonitor:
 
     async def _fetch_status(self, member: ProbedMember) -> StatusResponse | None:
         try:
-            return await self._gateway.call(member.url, "maintenance/status", {}, StatusResponse, PROBE_TIMEOUT_S)
+            status = await self._gateway.call(member.url, "maintenance/status", {}, StatusResponse, PROBE_TIMEOUT_S)
         except GatewayError as error:
-            self.last_error = str(error)
+            self.last_error, member.is_reachable = str(error), not isinstance(error, NoAnswerError)
+            if not any(other.is_reachable for other in self._members.values()):
+                self._route_time = -math.inf
             return None
+        member.is_reachable = True
+        return status
 
     def _should_probe_fast(self) -> bool:
         is_waiting = self._late_request_count > 0 or self.get_leader_server() is None
@@ -166,7 +175,7 @@ class MemberMonitor:
 
     def _check_continuity(self, status: StatusResponse) -> None:
         now = self._loop.time()
-        is_continuous = now < self._route_time + self._interval_s + CONTINUITY_TIMEOUT_S
+        is_continuous = self.is_continuous()
         self._route_time = now
         if status.is_leader:
             previous = self._leader_status or status
