@@ -78,6 +78,12 @@ COMMANDS = {
     "sim restore": "sim:restore_targets",
     "sim down": "sim:stop_cluster",
     # Audit, demo and benchmarks
+    "demo": "demo:show_demo",
+    "bench": "bench:run_bench",
+    "sim frontend": "sim_audit:start_frontend",
+    "sim audit": "sim_audit:audit_simulated_cluster",
+    "sim audit-digest": "sim_audit:write_digest",
+    "sim audit-merge": "sim_audit:audit_digests",
 }
 
 GROUP_HELP = {

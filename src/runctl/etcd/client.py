@@ -4,7 +4,8 @@ import asyncio
 import itertools
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
-from contextlib import aclosing, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, suppress
+from pathlib import Path
 
 from runctl.etcd.addresses import get_client_url, list_member_servers
 from runctl.etcd.format import FORMAT, check_format_version
@@ -40,6 +41,7 @@ from runctl.etcd.store import (
     compute_prefix_end,
     validate_transaction,
 )
+from runctl.model.spec import ClusterSpec
 from runctl.node.context import NodeContext
 
 # A request that is unanswered for this long makes the monitor probe fast.
@@ -291,11 +293,19 @@ def _reduce_page_size(page_size: int) -> int:
     return max(1, page_size // 4)
 
 
+def open_store(
+    context: NodeContext, probe_interval_s: float = PROBE_INTERVAL_S
+) -> AbstractAsyncContextManager[EtcdStore]:
+    return connect_store(context.spec, context.credentials_directory, probe_interval_s)
+
+
 @asynccontextmanager
-async def open_store(context: NodeContext, probe_interval_s: float = PROBE_INTERVAL_S) -> AsyncIterator[EtcdStore]:
+async def connect_store(
+    spec: ClusterSpec, credentials_directory: Path, probe_interval_s: float = PROBE_INTERVAL_S
+) -> AsyncIterator[EtcdStore]:
     """Return at once, whether or not etcd is reachable."""
-    urls = {server.name: get_client_url(server) for server in list_member_servers(context.spec)}
-    async with open_gateway(context.credentials_directory) as gateway:
+    urls = {server.name: get_client_url(server) for server in list_member_servers(spec)}
+    async with open_gateway(credentials_directory) as gateway:
         monitor = MemberMonitor(gateway, urls, probe_interval_s)
         task = asyncio.create_task(monitor.run())
         try:

@@ -99,6 +99,9 @@ class StreamGenerator:
                 break
         return chunks
 
+    def count_payload_bytes(self, start_tick: int, end_tick: int) -> int:
+        return sum(size for _, _, size in self._iterate_extents(start_tick, end_tick))
+
     def _iterate_extents(self, start_tick: int, end_tick: int) -> Iterator[tuple[int, int, int]]:
         """Yield the start tick, end tick and payload size of each fragment that starts in [start_tick, end_tick)."""
         grid_ticks, max_size, base_sizes = self._traffic.grid_ticks, self._traffic.max_fragment_bytes, self._base_sizes

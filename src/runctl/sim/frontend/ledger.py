@@ -60,6 +60,10 @@ class SessionWriter:
         self._file.write(SEEK_RECORD.pack(*seek))
 
 
+def list_session_files(frontend_directory: Path) -> list[Path]:
+    return sorted(frontend_directory.glob("*.session"))
+
+
 def read_session(path: Path) -> Session:
     content = path.read_bytes()
     version, start_tick, produced_tick = HEADER.unpack_from(content)
@@ -72,6 +76,6 @@ def read_session(path: Path) -> Session:
 def read_ledgers(directory: Path) -> list[Ledger]:
     """Return the ledger of every front-end under `directory`."""
     return [
-        Ledger(read_plan(plan_path.parent), [read_session(path) for path in sorted(plan_path.parent.glob("*.session"))])
+        Ledger(read_plan(plan_path.parent), [read_session(path) for path in list_session_files(plan_path.parent)])
         for plan_path in sorted(directory.glob(f"*/{PLAN_FILE}"))
     ]

@@ -10,10 +10,11 @@ from runctl.model.chunks import Chunk, build_gap_chunk
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.ticks import Tick, floor_to_grid
 from runctl.node.credentials import FRONTEND_KEY_FILE, read_keys
+from runctl.node.memory import retain_freed_memory
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.generator import StreamGenerator
-from runctl.sim.frontend.ledger import Seek, SessionWriter
+from runctl.sim.frontend.ledger import Seek, SessionWriter, list_session_files
 from runctl.sim.frontend.settings import FrontendPlan, StreamKey, index_traffic, read_plan
 from runctl.transport.connection import Router
 from runctl.transport.frames import MAX_FRAME_BYTES
@@ -72,7 +73,10 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     router = Router()
     # A process that cannot bind must leave no session in the ledger.
     await TcpNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE)).listen(plan.address, router)
-    rings = Rings(plan, SessionWriter(frontend_directory, floor_to_grid(clock.get_present_tick(), plan.grid_ticks)))
+    # The detector runs before the cluster does, so only a restart begins with empty rings.
+    history_ticks = 0 if list_session_files(frontend_directory) else plan.ring_depth_ticks
+    start_tick = floor_to_grid(clock.get_present_tick() - history_ticks, plan.grid_ticks)
+    rings = Rings(plan, SessionWriter(frontend_directory, start_tick))
     router.add(ReadRings, lambda _, request: rings.read_rings(request.reads, clock.get_present_tick()))
     gc.freeze()
     while True:
@@ -81,4 +85,5 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
 
 
 def run_frontend(frontend_directory: Path, credentials_directory: Path) -> None:
+    retain_freed_memory()
     uvloop.run(serve_frontend(frontend_directory, credentials_directory))

@@ -1,0 +1,80 @@
+"""The `bench` command."""
+
+import secrets
+from operator import itemgetter
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from runctl.api.errors import BadInputError
+from runctl.cli.options import parse_duration
+from runctl.cli.output import format_bytes, format_fields, format_table, print_notice, print_result
+from runctl.cli.sim import OverridesOption
+
+DEFAULT_NOISE_DURATION = "30m"
+_NAME_HELP = "rack-loss, leader-rack-loss, process-kill, row-loss, peer-rack-loss, noise, transitions or throughput."
+_TRIAL_COLUMNS = (
+    "peak_unsaved_age_s",
+    "min_ring_headroom_s",
+    "resume_s",
+    "orphaned_slots",
+    "healthy_moves",
+    "lost_ticks",
+    "audit_ok",
+)
+
+
+def run_bench(
+    name: Annotated[str, typer.Argument(help=_NAME_HELP)],
+    profile: Annotated[str | None, typer.Option(metavar="NAME", help="Default: the benchmark's own.")] = None,
+    trial_count: Annotated[int | None, typer.Option("--trials", min=1, help="Default: the benchmark's own.")] = None,
+    seed: Annotated[int | None, typer.Option(min=0, max=2**53, help="For traffic and faults. Default: random.")] = None,
+    duration: Annotated[
+        str | None, typer.Option(metavar="TIME", help=f"noise: the trial's length. Default: {DEFAULT_NOISE_DURATION}.")
+    ] = None,
+    overrides: OverridesOption = None,
+    directory: Annotated[
+        Path,
+        typer.Option(metavar="DIR", envvar="TMPDIR", exists=True, file_okay=False, help="For the clusters' data."),
+    ] = Path("/var/tmp"),
+) -> None:
+    """Run a benchmark on simulated clusters. The exit code is 1 after a loss, a failed audit or a healthy move."""
+    from runctl.sim.bench.runner import run_benchmark
+    from runctl.sim.documents import parse_override
+
+    duration_s = parse_duration(duration or DEFAULT_NOISE_DURATION)
+    if duration is not None and (name != "noise" or duration_s <= 0):
+        raise BadInputError("--duration must be positive, and applies only to the noise benchmark")
+    result = run_benchmark(
+        name,
+        profile=profile,
+        trial_count=trial_count,
+        seed=secrets.randbits(32) if seed is None else seed,
+        overrides=dict(map(parse_override, overrides or ())),
+        duration_s=duration_s,
+        parent_directory=directory,
+        report_progress=print_notice,
+    )
+    print_result(result, _format_result(result))
+    if not result["ok"]:
+        raise typer.Exit(1)
+
+
+def _format_figure(name: str, value: object) -> object:
+    if isinstance(value, int | float) and "bytes" in name:
+        return format_bytes(value)
+    return f"{value:.3f}" if isinstance(value, float) else value
+
+
+def _format_result(result: dict[str, Any]) -> str:
+    summary, conditions = (
+        {name: _format_figure(name, value) for name, value in figures.items() if not isinstance(value, dict | list)}
+        for figures in (result, result["conditions"])
+    )
+    for name, median in result["medians"].items():
+        summary[name] = f"{summary[name]} worst, {_format_figure(name, median)} median"
+    rows = [{name: _format_figure(name, trial[name]) for name in _TRIAL_COLUMNS} for trial in result["trials"]]
+    table = format_table(rows, [(name, itemgetter(name)) for name in _TRIAL_COLUMNS])
+    violations = [violation for trial in result["trials"] for violation in trial["audit_violations"]]
+    return "\n\n".join([format_fields(conditions), table, format_fields(summary), *violations])

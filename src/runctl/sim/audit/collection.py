@@ -1,0 +1,72 @@
+"""Collects the evidence of an audit, in an order that is valid while capture, archiving and trimming go on."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from runctl.etcd.client import connect_store
+from runctl.etcd.store import StoreUnavailableError
+from runctl.model.identifiers import NodeKind
+from runctl.model.segments import SegmentId
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import MIN_TICK
+from runctl.node.controller_client import ControllerClient
+from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
+from runctl.sim.audit.digest import MachineDigest, digest_nodes, find_node_directories
+from runctl.sim.audit.merge import merge_digests
+from runctl.sim.audit.report import AuditError, AuditReport
+from runctl.sim.audit.state import ClusterState, read_cluster_state
+from runctl.sim.frontend.clock import open_clock
+from runctl.sim.frontend.ledger import read_ledgers
+from runctl.sim.layout import ClusterLayout
+from runctl.transport.peers import PeerPool
+from runctl.transport.tcp import TcpNetwork
+
+MAX_ATTEMPT_COUNT = 3
+
+
+async def fetch_cluster_state(spec: ClusterSpec, credentials_directory: Path) -> ClusterState:
+    network = TcpNetwork(read_keys(credentials_directory / CLUSTER_KEY_FILE))
+    addresses = [node.address for node in spec.list_nodes(NodeKind.CONTROLLER)]
+    try:
+        async with connect_store(spec, credentials_directory) as store:
+            with contextlib.closing(PeerPool(network)) as peers:
+                return await read_cluster_state(store, ControllerClient(peers, addresses))
+    except StoreUnavailableError as error:
+        raise AuditError(f"cannot read the segment chains from etcd ({error}); restore its quorum first") from error
+
+
+def audit_directory(layout: ClusterLayout) -> AuditReport:
+    """Audit a cluster whose directories are all on this machine. The caller must be on the cluster's network."""
+    spec = layout.read_spec()
+    server_directories = list(layout.servers_directory.iterdir())
+    for _ in range(MAX_ATTEMPT_COUNT):
+        state = asyncio.run(fetch_cluster_state(spec, layout.credentials_directory))
+        traffic = [item for ledger in read_ledgers(layout.frontends_directory) for item in ledger.plan.streams]
+        storage = digest_nodes(find_node_directories(server_directories, NodeKind.STORAGE), traffic)
+        # Whatever was deleted from storage before it was read is below these trimmed ticks, and in the archive.
+        later_state = asyncio.run(fetch_cluster_state(spec, layout.credentials_directory))
+        state.trimmed_ticks, state.catalogue = later_state.trimmed_ticks, later_state.catalogue
+        archive = digest_nodes(find_node_directories(server_directories, NodeKind.ARCHIVER), traffic)
+        present_tick = open_clock(layout.frontends_directory).get_present_tick()
+        report = merge_digests(state, [storage, archive], read_ledgers(layout.frontends_directory), present_tick)
+        # A former replica may delete its copy, so a failure is conclusive only if no segment moved during the scan.
+        replicas = _index_replicas(state)
+        if report.ok or all(replicas.get(key, nodes) == nodes for key, nodes in _index_replicas(later_state).items()):
+            break
+    return report
+
+
+def audit_machine_digests(spec: ClusterSpec, credentials_directory: Path, digests: list[MachineDigest]) -> AuditReport:
+    """Audit digests that were made earlier, so the cluster must have saved nothing since."""
+    state = asyncio.run(fetch_cluster_state(spec, credentials_directory))
+    if state.control.list_records():
+        raise AuditError("a run or dump is open or has pending ticks; let it finish, and make the digests again")
+    ledgers = [ledger for digest in digests for ledger in digest.ledgers]
+    sessions = [session for ledger in ledgers for session in ledger.sessions]
+    return merge_digests(state, digests, ledgers, max((item.produced_tick for item in sessions), default=MIN_TICK))
+
+
+def _index_replicas(state: ClusterState) -> dict[SegmentId, set[str]]:
+    segments = (segment for chain in state.chains.values() for segment in chain)
+    return {segment.id: {replica.node for replica in segment.replicas} for segment in segments}

@@ -1,0 +1,156 @@
+"""Compares every byte of one log file or archive file with the generators', and keeps only extents."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import pairwise
+from pathlib import Path
+
+import h5py
+import numpy as np
+
+from runctl.archive.tables import Table
+from runctl.model.blocks import LogId, LogRange
+from runctl.model.chunks import NO_EPOCH, Chunk, is_chunk_intact
+from runctl.model.gaps import GapReason
+from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.segments import SegmentId
+from runctl.model.ticks import MIN_TICK, Tick
+from runctl.sim.audit.extents import Extent, append_extent
+from runctl.sim.audit.report import Violation, ViolationKind, build_violation
+from runctl.sim.frontend.generator import CHUNK_BYTES, StreamGenerator
+from runctl.sim.frontend.settings import StreamTraffic
+from runctl.storage.log_format import Commit, EpochRecord, SegmentRecord
+from runctl.storage.offline import read_log_file
+
+INDEX_DTYPE = np.dtype([("end_tick", "<u8"), ("size", "<u4"), ("crc32c", "<u4")])
+
+
+@dataclass
+class SegmentContent:
+    segment_id: SegmentId
+    # Both in write order, and without chunks whose checksum fails.
+    appended: list[Extent] = field(default_factory=list)
+    copied: list[Extent] = field(default_factory=list)
+    # The writer had every replica's acknowledgement up to this tick.
+    acknowledged_tick: Tick = MIN_TICK
+
+
+@dataclass
+class FileDigest:
+    name: str
+    compared_bytes: int = 0
+    violations: list[Violation] = field(default_factory=list)
+    # For a log file: its segments, and the highest epoch that it fenced or admitted for each slot.
+    segments: list[SegmentContent] = field(default_factory=list)
+    epochs: dict[SlotId, Epoch] = field(default_factory=dict)
+    # For an archive file.
+    logs: list[tuple[LogId, list[Extent]]] = field(default_factory=list)
+
+
+class FileComparer:
+    def __init__(self, traffic: Iterable[StreamTraffic]) -> None:
+        self._generators = {(item.slot, item.stream): StreamGenerator(item) for item in traffic}
+
+    def digest_file(self, path: Path) -> FileDigest:
+        return self._digest_archive_file(path) if path.suffix == ".hdf5" else self._digest_log_file(path)
+
+    def _digest_log_file(self, path: Path) -> FileDigest:
+        digest = FileDigest(path.name)
+        contents: dict[SegmentId, SegmentContent] = {}
+        commits = (item for item in read_log_file(path) if isinstance(item, Commit))
+        for record in (record for commit in commits for record in commit.records):
+            if isinstance(record, EpochRecord):
+                digest.epochs[record.slot] = max(record.epoch, digest.epochs.get(record.slot, NO_EPOCH))
+            elif isinstance(record, SegmentRecord) and record.chunks:
+                if record.segment_id not in contents:
+                    contents[record.segment_id] = SegmentContent(record.segment_id)
+                self._digest_record(path, record, contents[record.segment_id], digest)
+        digest.segments = list(contents.values())
+        return digest
+
+    def _digest_record(self, path: Path, record: SegmentRecord, content: SegmentContent, digest: FileDigest) -> None:
+        slot, stream, epoch = record.segment_id.slot, record.segment_id.stream, record.segment_id.epoch
+        if not record.is_copy:
+            content.acknowledged_tick = max(content.acknowledged_tick, record.replicated_tick)
+            digest.epochs[slot] = max(epoch, digest.epochs.get(slot, NO_EPOCH))
+            if epoch < digest.epochs[slot]:
+                digest.violations.append(build_stale_write(record.segment_id, digest.epochs[slot], path.parts[-3]))
+        for chunk in record.chunks:
+            if chunk.gap_reason is None and not self._is_chunk_expected((slot, stream), chunk):
+                # Readers detect a failed checksum, so it is a missing copy and not wrong data.
+                if not is_chunk_intact(chunk):
+                    continue
+                digest.violations.append(
+                    _build_alteration(LogRange(slot, stream, chunk.start_tick, chunk.end_tick), path)
+                )
+            digest.compared_bytes += len(chunk.data.view)
+            extent = Extent(chunk.start_tick, chunk.end_tick, chunk.gap_reason, chunk.epoch)
+            append_extent(content.copied if record.is_copy else content.appended, extent)
+
+    def _is_chunk_expected(self, log: LogId, chunk: Chunk) -> bool:
+        generator = self._generators.get(log)
+        expected = generator.build_chunk(chunk.start_tick, chunk.end_tick, len(chunk.data.view)) if generator else None
+        return expected is not None and _extract_content(chunk) == _extract_content(expected)
+
+    def _digest_archive_file(self, path: Path) -> FileDigest:
+        digest = FileDigest(path.name)
+        try:
+            with h5py.File(path, "r", locking=False) as file:
+                for slot_name, slot_group in file["slots"].items():
+                    for stream_name, group in slot_group.items():
+                        self._digest_group(path, (SlotId(int(slot_name)), Stream(stream_name)), group, digest)
+        except (OSError, KeyError, ValueError, RuntimeError, AttributeError, TypeError):
+            # The file was deleted meanwhile or its structure is damaged. Either way it is not a copy.
+            return FileDigest(path.name)
+        return digest
+
+    def _digest_group(self, path: Path, log: LogId, group: h5py.Group, digest: FileDigest) -> None:
+        gap_rows = group["gaps"][:].tolist()
+        extents = [Extent(start, end, GapReason(reason.decode()), NO_EPOCH) for start, end, reason in gap_rows]
+        for rows in _split_rows(group["fragments"][:]):
+            extent = Extent(rows["start_tick"][0].item(), rows["end_tick"][-1].item(), None, rows["epoch"][0].item())
+            extents.append(extent)
+            digest.compared_bytes += int(rows["size"].sum())
+            if not self._are_rows_expected(log, rows, group["payload"]):
+                digest.violations.append(_build_alteration(LogRange(*log, *extent[:2]), path))
+        digest.logs.append((log, sorted(extents, key=lambda extent: extent.start_tick)))
+
+    def _are_rows_expected(self, log: LogId, rows: Table, payload: h5py.Dataset) -> bool:
+        generator = self._generators.get(log)
+        end_tick = int(rows["end_tick"][-1])
+        while generator and len(rows):
+            start_tick, offset = int(rows["start_tick"][0]), int(rows["offset"][0])
+            expected = generator.build_chunk(start_tick, end_tick, CHUNK_BYTES)
+            if expected is None or expected.start_tick != start_tick:
+                return False
+            index = np.frombuffer(expected.data.view, INDEX_DTYPE, expected.fragment_count)
+            expected_payload = bytes(expected.data.view[index.nbytes :])
+            batch, rows = rows[: len(index)], rows[len(index) :]
+            if not (
+                all(np.array_equal(batch[column], index[column]) for column in ("end_tick", "size", "crc32c"))
+                and np.array_equal(batch["offset"], offset + np.cumsum(index["size"]) - index["size"])
+                and payload[offset : offset + len(expected_payload)].tobytes() == expected_payload
+            ):
+                return False
+        return generator is not None
+
+
+def _extract_content(chunk: Chunk) -> tuple[object, ...]:
+    # Comparing bytes uses memcmp; comparing memoryviews unpacks every element.
+    return chunk.start_tick, chunk.end_tick, chunk.fragment_count, chunk.checksum, bytes(chunk.data.view)
+
+
+def _split_rows(rows: Table) -> Iterator[Table]:
+    """Yield the maximal sequences of consecutive fragments with one epoch."""
+    is_boundary = (rows["start_tick"][1:] != rows["end_tick"][:-1]) | (rows["epoch"][1:] != rows["epoch"][:-1])
+    for first, last in pairwise([0, *(np.flatnonzero(is_boundary) + 1), len(rows)]):
+        if first < last:
+            yield rows[first:last]
+
+
+def _build_alteration(log_range: LogRange, path: Path) -> Violation:
+    return build_violation(ViolationKind.ALTERED, log_range, f"{path} differs from what the front-end produced")
+
+
+def build_stale_write(segment_id: SegmentId, min_epoch: Epoch, node: str) -> Violation:
+    return Violation(ViolationKind.STALE_WRITE, f"{node} admitted an append to {segment_id} after epoch={min_epoch}")

@@ -1,0 +1,81 @@
+"""The audit's decision, as a pure function of the cluster's state, the digests and the ledgers."""
+
+from collections import Counter
+
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, count_ticks
+from runctl.sim.audit.digest import MachineDigest
+from runctl.sim.audit.inventory import Inventory
+from runctl.sim.audit.log_assembly import AssembledLog
+from runctl.sim.audit.log_checks import (
+    SourceHistory,
+    check_loss_index,
+    check_loss_records,
+    check_production,
+    check_requests,
+    index_ledgers,
+    list_data_ranges,
+    list_losses,
+)
+from runctl.sim.audit.record_checks import LogRequests, check_dumps, check_runs, index_requests
+from runctl.sim.audit.report import AuditError, AuditReport, Violation, ViolationKind
+from runctl.sim.audit.state import ClusterState
+from runctl.sim.frontend.ledger import Ledger
+from runctl.sim.frontend.settings import index_traffic
+
+MAX_LISTED_PER_KIND = 10
+
+
+def merge_digests(
+    state: ClusterState, digests: list[MachineDigest], ledgers: list[Ledger], present_tick: Tick
+) -> AuditReport:
+    _check_traffic(digests, ledgers)
+    inventory = Inventory((node for digest in digests for node in digest.nodes), state.catalogue)
+    sources, requests = index_ledgers(ledgers, present_tick), index_requests(state)
+    archive_copy_count = min(state.spec.replica_count, len(state.spec.list_nodes(NodeKind.ARCHIVER)))
+    violations = [*inventory.violations, *check_dumps(state), *check_runs(state)]
+    lost_ticks: Counter[str] = Counter()
+    verified_ticks = pending_ticks = 0
+    log_ids = sorted({*state.chains, *state.trimmed_ticks, *requests})
+    for log_id in log_ids:
+        log = AssembledLog(log_id, state, inventory, archive_copy_count)
+        source = sources.get(log_id, SourceHistory([], {}, MAX_TICK))
+        log_requests = requests.get(log_id, LogRequests([], [], []))
+        check_production(log, source)
+        check_loss_records(log, source, state)
+        check_loss_index(log)
+        check_requests(log, log_requests)
+        violations += log.violations
+        for loss in list_losses(log, log_requests):
+            lost_ticks[str(loss.gap_reason)] += loss.end_tick - loss.start_tick
+        verified_ticks += count_ticks(list_data_ranges(log))
+        pending_ticks += count_ticks(clip_ranges(log_requests.requested, log.end_tick, present_tick))
+    counts: Counter[ViolationKind] = Counter()
+    listed: list[Violation] = []
+    for violation in dict.fromkeys(violations):
+        counts[violation.kind] += 1
+        if counts[violation.kind] <= MAX_LISTED_PER_KIND:
+            listed.append(violation)
+    return AuditReport(
+        ok=not violations,
+        violations=listed,
+        violation_counts=dict(counts),
+        lost_ticks=lost_ticks.total(),
+        lost_ticks_by_reason=dict(lost_ticks),
+        verified_ticks=verified_ticks,
+        pending_ticks=pending_ticks,
+        compared_bytes=inventory.compared_bytes,
+        log_count=len(log_ids),
+    )
+
+
+def _check_traffic(digests: list[MachineDigest], ledgers: list[Ledger]) -> None:
+    if not ledgers:
+        raise AuditError("found no front-end ledger; digest the --directory of each `runctl sim frontend` too")
+    recorded = index_traffic([ledger.plan for ledger in ledgers])
+    for traffic in {traffic for digest in digests for traffic in digest.traffic}:
+        if recorded.get((traffic.slot, traffic.stream)) != traffic:
+            raise AuditError(
+                f"no ledger records the traffic with which slot {traffic.slot} was digested; collect the ledgers of "
+                "all front-ends, and digest with the configuration file that they were started with"
+            )

@@ -1,0 +1,70 @@
+"""Checks the records of runs and dumps (P6), and derives what they request from each log."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+from runctl.model.blocks import LogId
+from runctl.model.control import CaptureRecord, DumpRecord, RunRecord, RunState
+from runctl.model.ticks import MAX_TICK, TickRange, merge_ranges, subtract_ranges, to_ticks
+from runctl.runs.coverage import compute_coverage, group_equivalent_slots
+from runctl.sim.audit.report import Violation, ViolationKind
+from runctl.sim.audit.state import ClusterState
+
+
+class LogRequests(NamedTuple):
+    requested: list[TickRange]
+    # The part that is not a look-back, so no `not_requested` record can precede its request.
+    timely: list[TickRange]
+    # The part whose run or dump claims that nothing is pending.
+    settled: list[TickRange]
+
+
+def index_requests(state: ClusterState) -> dict[LogId, LogRequests]:
+    requests: dict[LogId, LogRequests] = defaultdict(lambda: LogRequests([], [], []))
+    records: list[CaptureRecord] = [*state.runs, *state.dumps]
+    for record in records:
+        windows = record.windows if isinstance(record, DumpRecord) else ()
+        lookbacks = [(window.start_tick, window.accepted_tick) for window in windows]
+        for _, slots in group_equivalent_slots(record):
+            for stream, coverage in compute_coverage(record, slots[0]).items():
+                timely = subtract_ranges(coverage.requested, lookbacks)
+                for slot in slots:
+                    log_requests = requests[slot, stream]
+                    log_requests.requested.extend(coverage.requested)
+                    log_requests.timely.extend(timely)
+                    log_requests.settled.extend(coverage.requested if record.is_settled else ())
+    return {log: LogRequests(*map(merge_ranges, ranges)) for log, ranges in requests.items()}
+
+
+def check_dumps(state: ClusterState) -> Iterator[Violation]:
+    # A dump does not name its configuration, so its length is compared only while the first one is in force.
+    expected = state.spec.dump if state.spec.generation <= 1 else None
+    for dump in state.dumps:
+        for alert in () if dump.is_drill and dump.cancelled_by else dump.alerts:
+            start_tick: int = alert.start_tick
+            stop_tick: int = alert.stop_tick
+            if expected:
+                start_tick = min(start_tick, alert.accepted_tick - to_ticks(expected.pretrigger_s))
+                stop_tick = max(stop_tick, alert.accepted_tick + to_ticks(expected.duration_s))
+            if dump.start_tick > start_tick or dump.stop_tick < stop_tick:
+                yield Violation(
+                    ViolationKind.SHORT_DUMP,
+                    f"dump {dump.number} covers [{dump.start_tick}, {dump.stop_tick}), "
+                    f"but alert {alert.id} requires [{start_tick}, {stop_tick})",
+                )
+
+
+def check_runs(state: ClusterState) -> Iterator[Violation]:
+    runs_by_partition: dict[str, list[RunRecord]] = defaultdict(list)
+    for run in state.runs:
+        runs_by_partition[run.partition].append(run)
+        if run.stop_tick < run.start_tick or (run.state is RunState.STOPPED and run.stop_tick == MAX_TICK):
+            message = f"run {run.number} is {run.state} with start_tick={run.start_tick} and stop_tick={run.stop_tick}"
+            yield Violation(ViolationKind.TORN_RUN, message)
+    for partition, runs in runs_by_partition.items():
+        for previous, run in pairwise(runs):
+            if run.start_tick < previous.stop_tick:
+                message = f"run {run.number} starts before run {previous.number} of partition {partition} stops"
+                yield Violation(ViolationKind.TORN_RUN, message)

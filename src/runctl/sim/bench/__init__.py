@@ -1,0 +1,1 @@
+"""Benchmarks on simulated clusters. Each trial boots its own cluster and ends with an audit."""

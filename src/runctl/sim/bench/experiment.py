@@ -1,0 +1,152 @@
+"""A temporary cluster whose acknowledgements are traced. The benchmarks and the demo are scripts on it."""
+
+import secrets
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from runctl.api.errors import UnavailableError
+from runctl.api.schemas.slots import SlotInfo
+from runctl.model.health import format_slots
+from runctl.model.identifiers import Stream
+from runctl.model.schedule import Window
+from runctl.model.spec import ClusterSpec
+from runctl.readout.trace import TRACE_DIRECTORY_VARIABLE
+from runctl.sim.bench.saves import Save, SaveMeter, TraceReader
+from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.documents import Document
+from runctl.sim.errors import SimulationError
+from runctl.sim.frontend.clock import open_clock
+from runctl.sim.layout import ClusterLayout
+from runctl.sim.validation import validate_document
+
+POLL_INTERVAL_S = 0.1
+WAIT_TIMEOUT_S = 90.0
+# For etcd's preallocated logs, the storage nodes' reserve files and process output.
+BASE_DISK_BYTES = 10**9
+
+
+def wait_until(condition: Callable[[], object], goal: str, timeout_s: float = WAIT_TIMEOUT_S) -> None:
+    deadline = time.monotonic() + timeout_s
+    cause = ""
+    while time.monotonic() < deadline:
+        try:
+            if condition():
+                return
+        except UnavailableError as error:
+            cause = f"; the last error was: {error}"
+        time.sleep(POLL_INTERVAL_S)
+    raise SimulationError(f"timed out after {timeout_s:.0f} s waiting until {goal}{cause}")
+
+
+def check_free_space(directory: Path, spec: ClusterSpec, run_duration_s: float) -> None:
+    """Require space for a run and a dump in storage and in the archive, and for the storage nodes' dump reserve."""
+    dump_bytes = sum(slot.dump_bytes_per_s for slot in spec.slots) * (spec.dump.pretrigger_s + spec.dump.duration_s)
+    run_bytes = sum(slot.reduced_bytes_per_s for slot in spec.slots) * run_duration_s
+    required_bytes = BASE_DISK_BYTES + spec.replica_count * (2 * run_bytes + 3 * dump_bytes)
+    free_bytes = shutil.disk_usage(directory).free
+    if free_bytes < required_bytes:
+        raise SimulationError(
+            f"{directory} has {free_bytes / 1e9:.1f} GB free, but {required_bytes / 1e9:.1f} GB are required; "
+            "free some space, or choose another --directory or a smaller --profile"
+        )
+
+
+class Experiment:
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.cluster = cluster
+        self.client = cluster.client
+        self.spec = cluster.spec
+        self.clock = open_clock(cluster.frontends_directory)
+        # If set, the cluster outlives `start_experiment`.
+        self.is_kept = False
+        self._traces = TraceReader(cluster.layout.logs_directory)
+        self._meter = SaveMeter(self.spec, self.clock)
+        self._run_windows: dict[int, Window] = {}
+        self._dump_windows: dict[int, Window] = {}
+
+    def start_run(self) -> int:
+        run = self.client.start_run()
+        window = Window(stream=Stream.REDUCED, start_tick=run.start_tick, accepted_tick=run.start_tick)
+        self._run_windows[run.number] = window
+        return run.number
+
+    def stop_run(self) -> Window:
+        run = self.client.stop_run()
+        if run.stop_tick is None:
+            raise SimulationError(f"run {run.number} has no stop_tick after `run stop` returned")
+        self._run_windows[run.number] = replace(self._run_windows[run.number], stop_tick=run.stop_tick)
+        return self._run_windows[run.number]
+
+    def start_dump(self) -> Window:
+        dump = self.client.send_alert()
+        if dump.number is None or dump.start_tick is None or dump.stop_tick is None or dump.accepted_tick is None:
+            raise SimulationError(f"the alert did not start a recorded dump: {dump}")
+        self._dump_windows[dump.number] = Window(
+            stream=Stream.RAW, start_tick=dump.start_tick, stop_tick=dump.stop_tick, accepted_tick=dump.accepted_tick
+        )
+        return self._dump_windows[dump.number]
+
+    def wait_for_dump(self) -> str:
+        """Return the final state of the latest dump."""
+        number = max(self._dump_windows)
+        self.sleep_until(self._dump_windows[number].stop_tick)
+        wait_until(lambda: self.client.get_dump(number).state != "capturing", f"dump {number} ends")
+        return str(self.client.get_dump(number).state)
+
+    def sleep_until(self, tick: int) -> None:
+        time.sleep(max(0.0, self.clock.to_monotonic_time(tick) - time.monotonic()))
+
+    def get_slots(self) -> dict[int, SlotInfo]:
+        return {slot.slot: slot for slot in self.client.list_slots()}
+
+    def read_new_saves(self) -> Iterator[Save]:
+        windows = [*self._run_windows.values(), *self._dump_windows.values()]
+        return self._meter.measure_saves(self._traces.read_new_records(), windows)
+
+    def read_remaining_saves(self) -> list[Save]:
+        """Wait until every slot has acknowledged every window, so that no fragment's age is left out."""
+        saves: list[Save] = []
+        windows = [*self._run_windows.values(), *self._dump_windows.values()]
+
+        def list_unsaved_slots() -> list[int]:
+            saves.extend(self.read_new_saves())
+            return [slot for window in windows for slot in self._meter.list_unsaved_slots(window)]
+
+        wait_until(lambda: not list_unsaved_slots(), f"slots {format_slots(list_unsaved_slots())} are saved")
+        return saves
+
+
+@contextmanager
+def start_experiment(
+    config: Document,
+    parent_directory: Path,
+    *,
+    run_duration_s: float = 10.0,
+    intercept_disk_calls: bool = True,
+    report_progress: Callable[[str], None] = lambda _: None,
+) -> Iterator[Experiment]:
+    """Boot a cluster in a new subdirectory of `parent_directory`, and delete it afterwards."""
+    check_free_space(parent_directory, validate_document(config)[0], run_duration_s)
+    layout = ClusterLayout(parent_directory / f"runctl-{secrets.token_hex(6)}")
+    cluster = SimulatedCluster.start(
+        layout.directory,
+        config,
+        environment={TRACE_DIRECTORY_VARIABLE: str(layout.logs_directory)},
+        intercept_disk_calls=intercept_disk_calls,
+        report_progress=report_progress,
+    )
+    is_kept = False
+    try:
+        experiment = Experiment(cluster)
+        yield experiment
+        is_kept = experiment.is_kept
+    finally:
+        if is_kept:
+            cluster.detach()
+        else:
+            cluster.stop()

@@ -1,0 +1,128 @@
+"""Trials in which servers or a process fail at a random time in a dump."""
+
+import random
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping
+from typing import NamedTuple
+
+from runctl.api.errors import BadInputError
+from runctl.api.schemas.slots import SlotInfo
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.ticks import to_ticks
+from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
+from runctl.sim.bench.pollers import StatusPollers
+from runctl.sim.bench.saves import Extremes, compute_resume_time
+from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
+from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.errors import SimulationError
+from runctl.sim.faults import FaultKind, select_servers
+
+MAX_ELECTION_COUNT = 60
+# The fault comes in this leading fraction of the dump, so that the recovery runs under the dump's load too.
+FAULT_WINDOW_FRACTION = 0.6
+
+
+class Failure(NamedTuple):
+    kind: FaultKind
+    target: str
+    # Empty if only one process fails.
+    servers: Collection[str] = ()
+
+    def is_owner_lost(self, slot: SlotInfo) -> bool:
+        return slot.server in self.servers or self.target == f"process/{slot.process}"
+
+    def is_affected(self, slot: SlotInfo) -> bool:
+        return self.is_owner_lost(slot) or any(server in self.servers for server in slot.storage_servers)
+
+
+FailurePlanner = Callable[[Experiment, random.Random], Failure]
+
+
+def get_leader_servers(cluster: SimulatedCluster) -> dict[NodeKind, str | None]:
+    status = cluster.client.get_status()
+    return {NodeKind.ETCD: status.store_leader, NodeKind.CONTROLLER: status.active_controller}
+
+
+def move_leaders(cluster: SimulatedCluster, servers: Collection[str]) -> None:
+    """Force elections until the etcd leader and the active controller are on `servers`."""
+    for _ in range(MAX_ELECTION_COUNT):
+        wait_until(lambda: all(get_leader_servers(cluster).values()), "etcd and the controllers have leaders")
+        misplaced = [(kind, name) for kind, name in get_leader_servers(cluster).items() if name not in servers]
+        if not misplaced:
+            return
+        if misplaced[0][1]:
+            _force_election(cluster, *misplaced[0])
+    raise SimulationError(f"{MAX_ELECTION_COUNT} elections did not move the leaders to {', '.join(sorted(servers))}")
+
+
+def _force_election(cluster: SimulatedCluster, kind: NodeKind, leader_server: str | None) -> None:
+    target = f"process/{kind}-{leader_server}"
+    cluster.inject_fault(FaultKind.PAUSE, target)
+    wait_until(lambda: get_leader_servers(cluster)[kind] not in (leader_server, None), f"{target} is replaced")
+    cluster.restore(target)
+    cluster.wait_until_healthy()
+
+
+def _list_fullest_targets(experiment: Experiment, scope: str, names: Collection[str | None] | None = None) -> list[str]:
+    slot_counts: Counter[str] = Counter()
+    for server in experiment.client.list_servers():
+        if (name := getattr(server, scope)) and (names is None or name in names):
+            slot_counts[f"{scope}/{name}"] += server.slot_count
+    if not slot_counts:
+        raise BadInputError(f"the profile {experiment.spec.name} has no suitable {scope}; choose another --profile")
+    return [target for target, count in slot_counts.items() if count == max(slot_counts.values())]
+
+
+def plan_group_loss(kind: FaultKind, scope: str, experiment: Experiment, generator: random.Random) -> Failure:
+    """Choose the fullest rack or row. Losing the leaders with it is a separate benchmark, so they are moved first."""
+    target = generator.choice(_list_fullest_targets(experiment, scope))
+    servers = select_servers(experiment.spec, target)
+    move_leaders(experiment.cluster, experiment.spec.servers_by_name.keys() - servers)
+    return Failure(kind, target, servers)
+
+
+def plan_leader_rack_loss(experiment: Experiment, generator: random.Random) -> Failure:
+    controller_racks, etcd_racks = (
+        {node.server.rack for node in experiment.spec.list_nodes(kind)} for kind in (NodeKind.CONTROLLER, NodeKind.ETCD)
+    )
+    target = generator.choice(_list_fullest_targets(experiment, "rack", controller_racks & etcd_racks))
+    servers = select_servers(experiment.spec, target)
+    move_leaders(experiment.cluster, servers)
+    return Failure(FaultKind.POWER_LOSS, target, servers)
+
+
+def plan_process_kill(experiment: Experiment, generator: random.Random) -> Failure:
+    rates: Counter[str | None] = Counter()
+    for slot in experiment.client.list_slots():
+        rates[slot.process] += round(experiment.spec.slots_by_id[SlotId(slot.slot)].dump_bytes_per_s)
+    busiest = [process for process, rate in rates.items() if rate == max(rates.values())]
+    return Failure(FaultKind.KILL, f"process/{generator.choice(busiest)}")
+
+
+def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) -> Figures:
+    with start_experiment(settings.config, settings.parent_directory) as experiment:
+        failure = plan_failure(experiment, settings.generator)
+        fault_delay_s = settings.generator.uniform(0, FAULT_WINDOW_FRACTION * experiment.spec.dump.duration_s)
+        with StatusPollers(experiment.client.settings) as pollers:
+            experiment.start_run()
+            slots, leaders = experiment.get_slots(), get_leader_servers(experiment.cluster)
+            dump = experiment.start_dump()
+            experiment.sleep_until(dump.accepted_tick + to_ticks(fault_delay_s))
+            fault_time = experiment.cluster.inject_fault(failure.kind, failure.target)
+            dump_state = experiment.wait_for_dump()
+            experiment.stop_run()
+        saves = experiment.read_remaining_saves()
+        after_fault = Extremes().add_saves(save for save in saves if save.time >= fault_time)
+        lookback = Extremes().add_saves(save for save in saves if save.is_lookback)
+        affected: Mapping[int, int] = {slot: info.epoch for slot, info in slots.items() if failure.is_affected(info)}
+        orphaned = {slot for slot, info in slots.items() if failure.is_owner_lost(info)}
+        return conclude_trial(experiment, after_fault, pollers, slots, orphaned) | {
+            "resume_s": compute_resume_time(saves, fault_time, affected, experiment.spec.grid_ticks),
+            "affected_slots": len(affected),
+            "lookback_peak_unsaved_age_s": lookback.peak_unsaved_age_s,
+            "lookback_min_ring_headroom_s": lookback.min_ring_headroom_s,
+            "fault": f"{failure.kind} {failure.target}",
+            "fault_delay_s": fault_time - experiment.clock.to_monotonic_time(dump.accepted_tick),
+            "lost_leaders": [kind for kind, server in leaders.items() if server in failure.servers],
+            "dump_state": dump_state,
+        }

@@ -1,0 +1,52 @@
+"""The background load of a control room: clients that poll the status."""
+
+import threading
+import time
+from typing import Self
+
+from msgspec.structs import replace
+
+from runctl.api.errors import ApiError
+from runctl.client.client import Client
+from runctl.client.settings import ClientSettings
+
+CLIENT_COUNT = 50
+POLL_INTERVAL_S = 0.5
+
+
+class StatusPollers:
+    """Each client has its own thread and connection. They are spread over the API servers and over the interval."""
+
+    def __init__(self, settings: ClientSettings) -> None:
+        self.latencies_s: list[float] = []
+        self.errors: list[ApiError] = []
+        self._settings = settings
+        self._stopped = threading.Event()
+        self._threads = [
+            threading.Thread(target=self._poll_status, args=(index,), daemon=True) for index in range(CLIENT_COUNT)
+        ]
+
+    def __enter__(self) -> Self:
+        for thread in self._threads:
+            thread.start()
+            time.sleep(POLL_INTERVAL_S / CLIENT_COUNT)
+        return self
+
+    def __exit__(self, exception_type: object, *_: object) -> None:
+        self._stopped.set()
+        for thread in self._threads if exception_type is None else ():
+            thread.join()
+
+    def _poll_status(self, index: int) -> None:
+        endpoints = self._settings.endpoints
+        offset = index % len(endpoints)
+        with Client(replace(self._settings, endpoints=endpoints[offset:] + endpoints[:offset])) as client:
+            next_time = time.monotonic()
+            while not self._stopped.wait(next_time - time.monotonic()):
+                start_time = time.monotonic()
+                try:
+                    client.get_status()
+                except ApiError as error:
+                    self.errors.append(error)
+                self.latencies_s.append(time.monotonic() - start_time)
+                next_time = start_time + POLL_INTERVAL_S

@@ -1,0 +1,202 @@
+"""The list of benchmarks, and the loop that runs one and summarizes its trials."""
+
+import os
+import platform
+import random
+import statistics
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from importlib.metadata import version
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from runctl.api.errors import BadInputError, NotFoundError
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec
+from runctl.model.timing import derive_timing
+from runctl.sim.bench import noise, pollers
+from runctl.sim.bench.failover import (
+    FAULT_WINDOW_FRACTION,
+    FailurePlanner,
+    plan_group_loss,
+    plan_leader_rack_loss,
+    plan_process_kill,
+    run_failover_trial,
+)
+from runctl.sim.bench.throughput import THROUGHPUT_PROFILE, build_even_profile, run_throughput_trial
+from runctl.sim.bench.transitions import RUNS_PER_TRIAL, run_transitions_trial
+from runctl.sim.bench.trial import Figures, TrialSettings, compute_p99
+from runctl.sim.documents import Document
+from runctl.sim.errors import SimulationError
+from runctl.sim.faults import FaultKind
+from runctl.sim.profiles import build_profile
+from runctl.sim.validation import validate_document
+
+MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs")
+# The function that selects the worst value of each summarized figure.
+WORST_SELECTORS: dict[str, Callable[[list[float]], float]] = {
+    "peak_unsaved_age_s": max,
+    "min_ring_headroom_s": min,
+    "resume_s": max,
+    "lookback_peak_unsaved_age_s": max,
+    "lookback_min_ring_headroom_s": min,
+    "status_p99_s": max,
+    "readout_bytes_per_cpu_s": min,
+    "disk_rate_fraction": min,
+    "single_slot_bytes_per_s": min,
+}
+
+
+@dataclass(frozen=True)
+class Benchmark:
+    run_trial: Callable[[TrialSettings], Figures]
+    profile: str = "lab"
+    trial_count: int = 20
+    # Recovery takes about a second, so a dump of the real 100 s would only add idle time and disk use.
+    dump_duration_s: float = 5.0
+    conditions: Figures = field(default_factory=dict)
+
+
+def _define_failover(
+    planner: FailurePlanner, profile: str = "lab", trial_count: int = 20, dump_duration_s: float = 5.0
+) -> Benchmark:
+    conditions = {"fault_window_fraction": FAULT_WINDOW_FRACTION}
+    return Benchmark(partial(run_failover_trial, planner), profile, trial_count, dump_duration_s, conditions)
+
+
+BENCHMARKS = {
+    "rack-loss": _define_failover(partial(plan_group_loss, FaultKind.POWER_LOSS, "rack")),
+    "leader-rack-loss": _define_failover(plan_leader_rack_loss),
+    "process-kill": _define_failover(plan_process_kill),
+    "row-loss": _define_failover(partial(plan_group_loss, FaultKind.POWER_LOSS, "row"), "large", 5, 15.0),
+    "peer-rack-loss": _define_failover(partial(plan_group_loss, FaultKind.PAUSE, "rack"), "peer"),
+    "noise": Benchmark(
+        noise.run_noise_trial,
+        trial_count=1,
+        dump_duration_s=20.0,
+        conditions={
+            "stall_s": noise.STALL_S,
+            "stall_gap_range_s": noise.STALL_GAP_RANGE_S,
+            "controller_stall_fraction": noise.CONTROLLER_STALL_FRACTION,
+            "packet_loss_percent": noise.PACKET_LOSS_PERCENT,
+            "max_dump_interval_s": noise.MAX_ROUND_S,
+        },
+    ),
+    "transitions": Benchmark(run_transitions_trial, dump_duration_s=2.0, conditions={"runs_per_trial": RUNS_PER_TRIAL}),
+    "throughput": Benchmark(run_throughput_trial, THROUGHPUT_PROFILE.name, 3, 1.0),
+}
+
+
+def run_benchmark(
+    name: str,
+    *,
+    profile: str | None,
+    trial_count: int | None,
+    seed: int,
+    overrides: Figures,
+    duration_s: float,
+    parent_directory: Path,
+    report_progress: Callable[[str], None],
+) -> Figures:
+    if name not in BENCHMARKS:
+        raise NotFoundError.from_name("benchmark", name, BENCHMARKS)
+    benchmark = BENCHMARKS[name]
+    trial_count = trial_count or benchmark.trial_count
+    build_config = partial(_build_config, benchmark, profile or benchmark.profile, overrides)
+    conditions = {
+        "seed": seed,
+        "trial_count": trial_count,
+        "overrides": overrides,
+        **({"duration_s": duration_s} if name == "noise" else {}),
+        **benchmark.conditions,
+        **_describe_cluster(validate_document(build_config(seed))[0]),
+        **_describe_machine(parent_directory),
+    }
+    if conditions["file_system"] in MEMORY_FILE_SYSTEMS:
+        raise SimulationError(f"{parent_directory} is in memory, where a sync is free; pass a --directory on a disk")
+    trials = []
+    for number in range(1, trial_count + 1):
+        generator = random.Random(f"{seed}/{number}")
+        settings = TrialSettings(
+            config=build_config(generator.getrandbits(48)),
+            parent_directory=parent_directory,
+            generator=generator,
+            duration_s=duration_s,
+            report_progress=report_progress,
+        )
+        report_progress(f"Trial {number} of {trial_count}: booting {conditions['server_count']} servers.")
+        start_time = time.monotonic()
+        trial = benchmark.run_trial(settings) | {"elapsed_s": time.monotonic() - start_time}
+        trials.append(trial)
+        report_progress(
+            f"  peak unsaved age {trial['peak_unsaved_age_s']:.3f} s, lost ticks {trial['lost_ticks']}, "
+            f"healthy moves {trial['healthy_moves']}, audit {'passed' if trial['audit_ok'] else 'FAILED'}"
+        )
+    return {"name": name, **summarize_trials(trials), "trials": trials, "conditions": conditions}
+
+
+def summarize_trials(trials: list[Figures]) -> Figures:
+    """Return the worst trial's value of each figure, its median, and the p99 of the pooled latency samples."""
+    lost_ticks = sum(int(trial["lost_ticks"]) for trial in trials)
+    healthy_moves = sum(trial["healthy_moves"] for trial in trials)
+    audit_ok = all(trial["audit_ok"] for trial in trials)
+    summary: Figures = {
+        "ok": audit_ok and not lost_ticks and not healthy_moves,
+        "audit_ok": audit_ok,
+        "lost_ticks": str(lost_ticks),
+        "healthy_moves": healthy_moves,
+    }
+    medians = {}
+    for key in (key for key, value in trials[0].items() if value is not None):
+        values = [trial[key] for trial in trials]
+        if key in WORST_SELECTORS:
+            summary[key], medians[key] = WORST_SELECTORS[key](values), statistics.median(values)
+        elif key.endswith("_samples_s"):
+            summary[key.replace("_samples_", "_p99_")] = compute_p99([item for samples in values for item in samples])
+    return summary | {"medians": medians}
+
+
+def _build_config(benchmark: Benchmark, profile: str, overrides: Figures, traffic_seed: int) -> Document:
+    overrides = {"dump.duration_s": benchmark.dump_duration_s, "simulation.seed": traffic_seed, **overrides}
+    if benchmark.profile != THROUGHPUT_PROFILE.name:
+        return build_profile(profile, overrides)
+    if profile != benchmark.profile:
+        raise BadInputError("the throughput benchmark has its own cluster of 3 servers; omit --profile")
+    return build_even_profile(THROUGHPUT_PROFILE, overrides)
+
+
+def _describe_cluster(spec: ClusterSpec) -> Figures:
+    daemon_count = sum(len(spec.list_nodes(kind)) for kind in (NodeKind.READOUT, NodeKind.STORAGE, NodeKind.ARCHIVER))
+    return {
+        "profile": spec.name,
+        "server_count": len(spec.servers),
+        "slot_count": len(spec.slots),
+        "supervised_process_count": daemon_count + sum(process.replicas for process in spec.processes),
+        "reduced_bytes_per_s": sum(slot.reduced_bytes_per_s for slot in spec.slots),
+        "raw_bytes_per_s": sum(slot.raw_bytes_per_s for slot in spec.slots),
+        "replica_count": spec.replica_count,
+        "ring_depth_s": spec.ring_depth_s,
+        "dump_pretrigger_s": spec.dump.pretrigger_s,
+        "dump_duration_s": spec.dump.duration_s,
+        "status_client_count": pollers.CLIENT_COUNT,
+        "status_poll_interval_s": pollers.POLL_INTERVAL_S,
+        "timing": msgspec.to_builtins(derive_timing(spec)),
+    }
+
+
+def _describe_machine(directory: Path) -> Figures:
+    mounts = [item for item in psutil.disk_partitions(all=True) if directory.resolve().is_relative_to(item.mountpoint)]
+    return {
+        "runctl_version": version("runctl"),
+        "python_version": platform.python_version(),
+        "kernel_version": platform.release(),
+        "core_count": len(os.sched_getaffinity(0)),
+        "memory_bytes": psutil.virtual_memory().total,
+        "file_system": max(reversed(mounts), key=lambda mount: len(mount.mountpoint)).fstype,
+        "free_disk_bytes": psutil.disk_usage(str(directory)).free,
+        "initial_load_average": os.getloadavg()[0],
+    }

@@ -1,0 +1,64 @@
+"""What every trial is given and what every trial reports."""
+
+import math
+import os
+import random
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from runctl.api.schemas.slots import SlotInfo
+from runctl.sim.audit.cluster import audit_cluster
+from runctl.sim.bench.experiment import Experiment
+from runctl.sim.bench.pollers import StatusPollers
+from runctl.sim.bench.saves import Extremes
+from runctl.sim.documents import Document
+
+# One JSON object.
+Figures = dict[str, Any]
+
+
+@dataclass(frozen=True, kw_only=True)
+class TrialSettings:
+    config: Document
+    parent_directory: Path
+    generator: random.Random
+    # The length of the `noise` trial.
+    duration_s: float
+    report_progress: Callable[[str], None]
+
+
+def compute_p99(samples: Sequence[float]) -> float:
+    """Use the nearest rank, so the result for fewer than 100 samples is their maximum."""
+    return sorted(samples)[math.ceil(0.99 * len(samples)) - 1]
+
+
+def conclude_trial(
+    experiment: Experiment,
+    extremes: Extremes,
+    pollers: StatusPollers,
+    initial_slots: Mapping[int, SlotInfo],
+    orphaned_slots: Collection[int] = (),
+) -> Figures:
+    """Count the changes of owner since `initial_slots`, and audit the cluster."""
+    move_counts = {slot: info.epoch - initial_slots[slot].epoch for slot, info in experiment.get_slots().items()}
+    load_average = os.getloadavg()[0]
+    audit = audit_cluster(experiment.cluster)
+    return {
+        "peak_unsaved_age_s": extremes.peak_unsaved_age_s,
+        "min_ring_headroom_s": extremes.min_ring_headroom_s,
+        "resume_s": None,
+        "orphaned_slots": len(orphaned_slots),
+        "orphan_moves": sum(move_counts[slot] for slot in orphaned_slots),
+        "healthy_moves": sum(count for slot, count in move_counts.items() if slot not in orphaned_slots),
+        "lost_ticks": str(audit.lost_ticks),
+        "audit_ok": audit.ok,
+        "audit_violations": list(map(str, audit.violations)),
+        "audited_bytes": audit.compared_bytes,
+        "status_requests": len(pollers.latencies_s),
+        "status_errors": len(pollers.errors),
+        "status_p99_s": compute_p99(pollers.latencies_s),
+        "load_average": load_average,
+        "has_private_network": experiment.cluster.has_private_network,
+    }
