@@ -69,7 +69,17 @@ class InventoryTracker:
         segment = self.sealed_segments.get(segment_id) or self._find_chain_segment(segment_id)
         if segment is None:
             return None
-        required = self._list_required_ranges(segment)
+        replication = self._assess_ranges(segment, self._list_required_ranges(segment))
+        # A loss record with no copy left needs none, because readers find it in the loss index.
+        indexed = [
+            (gap.start_tick, gap.end_tick)
+            for tick_range in replication.unavailable
+            for gap in self._context.losses.list_losses(segment_id.slot, segment_id.stream, *tick_range)
+        ]
+        return self._assess_ranges(segment, subtract_ranges(replication.required, indexed)) if indexed else replication
+
+    def _assess_ranges(self, segment: Segment, required: list[TickRange]) -> Replication:
+        segment_id = segment.id
         copies = [self._describe_copy(replica, segment_id, required) for replica in segment.replicas]
         listed_nodes = {replica.node for replica in segment.replicas}
         for name, inventory in self._inventories.items():
@@ -165,7 +175,7 @@ class InventoryTracker:
         start_tick = max(segment.start_tick, context.get_trimmed_tick(*log))
         end_tick = segment.end_tick if segment.is_sealed else context.progress.get_saved_tick(*log)
         losses = context.losses.list_losses(*log, start_tick, end_tick)
-        lost = [(gap.start_tick, gap.end_tick) for gap in losses]
+        lost = [(gap.start_tick, gap.end_tick) for gap in losses if gap.reason is GapReason.STORAGE_LOST]
         return subtract_ranges([(start_tick, end_tick)], lost)
 
     def _get_held_ranges(self, node: str, segment_id: SegmentId) -> list[TickRange] | None:

@@ -42,7 +42,7 @@ class Copy:
 @dataclass(frozen=True)
 class Replication:
     segment: Segment
-    # The segment's saved ticks, except those that are trimmed or in the loss index.
+    # The segment's saved ticks, except those that are trimmed or recorded as `storage_lost`.
     required: list[TickRange]
     copies: list[Copy]
     replica_count: int

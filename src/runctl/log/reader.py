@@ -67,6 +67,9 @@ class LogReader:
                 return reply.chunks
             else:
                 failures.append(f"{node}: the reply is corrupt or does not start at the requested tick")
+        for gap in clip_gaps(layout.losses, start_tick, request.end_tick):
+            if gap.start_tick == start_tick:
+                return [build_gap_chunk(gap)]
         raise UnreadableRangeError(f"no replica of segment {segment.id} returned {position} ({'; '.join(failures)})")
 
 
