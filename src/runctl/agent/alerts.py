@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 
@@ -34,9 +35,26 @@ RETRY_INTERVAL_S = 0.25
 REPORT_INTERVAL_S = 2.0
 
 
-class AlertFile(msgspec.Struct):
+class FileHeader(msgspec.Struct):
     format_version: int
-    alerts: list[Alert] = []
+
+
+class AlertFile(FileHeader):
+    alerts: list[Alert]
+
+
+def load_alerts(path: Path) -> list[Alert]:
+    try:
+        content = path.read_bytes()
+        version = msgspec.json.decode(content, type=FileHeader).format_version
+        if version > FORMAT_VERSION:
+            raise ValueError(f"{path} has format_version={version}; upgrade runctl to read it")
+        return msgspec.json.decode(content, type=AlertFile).alerts
+    except FileNotFoundError:
+        return []
+    except msgspec.DecodeError as error:
+        logger.error("ignoring the damaged file %s, whose alerts the other agents hold too: %s", path, error)
+        return []
 
 
 class AlertRelay:
@@ -51,7 +69,7 @@ class AlertRelay:
         self._write_lock = asyncio.Lock()
         self._windows_changed = Signal()
         self._alert_added = Signal()
-        self._alerts = {(alert.id, alert.is_drill): alert for alert in self._load_alerts()}
+        self._alerts = {(alert.id, alert.is_drill): alert for alert in load_alerts(self._path)}
 
     def add_handlers(self, router: Router) -> None:
         router.add(DeliverAlert, self._accept_alert)
@@ -108,18 +126,6 @@ class AlertRelay:
                         self._windows_changed.notify()
                         await self._save_alerts()
             await self._alert_added.wait(timeout_s)
-
-    def _load_alerts(self) -> list[Alert]:
-        try:
-            content = msgspec.json.decode(self._path.read_bytes(), type=AlertFile)
-        except FileNotFoundError:
-            return []
-        except msgspec.DecodeError as error:
-            logger.error("ignoring the damaged file %s, whose alerts the other agents hold too: %s", self._path, error)
-            return []
-        if content.format_version > FORMAT_VERSION:
-            raise ValueError(f"{self._path} has format_version={content.format_version}; upgrade runctl to read it")
-        return content.alerts
 
     async def _save_alerts(self) -> None:
         async with self._write_lock:

@@ -1,0 +1,61 @@
+"""Request IDs and the registry, on API servers whose controller finishes nothing."""
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.api.errors import CommandRefusedError, TooLargeError
+from runctl.etcd.store import Entry, Transaction
+from runctl.model.control import ControlRecord, PartitionRecord, PartitionState, RunState
+from runctl.model.health import Condition, Health
+from runctl.model.ticks import to_ticks
+from runctl.runs.tables import CONTROL, RUNS
+
+
+def store_configured_partition(api, last_run_number=0):
+    partitions = {"main": PartitionRecord(state=PartitionState.CONFIGURED)}
+    value = CONTROL.encode(ControlRecord(partitions=partitions, last_run_number=last_run_number))
+    revision = api.store.get_entry(CONTROL.prefix).revision
+    api.run_coroutine(api.store.commit(Transaction({CONTROL.prefix: revision}, {CONTROL.prefix: value})))
+
+
+def test_rollover_whose_commit_reply_is_lost_applies_once(api):
+    store_configured_partition(api)
+    api.client.start_run(wait=False)
+    api.store.lost_reply_count = 1
+    assert api.client.next_run(wait=False).number == 2
+    assert [run.state for run in api.client.list_runs()] == ["stopping", "running"]
+
+
+def test_refused_request_is_never_applied_by_a_later_attempt(api):
+    store_configured_partition(api)
+    api.conditions = [Condition(key="k", health=Health.DEGRADED, cause="slot 0 has no owner", remedy="r")]
+    for _ in range(2):
+        with pytest.raises(CommandRefusedError, match="slot 0 has no owner"):
+            api.client.start_run(request_id="start", wait=False)
+        api.conditions = []
+    assert api.client.start_run(wait=False).number == 1
+
+
+def test_control_lock_refuses_run_commands_but_not_alerts(api):
+    store_configured_partition(api)
+    api.create_user("day-shift", "operator").acquire_lock()
+    with pytest.raises(CommandRefusedError, match="day-shift has held the control lock"):
+        api.client.start_run(wait=False)
+    assert api.client.send_alert().number == 1
+
+
+def test_registry_of_10_000_runs_is_listed_and_gap_queries_are_bounded(api):
+    store_configured_partition(api)
+    template = api.client.get_run_record(api.client.start_run(wait=False).number)
+    for number in range(1, 10_001):
+        start_tick = template.start_tick - to_ticks(100 * (10_001 - number))
+        ticks = {"start_tick": start_tick, "stop_tick": start_tick + to_ticks(90)}
+        run = replace(template, number=number, state=RunState.STOPPED, is_settled=True, **ticks)
+        api.store.entries[RUNS.build_key(number)] = Entry(RUNS.build_key(number), RUNS.encode(run), 1)
+    store_configured_partition(api, 10_000)
+    assert [run.number for run in api.client.list_runs()] == list(range(1, 10_001))
+    assert api.client.report_uptime(end_tick=template.start_tick).detector.live_fraction == 0.9
+    assert len(api.client.list_gaps()) == 20_000
+    assert len(api.client.list_gaps(slots=[0], start_tick=0)) == 10_002
+    with pytest.raises(TooLargeError, match="narrow the query"):
+        api.client.list_gaps(slots=range(100), start_tick=0)
