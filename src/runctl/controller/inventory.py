@@ -15,6 +15,7 @@ from runctl.controller.context import ActiveContext
 from runctl.controller.membership import Member
 from runctl.controller.replication import Copy, Replication, count_writable_domains
 from runctl.etcd.keys import DIRECTIVES, SPEC
+from runctl.model.gaps import GapReason
 from runctl.model.identifiers import Incarnation, NodeKind
 from runctl.model.segments import Replica, Segment, SegmentId
 from runctl.model.ticks import TickRange, subtract_ranges

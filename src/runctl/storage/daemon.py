@@ -5,6 +5,7 @@ from contextlib import closing, suppress
 
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
+from runctl.node.memory import retain_freed_memory
 from runctl.protocol.membership import StorageReport
 from runctl.protocol.storage import Append, CopySegment, Fence, GetInventory, GetStorageSettings, ReadSegment
 from runctl.storage.copier import SegmentCopier
@@ -27,6 +28,7 @@ RATE_SMOOTHING = 0.3
 
 
 async def run_daemon(context: NodeContext) -> None:
+    retain_freed_memory()
     with closing(FileDisk(context.directory / LOG_DIRECTORY_NAME)) as disk:
         await StorageDaemon(context, disk).run()
 

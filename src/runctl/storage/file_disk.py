@@ -9,6 +9,7 @@ import mmap
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -39,7 +40,11 @@ def open_direct(path: Path, flags: int) -> FileIO:
 
 
 def allocate_aligned(size: int) -> memoryview:
-    return memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
+    memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+    # Physically contiguous memory makes for fewer, larger device requests. A kernel without huge pages refuses this.
+    with suppress(OSError):
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(memory)
 
 
 def sync_data(file: FileIO) -> None:
