@@ -5,7 +5,6 @@ from collections.abc import Callable
 from typing import Protocol
 
 from runctl.controller.alarms import AlarmReconciler
-from runctl.controller.alerts import AlertRecorder
 from runctl.controller.archive import ArchiveReconciler
 from runctl.controller.assignments import AssignmentPublisher
 from runctl.controller.chains import ChainService
@@ -26,7 +25,6 @@ class Reconciler(Protocol):
 # Each constructor adds its handlers and listeners before any daemon is greeted.
 RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     RunReconciler,
-    AlertRecorder,
     AssignmentPublisher,
     LeaseReconciler,
     ChainService,

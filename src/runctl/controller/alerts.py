@@ -17,6 +17,8 @@ from runctl.transport.connection import Connection
 ALERT_ID_RETENTION_S = 30 * 86400.0
 PRUNE_INTERVAL_S = 60.0
 PRUNE_PAGE_SIZE = 200
+# The time that agents need to report their unrecorded alerts to a new controller.
+FIRST_REPORT_DELAY_S = 1.0
 
 
 class AlertRecorder:
@@ -26,12 +28,17 @@ class AlertRecorder:
         # A cache, because every agent reports the same alerts.
         self._dump_numbers: dict[Alert, DumpNumber] = {}
         self._reported = Signal()
+        self._first_report_deadline = asyncio.get_running_loop().time() + FIRST_REPORT_DELAY_S
         context.router.add(ReportAlerts, self._handle_report)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._record_alerts())
             group.create_task(self._prune_alerts())
+
+    def may_have_unrecorded_alerts(self) -> bool:
+        is_term_new = asyncio.get_running_loop().time() < self._first_report_deadline
+        return is_term_new or bool(self._unrecorded) or not self._context.is_store_reachable
 
     def _handle_report(self, _: Connection, report: ReportAlerts) -> AlertStatusList:
         unrecorded = [alert for alert in report.alerts if alert not in self._dump_numbers]

@@ -7,6 +7,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from runctl.controller.alerts import AlertRecorder
 from runctl.controller.context import ActiveContext
 from runctl.controller.progress import ProgressTable
 from runctl.controller.transition_reports import ProcessFailure
@@ -70,6 +71,7 @@ class RunReconciler:
     def __init__(self, context: ActiveContext) -> None:
         self._context = context
         self._view = context.mirror.get_view(CONTROL)
+        self._alerts = AlertRecorder(context)
         self._changed = Signal()
         self._trackers: dict[tuple[type, int], SaveTracker] = {}
         # For each partition, its latest sequence and the time at which this controller first saw it.
@@ -82,11 +84,19 @@ class RunReconciler:
         self._publish_schedule()
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._alerts.run())
+            group.create_task(self._reconcile_control())
+
+    async def _reconcile_control(self) -> None:
         context = self._context
         while True:
             revisions = self._view.get_revision(), context.mirror.get_view(SPEC).get_revision()
-            present_tick = context.clock.get_present_tick()
-            change = ControlChange(self._view.get(), context.spec, present_tick, context.node.node.name)
+            control = self._view.get() or ControlRecord()
+            # Without a present tick nothing becomes due, so a dump does not end while an alert may still extend it.
+            may_be_extended = control.is_dump_in_progress and self._alerts.may_have_unrecorded_alerts()
+            present_tick = None if may_be_extended else context.clock.get_present_tick()
+            change = ControlChange(control, context.spec, present_tick, context.node.node.name)
             self._decide_change(change)
             if not change.is_empty and await self._index_late_requests(change):
                 await context.commit(change.build_transaction(*revisions))

@@ -17,6 +17,7 @@ from runctl.transport.errors import RefusedError
 # These bound the size of the control record.
 MAX_UNSETTLED_RUN_COUNT = 100
 MAX_QUEUE_LENGTH = 50
+MAX_PAUSE_COUNT = 200
 NOT_CONFIGURED = "not_configured"
 # How long the end of a run or dump waits for its slots. It then closes with pending ticks.
 SAVE_TIMEOUT_S = 5.0
@@ -115,6 +116,8 @@ def pause_run(change: ControlChange, name: str, expected_number: int | None) -> 
     run = _get_expected_run(change, name, expected_number, "pause")
     if run.state is not RunState.RUNNING:
         raise RefusedError(f"cannot pause: run {run.number} is already {run.state}")
+    if len(run.pauses) >= MAX_PAUSE_COUNT:
+        raise RefusedError(f"run {run.number} has reached the limit of {MAX_PAUSE_COUNT} pauses; use `runctl run next`")
     if not change.must_defer:
         _begin_pause(change, run, change.take_tick())
     elif run.deferred_action is None:

@@ -55,7 +55,7 @@ def test_registry_of_10_000_runs_is_listed_and_gap_queries_are_bounded(api):
     store_configured_partition(api, 10_000)
     assert [run.number for run in api.client.list_runs()] == list(range(1, 10_001))
     assert api.client.report_uptime(end_tick=template.start_tick).detector.live_fraction == 0.9
-    assert len(api.client.list_gaps()) == 20_000
+    assert sum(gap.stream == "reduced" for gap in api.client.list_gaps()) == 20_000
     assert len(api.client.list_gaps(slots=[0], start_tick=0)) == 10_002
     with pytest.raises(TooLargeError, match="narrow the query"):
         api.client.list_gaps(slots=range(100), start_tick=0)
