@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import time
 from itertools import islice
 
 import psutil
@@ -23,6 +24,8 @@ from runctl.transport.peers import PeerPool
 logger = logging.getLogger(__name__)
 
 _MAX_CHANGES_PER_REPORT = 500
+# The controller prefers other archivers while one reports an error.
+_ERROR_LIFETIME_S = 60.0
 _NICE_INCREMENT = 10
 # The lowest best-effort level. In the idle class, a starved sync could hold up the file system's journal.
 _IO_PRIORITY_LEVEL = 7
@@ -38,6 +41,7 @@ class Archiver:
         self._task: WriteTask | CopyTask | None = None
         self._runner: asyncio.Task[None] | None = None
         self._error = ""
+        self._error_expiry_time = 0.0
 
     async def handle_poll(self, _: Connection, poll: PollArchiver) -> ArchiverReport:
         repository = self._repository
@@ -70,6 +74,7 @@ class Archiver:
             # The controller assigns the work again, and reports the error as a condition.
             self._error = f"cannot write {task.name}: {error}"
             logger.warning("%s (%s)", self._error, type(error).__name__)
+        self._error_expiry_time = time.monotonic() + _ERROR_LIFETIME_S
         self._task = self._runner = None
 
     def _build_report(self, poll: PollArchiver) -> ArchiverReport:
@@ -86,7 +91,7 @@ class Archiver:
             changes={name: repository.copies.get(name) for name in names},
             has_more_changes=bool(repository.changed_names),
             running_task=self._task,
-            error=self._error,
+            error=self._error if time.monotonic() < self._error_expiry_time else "",
             directory=str(repository.directory),
             capacity_bytes=capacity_bytes,
             used_bytes=repository.used_bytes,

@@ -30,7 +30,7 @@ class TaskAssigner:
         now = asyncio.get_running_loop().time()
         self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
         idle = [view for view in self._pool.views.values() if view.is_current and not (view.task or view.is_draining)]
-        idle.sort(key=lambda view: (-view.free_bytes, view.member.node.name))
+        idle.sort(key=lambda view: (view.has_failed_recently, -view.free_bytes, view.member.node.name))
         work: list[ArchiveFile | PlannedFile] = [*underreplicated_files, *self.planned_files] if idle else []
         work.sort(key=lambda item: not (item.key if isinstance(item, PlannedFile) else item).dump_numbers)
         for item in work:
@@ -80,6 +80,6 @@ class TaskAssigner:
         if not sources or any(view.task and view.task.name == file.name for view in self._pool.views.values()):
             return None
         racks = {view.member.node.server.rack for view in sources}
-        target = min(targets, key=lambda view: view.member.node.server.rack in racks)
+        target = min(targets, key=lambda view: (view.has_failed_recently, view.member.node.server.rack in racks))
         target.assign_task(CopyTask(file, sources[0].member.node.address))
         return target

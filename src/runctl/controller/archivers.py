@@ -44,6 +44,10 @@ class ArchiverView:
     def free_bytes(self) -> int:
         return self.report.free_bytes if self.report else 0
 
+    @property
+    def has_failed_recently(self) -> bool:
+        return bool(self.report and self.report.error)
+
     def has_intact_copy(self, file: ArchiveFile) -> bool:
         copy = self.copies.get(file.name)
         is_published = copy is not None and copy.state is CopyState.PUBLISHED and copy.file.sha256 == file.sha256

@@ -1,0 +1,112 @@
+"""`verify`, `export` and followers on one shared cluster."""
+
+import itertools
+import json
+import struct
+from datetime import UTC, datetime
+
+import h5py
+import pytest
+
+from runctl.api.schemas.data import DataSelection
+from runctl.model.blocks import SavedFragment
+from runctl.model.ticks import to_seconds, to_ticks
+from tests.support.archive import assert_tiling, read_records, wait_until_saved
+from tests.support.cli import run_cli, run_cli_json
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("small", {"dump.duration_s": 6, "dump.pretrigger_s": 1})
+
+
+@pytest.fixture(scope="module")
+def paused_run(cluster):
+    client = cluster.client
+    wait_until_saved(cluster, client.start_run(is_raw=True).start_tick + to_ticks(1))
+    client.pause_run()
+    client.exclude_slots([3], "noisy")
+    run_cli(cluster, "run", "resume")
+    run_cli(cluster, "include", "3")
+    return client.get_run(run_cli_json(cluster, "run", "stop")["number"])
+
+
+def test_export_tiles_every_slot_and_stream_of_a_run(cluster, paused_run, tmp_path):
+    paths = run_cli_json(cluster, "export", "--run", paused_run.number, "--output", tmp_path / "new" / "out")["files"]
+    logs = read_records(paths)
+    assert set(logs) == set(itertools.product(range(24), ("reduced", "raw")))
+    payload_bytes = 0
+    for (slot, stream), records in logs.items():
+        assert_tiling(records, paused_run.start_tick, paused_run.stop_tick)
+        reasons = {content for _, _, content in records if isinstance(content, str)}
+        assert "excluded" in reasons if slot == 3 else reasons == {"paused"}
+        for start_tick, _, content in records:
+            if isinstance(content, bytes) and content:
+                assert struct.unpack_from("<IIQ", content) == (slot, stream == "raw", start_tick)
+                payload_bytes += len(content)
+    with h5py.File(paths[0]) as file:
+        assert json.loads(file.attrs["run"])["stop_tick"] == str(file.attrs["stop_tick"]) == str(paused_run.stop_tick)
+
+    report = run_cli_json(cluster, "verify", "--run", paused_run.number)
+    assert (report["ok"], report["violations"], report["payload_bytes"]) == (True, [], payload_bytes)
+
+
+def test_export_filters_by_module_slot_and_time(cluster, paused_run, tmp_path):
+    start_tick, end_tick = paused_run.start_tick + to_ticks(0.2), paused_run.start_tick + to_ticks(0.6)
+    end_time = datetime.fromtimestamp(to_seconds(end_tick) - 0.01, UTC).isoformat()
+    arguments = ["export", "--run", paused_run.number, "--output", tmp_path, "--module", "m2", "--slots", "13,20-21"]
+    arguments += ["--from", start_tick + 1, "--to", end_time]
+    logs = read_records(run_cli_json(cluster, *arguments)["files"])
+    assert {slot for slot, _ in logs} == {13, 20, 21}
+    for records in logs.values():
+        assert_tiling(records, start_tick, end_tick)
+    assert "already exists" in run_cli(cluster, *arguments, expected_code=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        ("", "exactly one of --run N and --dump N"),
+        ("--run 999", "run 999"),
+        ("--run {run} --slots 24", "has no slot 24"),
+        ("--run {run} --module m1 --slots 13", "has no slot 13"),
+        ("--run {run} --module m3", "unknown module"),
+        ("--run {run} --to 2001-01-01", "has no tick of run"),
+        ("--run {run} --from yesterday", "yesterday"),
+    ],
+)
+def test_bad_selection_is_refused_and_writes_nothing(cluster, paused_run, tmp_path, arguments, expected):
+    arguments = arguments.format(run=paused_run.number).split()
+    assert expected in run_cli(cluster, "export", "--output", tmp_path / "out", *arguments, expected_code=2).stderr
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_export_of_a_dump_in_progress_says_that_ticks_are_pending(cluster, tmp_path):
+    dump = cluster.client.send_alert(is_drill=True)
+    result = run_cli(cluster, "export", "--dump", dump.number, "--output", tmp_path)
+    assert "still pending" in result.stderr
+    assert all(path.endswith("_pending.hdf5") for path in result.stdout.split())
+    logs = read_records(result.stdout.split())
+    assert len(logs) == 24
+    for records in logs.values():
+        assert_tiling(records, dump.start_tick, dump.stop_tick)
+        assert records[-1][2] == "pending"
+
+
+def test_live_and_stalled_followers_get_every_fragment_across_a_handover(cluster, tmp_path):
+    client = cluster.client
+    run = client.start_run()
+    live_follower, stalled_follower = (client.follow_slot(5, start_tick=run.start_tick) for _ in range(2))
+    stalled_records = [next(stalled_follower)]
+    live_records = list(itertools.islice(live_follower, 50))
+    run_cli(cluster, "move", "5")
+    assert len(run_cli(cluster, "follow", 5, "--count", 30).stdout.splitlines()) == 30
+    run = client.stop_run()
+
+    expected = read_records(client.export_data(DataSelection(run=run.number, slots="5"), tmp_path).files)[5, "reduced"]
+    assert run.lost_ticks == 0
+    for records, follower in ((live_records, live_follower), (stalled_records, stalled_follower)):
+        records += itertools.islice(follower, len(expected) - len(records))
+        assert all(isinstance(record, SavedFragment) for record in records)
+        assert [(record.start_tick, record.end_tick, record.payload) for record in records] == expected
+        assert records[0].epoch < records[-1].epoch
