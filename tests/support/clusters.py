@@ -4,7 +4,9 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
+from runctl.readout.trace import TRACE_DIRECTORY_VARIABLE
 from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.layout import ClusterLayout
 from runctl.sim.profiles import build_profile
 from tests.support.diagnostics import save_logs
 
@@ -18,7 +20,10 @@ def open_cluster_factory(tmp_path_factory):
         def start_cluster(profile="small", overrides=None, **options):
             """`profile` is a name, a Profile or a whole configuration. `options` go to SimulatedCluster.start."""
             config = profile if isinstance(profile, dict) else build_profile(profile, overrides)
-            cluster = stack.enter_context(SimulatedCluster.start(tmp_path_factory.mktemp("cluster"), config, **options))
+            layout = ClusterLayout(tmp_path_factory.mktemp("cluster"))
+            environment = {TRACE_DIRECTORY_VARIABLE: str(layout.logs_directory), **options.pop("environment", {})}
+            cluster = SimulatedCluster.start(layout.directory, config, environment=environment, **options)
+            stack.push(cluster)
             _running_clusters.append(cluster)
             stack.callback(_running_clusters.remove, cluster)
             return cluster

@@ -7,7 +7,7 @@ def save_logs(cluster):
     """Write the end of every process's output to one file beside the cluster's directory, and return its path."""
     paths = [
         *cluster.layout.simulator_directory.glob("*.log"),
-        *sorted(cluster.layout.logs_directory.glob("*")),
+        *sorted(cluster.layout.logs_directory.glob("*.log")),
         *sorted(cluster.layout.servers_directory.glob("*/logs/*.log")),
     ]
     output_path = cluster.directory.with_suffix(".log")
