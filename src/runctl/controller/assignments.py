@@ -1,5 +1,7 @@
 """Tells each readout process its leases and the state of the storage nodes."""
 
+from statistics import median_low
+
 from runctl.controller.context import ActiveContext
 from runctl.controller.membership import Member
 from runctl.etcd.keys import DIRECTIVES
@@ -10,11 +12,20 @@ from runctl.node.signals import Signal
 from runctl.protocol.leases import Assignment, Lease, StorageMap, StorageNode
 from runctl.protocol.storage import Priority
 
+SLOW_DISK_FACTOR = 8
+# A change of sync latency wakes no listener.
+REFRESH_INTERVAL_S = 1.0
+
 
 def build_storage_map(context: ActiveContext) -> StorageMap:
     directives = context.directives
+    members = context.membership.list_members(NodeKind.STORAGE)
+    # Writers leave only a disk that is much slower than the others, because they gain nothing when all are busy.
+    latencies = [member.storage_report.sync_latency_s for member in members if member.storage_report]
+    typical_latency_s = median_low([latency_s for latency_s in latencies if latency_s] or [0.0])
+    slow_latency_s = max(context.timing.flush_interval_s, SLOW_DISK_FACTOR * typical_latency_s)
     nodes = []
-    for member in context.membership.list_members(NodeKind.STORAGE):
+    for member in members:
         node, report = member.node, member.storage_report
         nodes.append(
             StorageNode(
@@ -26,6 +37,7 @@ def build_storage_map(context: ActiveContext) -> StorageMap:
                 min_priority=report.min_priority if report else Priority.RUN,
                 is_draining=node.server.name in directives.draining_servers,
                 is_declared_lost=node.name in directives.lost_nodes,
+                is_slow=report is not None and report.sync_latency_s > slow_latency_s,
             )
         )
     return StorageMap(nodes, context.spec.replica_count)
@@ -45,7 +57,7 @@ class AssignmentPublisher:
 
     async def run(self) -> None:
         while True:
-            await self._changed.wait()
+            await self._changed.wait(REFRESH_INTERVAL_S)
             storage_map = build_storage_map(self._context)
             if storage_map != self._storage_map:
                 self._storage_map = storage_map

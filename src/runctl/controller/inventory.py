@@ -29,6 +29,7 @@ INVENTORY_TIMEOUT_S = 2.0
 MAX_INVENTORY_SEGMENT_COUNT = 1000
 # The segments assessed in one iteration of the event loop.
 SLICE_SIZE = 32
+SLICE_INTERVAL_S = 0.005
 
 
 @dataclass
@@ -44,6 +45,7 @@ class InventoryTracker:
         self._nodes: dict[str, StorageNode] | None = None
         self._separates_rows = True
         self._unchecked_ids: set[SegmentId] = set()
+        self._refreshing_ids: set[SegmentId] = set()
         self.sealed_segments: dict[SegmentId, Segment] = {}
         self._sealed_ids_by_node: defaultdict[str, set[SegmentId]] = defaultdict(set)
         # The segments that needed attention at the latest `refresh_replications`.
@@ -96,6 +98,22 @@ class InventoryTracker:
             bool(self._list_required_ranges(self.sealed_segments[key])) for key in self._sealed_ids_by_node[node]
         )
 
+    def list_unverified_copies(self) -> list[tuple[SegmentId, str]]:
+        """Return the copies on failed or restarted nodes that no refresh has assessed yet, so health need not wait."""
+        nodes = self.nodes
+
+        def is_verified(segment_id: SegmentId, replica: Replica) -> bool:
+            boot_id = nodes[replica.node].boot_id if replica.node in nodes else None
+            return boot_id == replica.boot_id or bool(boot_id and self._get_held_ranges(replica.node, segment_id))
+
+        return [
+            (segment_id, replica.node)
+            for segment_id in self._unchecked_ids | self._refreshing_ids
+            if segment_id in self.sealed_segments
+            for replica in self.sealed_segments[segment_id].replicas
+            if not is_verified(segment_id, replica)
+        ]
+
     async def refresh_replications(self) -> None:
         damaged = {
             (member.node.name, segment_id)
@@ -104,7 +122,7 @@ class InventoryTracker:
             for segment_id in member.storage_report.damaged_segments
         }
         segment_ids = sorted({*self._unchecked_ids, *self.unsettled, *(segment_id for _, segment_id in damaged)})
-        self._unchecked_ids = set()
+        self._refreshing_ids, self._unchecked_ids = self._unchecked_ids, set()
         queries = [
             (copy.replica.node, segment_id)
             for segment_id, replication in (await self._assess_segments(segment_ids)).items()
@@ -122,6 +140,7 @@ class InventoryTracker:
         self.unsettled = {
             key: replication for key, replication in replications.items() if self._needs_work(replication)
         }
+        self._refreshing_ids = set()
         for segment_id in replications.keys() - self.unsettled.keys() - self.sealed_segments.keys():
             self._forget_segment(segment_id)
 
@@ -160,7 +179,7 @@ class InventoryTracker:
         replications = {}
         for index, segment_id in enumerate(segment_ids):
             if index % SLICE_SIZE == 0:
-                await asyncio.sleep(0)
+                await asyncio.sleep(SLICE_INTERVAL_S)
             if replication := self.assess_segment(segment_id):
                 replications[segment_id] = replication
         return replications

@@ -59,6 +59,7 @@ class RepairReconciler:
                 group.create_task(self._run_worker())
             while True:
                 await asyncio.sleep(SCAN_INTERVAL_S)
+                await self._pacer.wait_until_quiet()
                 await self._scan_segments()
 
     async def _scan_segments(self) -> None:

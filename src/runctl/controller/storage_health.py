@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from runctl.controller.assignments import build_storage_map
 from runctl.controller.context import ActiveContext
 from runctl.controller.inventory import InventoryTracker
@@ -9,6 +11,7 @@ from runctl.controller.membership import Member
 from runctl.controller.replication import Replication, count_writable_domains
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind
+from runctl.model.segments import SegmentId
 from runctl.protocol.maintenance import DiskState, DiskStatus, DiskStatusList
 from runctl.protocol.membership import StorageReport
 from runctl.protocol.storage import Priority
@@ -49,7 +52,7 @@ def classify_disk(context: ActiveContext, member: Member) -> DiskState:
         or available_bytes < FILLING_FREE_FRACTION * report.capacity_bytes
     ):
         return DiskState.FILLING
-    return DiskState.SLOW if report.sync_latency_s > context.timing.append_timeout_s / 2 else DiskState.READY
+    return DiskState.SLOW if report.sync_latency_s > context.timing.flush_interval_s else DiskState.READY
 
 
 def describe_disk(context: ActiveContext, member: Member) -> DiskStatus:
@@ -105,21 +108,39 @@ def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
 
 
 def list_copy_conditions(context: ActiveContext, tracker: InventoryTracker) -> Iterator[Condition]:
-    def build_condition(key: str, replications: list[Replication], description: str, remedy: str) -> Condition:
-        slots = tuple(sorted({item.segment.id.slot for item in replications}))
-        nodes = {copy.replica.node for item in replications for copy in item.copies if copy not in item.intact_copies}
-        servers = format_names(sorted(node.removeprefix(f"{NodeKind.STORAGE}-") for node in nodes))
-        modules = {spec.module for slot in slots if (spec := context.spec.slots_by_id.get(slot))}
-        cause = f"{len(replications)} segments of slots {format_slots(slots)} {description}"
-        cause += f": the copies on servers {servers} are unreachable, incomplete or damaged" if nodes else ""
-        return Condition(
-            key=key, health=Health.AT_RISK, cause=cause, remedy=remedy, modules=tuple(sorted(modules)), slots=slots
+    if unavailable := [item for item in tracker.unsettled.values() if item.unavailable]:
+        condition = Condition(
+            key="storage_unreadable",
+            health=Health.AT_RISK,
+            cause="have ticks with no readable copy",
+            remedy="restore those servers; if their data is gone for good, `runctl declare-lost` them",
         )
+        yield _name_segments(context, condition, unavailable, [])
+    incomplete = [item for item in tracker.unsettled.values() if item.is_copy_missing and not item.unavailable]
+    unverified = tracker.list_unverified_copies()
+    if incomplete or unverified:
+        condition = Condition(
+            key="storage_copy_missing",
+            health=Health.AT_RISK,
+            cause="lack a copy",
+            remedy="none while the count falls: repair is automatic if another rack has storage space",
+        )
+        yield _name_segments(context, condition, incomplete, unverified)
 
-    replications = tracker.unsettled.values()
-    if unavailable := [item for item in replications if item.unavailable]:
-        remedy = "restore those servers; if their data is gone for good, `runctl declare-lost` them"
-        yield build_condition("storage_unreadable", unavailable, "have ticks with no readable copy", remedy)
-    if incomplete := [item for item in replications if item.is_copy_missing and not item.unavailable]:
-        remedy = "none while the count falls: repair is automatic if another rack has storage space"
-        yield build_condition("storage_copy_missing", incomplete, "lack a copy", remedy)
+
+def _name_segments(
+    context: ActiveContext,
+    condition: Condition,
+    replications: list[Replication],
+    unverified: list[tuple[SegmentId, str]],
+) -> Condition:
+    """Return `condition` with the affected segments, slots and servers added."""
+    segment_ids = {item.segment.id for item in replications} | {segment_id for segment_id, _ in unverified}
+    nodes = {copy.replica.node for item in replications for copy in item.copies if copy not in item.intact_copies}
+    nodes |= {node for _, node in unverified}
+    slots = tuple(sorted({segment_id.slot for segment_id in segment_ids}))
+    modules = {spec.module for slot in slots if (spec := context.spec.slots_by_id.get(slot))}
+    cause = f"{len(segment_ids)} segments of slots {format_slots(slots)} {condition.cause}"
+    if servers := sorted(node.removeprefix(f"{NodeKind.STORAGE}-") for node in nodes):
+        cause += f": the copies on servers {format_names(servers)} are unreachable, incomplete or damaged"
+    return replace(condition, cause=cause, modules=tuple(sorted(modules)), slots=slots)

@@ -11,7 +11,7 @@ from runctl.protocol.leases import StorageMap, StorageNode
 from runctl.protocol.storage import Priority
 
 # Each cost exceeds the sum of the lower ones over any realistic replica_count.
-DRAINING_COST = 1
+DRAINING_OR_SLOW_COST = 1
 SHARED_ROW_COST = 10
 SPACE_COSTS = {Priority.RUN: 0, Priority.DUMP: 100, Priority.ESSENTIAL: 1000}
 SUSPECTED_COST = 10_000
@@ -87,7 +87,7 @@ class ReplicaSelector:
             SUSPECTED_COST * (node.name in self._suspicion_times)
             + SPACE_COSTS[node.min_priority]
             + SHARED_ROW_COST * (node.row is not None and node.row in [other.row for other in others])
-            + DRAINING_COST * node.is_draining
+            + DRAINING_OR_SLOW_COST * (node.is_draining or node.is_slow)
         )
 
     def _compute_cost(self, replicas: tuple[Replica, ...]) -> int:

@@ -39,6 +39,7 @@ class StorageNode(Struct, frozen=True, array_like=True, gc=False):
     min_priority: Priority = Priority.RUN
     is_draining: bool = False
     is_declared_lost: bool = False
+    is_slow: bool = False
 
 
 class StorageMap(Message):

@@ -21,6 +21,7 @@ ResultT = TypeVar("ResultT")
 MAX_COMMIT_BYTES = 32 * 2**20
 MAX_QUEUED_BYTES = 512 * 2**20
 OVERLOADED = "overloaded"
+STUCK_COMMIT_S = 1.0
 LATENCY_WINDOW_S = 30.0
 LATENCY_SAMPLE_COUNT = 5
 
@@ -65,11 +66,11 @@ class GroupCommitter:
         self.is_disk_failed = True
 
     def get_sync_latency(self) -> float:
-        """Return the median duration of the latest commits, or the age of the one in progress if that is longer."""
+        """Return the median duration of the latest commits, or the age of the one in progress if it is stuck."""
         now = self._loop.time()
         durations = [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
         pending_s = 0.0 if self._write_start_time is None else now - self._write_start_time
-        return max(median_low(durations or [0.0]), pending_s)
+        return pending_s if pending_s > STUCK_COMMIT_S else median_low(durations or [0.0])
 
     async def run(self) -> None:
         while True:

@@ -136,9 +136,10 @@ class LogFiles:
         self._next_file_number += 1
         self._active_since = asyncio.get_running_loop().time()
         if self.space.is_exhausted and self._reserve_names:
-            reserve_name, name = self._reserve_names.pop(), build_file_name(file.file_number)
-            self.space.reserve_file_count -= 1
+            reserve_name, name = self._reserve_names[-1], build_file_name(file.file_number)
             await self.disk.rename_file(reserve_name, name)
+            self._reserve_names.remove(reserve_name)
+            self.space.reserve_file_count -= 1
             self._sizes[name] = self._sizes.pop(reserve_name)
         return file
 

@@ -1,0 +1,142 @@
+"""Scripted scenarios for the storage reconcilers, on the real daemons in virtual time."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from runctl.etcd.keys import DIRECTIVES, LOSSES, SEGMENTS, SLOTS, TRIMS, build_segment_key
+from runctl.etcd.store import Transaction
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import Stream
+from runctl.protocol.queries import GetHealth, MoveSlots
+from tests.simulation import scenario
+from tests.simulation.commands import Operator, update_directives
+
+
+def list_nodes(segment):
+    return [replica.node for replica in segment.replicas]
+
+
+def read_segment(world, segment):
+    return world.read_table(SEGMENTS).get(build_segment_key(segment))
+
+
+def read_open_segment(world):
+    return world.read_table(SLOTS)[SLOTS.build_key(0)].chains[Stream.RAW].open_segment
+
+
+def list_held_ranges(world, node, segment):
+    return world.daemons[node].service.log.index.list_readable_ranges(segment.id)
+
+
+async def get_storage_conditions(operator):
+    conditions = (await operator.controller.call(GetHealth())).conditions
+    return {condition.key for condition in conditions if condition.key.startswith("storage_")}
+
+
+async def lose_sealed_segment(world, operator, segment):
+    """With one replica wiped and the other down, only a declaration turns the segment into a gap."""
+    wiped_node, down_node = list_nodes(segment)
+    for node in (wiped_node, down_node):
+        world.kill_node(node)
+    world.disks[wiped_node].restore_snapshot({})
+    world.start_node(wiped_node)
+    await asyncio.sleep(15)
+    assert "storage_unreadable" in await get_storage_conditions(operator)
+    assert down_node in list_nodes(read_segment(world, segment))
+    assert not world.read_table(LOSSES)
+
+    update_directives(world, lost_nodes=(down_node,))
+    await asyncio.sleep(5)
+    loss = world.read_table(LOSSES)[LOSSES.build_key(0, Stream.RAW, segment.start_tick)]
+    assert loss == Gap(segment.start_tick, max(loss.end_tick, segment.end_tick), GapReason.STORAGE_LOST)
+    assert not await get_storage_conditions(operator)
+
+    world.start_node(down_node)
+    await asyncio.sleep(3)
+    assert world.read_table(DIRECTIVES)[DIRECTIVES.prefix].lost_nodes == ()
+
+
+async def recover_from_replaced_replica(world, operator, segment):
+    replaced_node = list_nodes(segment)[0]
+    world.kill_node(replaced_node)
+    await asyncio.sleep(3)
+    assert await get_storage_conditions(operator) == {"storage_copy_missing"}
+    assert read_segment(world, segment) == segment
+    await asyncio.sleep(7)
+    listed_nodes = list_nodes(read_segment(world, segment))
+    assert replaced_node not in listed_nodes
+
+    world.start_node(replaced_node)
+    for node in listed_nodes:
+        world.kill_node(node)
+    await asyncio.sleep(10)
+    repaired_nodes = list_nodes(read_segment(world, segment))
+    assert len(repaired_nodes) == world.spec.replica_count and set(repaired_nodes).isdisjoint(listed_nodes)
+
+
+async def keep_unlisted_segment_until_trimmed(world, operator, segment):
+    key = build_segment_key(segment)
+    world.store.apply_transaction(Transaction({}, deletes=[key]))
+    await asyncio.sleep(10)
+    assert all(list_held_ranges(world, node, segment)[0][0] == segment.start_tick for node in list_nodes(segment))
+
+    puts = {key: SEGMENTS.encode(segment), TRIMS.build_key(0, Stream.RAW): TRIMS.encode(segment.end_tick)}
+    # A node that is down during the trim gets it later.
+    late_node = list_nodes(segment)[0]
+    world.kill_node(late_node)
+    world.store.apply_transaction(Transaction({}, puts))
+    await asyncio.sleep(3)
+    world.start_node(late_node)
+    await asyncio.sleep(3)
+    assert read_segment(world, segment) is None
+    for node in list_nodes(segment):
+        assert all(start_tick >= segment.end_tick for start_tick, _ in list_held_ranges(world, node, segment))
+
+
+async def replace_failed_disk(world, operator, segment):
+    failed_node = list_nodes(read_open_segment(world))[0]
+    world.disks[failed_node].is_sync_failing = True
+    await asyncio.sleep(8)
+    assert await get_storage_conditions(operator) == {"storage_failed"}
+    for listed in [read_open_segment(world), *world.read_table(SEGMENTS).values()]:
+        assert failed_node not in list_nodes(listed)
+
+
+async def avoid_slow_disk(world, operator, segment):
+    """The disk is slow, but within the append timeout."""
+    slow_node = list_nodes(read_open_segment(world))[0]
+    world.disks[slow_node].get_latency = lambda: 0.06
+    await asyncio.sleep(5)
+    assert await get_storage_conditions(operator) == {"storage_slow"}
+    assert slow_node not in list_nodes(read_open_segment(world))
+
+
+@pytest.mark.parametrize(
+    "play_script",
+    [
+        lose_sealed_segment,
+        recover_from_replaced_replica,
+        keep_unlisted_segment_until_trimmed,
+        replace_failed_disk,
+        avoid_slow_disk,
+    ],
+)
+def test_storage_scenario(play_script):
+    async def play_scenario(world, *_):
+        assert world.spec.replica_count == 2
+        operator = Operator(world)
+        await world.boot()
+        await scenario.wait_until_capturing(world, operator)
+        await operator.start_run()
+        await asyncio.sleep(2)
+        await operator.controller.call(MoveSlots([0], None, "operator"))
+        await asyncio.sleep(1)
+        [segment] = [segment for segment in world.read_table(SEGMENTS).values() if segment.id.slot == 0]
+        await play_script(world, operator, segment)
+
+    result = scenario.run_seed(
+        1, is_tolerated=True, mutate=patch.object(scenario, "play_scenario", play_scenario).start
+    )
+    assert not result.failure, result.failure
