@@ -8,7 +8,7 @@ from runctl.config.schema import MAX_PORT, ConfigFile, RackSection, ServerSectio
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
 from runctl.model.names import MAX_SLOT_COUNT, describe_unknown_name, parse_slots
-from runctl.model.spec import ETCD_PEER_PORT_OFFSET, ClusterSpec, iterate_server_nodes
+from runctl.model.spec import ETCD_PEER_PORT_OFFSET, ETCD_SUPERVISOR_PORT_OFFSET, ClusterSpec, iterate_server_nodes
 from runctl.model.ticks import to_seconds
 from runctl.model.timing import derive_timing
 
@@ -105,7 +105,8 @@ def _check_ports(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterato
     for server in spec.servers:
         addresses = [node.address for node in iterate_server_nodes(server)]
         if NodeKind.ETCD in server.roles:
-            addresses.append(Address(server.host, server.base_port + ETCD_PEER_PORT_OFFSET))
+            offsets = (ETCD_PEER_PORT_OFFSET, ETCD_SUPERVISOR_PORT_OFFSET)
+            addresses += (Address(server.host, server.base_port + offset) for offset in offsets)
         path = (*server_paths[server.name], "base_port")
         if max(addresses).port > MAX_PORT:
             yield Problem(path, f"server {server.name!r} needs port {max(addresses).port}, above {MAX_PORT}")
