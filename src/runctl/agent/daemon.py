@@ -1,0 +1,212 @@
+"""The agent: it connects a server's supervisor to the controllers, and needs none of them to start the server."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import signal
+
+from runctl import __version__
+from runctl.agent.alerts import AlertRelay
+from runctl.agent.cache import AgentCache
+from runctl.agent.environment import build_environment
+from runctl.agent.fork_server import ForkServer
+from runctl.agent.launcher import AgentSettings
+from runctl.agent.monitor_protocol import Launch, ProcessIdentity, list_socket_addresses
+from runctl.agent.output import get_output_path, read_output
+from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
+from runctl.agent.supervised_process import SupervisionContext
+from runctl.agent.supervisor import Supervisor, discover_processes
+from runctl.etcd.addresses import get_supervisor_address
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import iterate_server_nodes
+from runctl.node.context import NodeContext
+from runctl.node.link import ControllerLink
+from runctl.node.signals import Signal
+from runctl.protocol.membership import NodeExit, ScheduleUpdate
+from runctl.protocol.processes import (
+    GetSpec,
+    OutputPage,
+    ProcessReport,
+    ReadOutput,
+    ReplicaAssignment,
+    RestartAgent,
+    RestartProcess,
+    RunStateUpdate,
+    SpecVersion,
+)
+from runctl.protocol.store_members import GetMemberReport, MemberState
+from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError, TransportError
+
+logger = logging.getLogger(__name__)
+
+CALL_TIMEOUT_S = 5.0
+RETRY_INTERVAL_S = 0.5
+CACHE_WRITE_DELAY_RANGE_S = (0.25, 1.0)
+
+
+class Agent:
+    def __init__(self, context: NodeContext, settings: AgentSettings, cache: AgentCache, fork_server: ForkServer):
+        self._context = context
+        self._settings = settings
+        self._cache = cache
+        self._fork_server = fork_server
+        self._daemons = self._list_declared_daemons()
+        self._replicas: list[ProcessIdentity] = []
+        self._spec_version: SpecVersion | None = None
+        self._sent_report: ProcessReport | None = None
+        self._spec_changed = Signal()
+        self._status_changed = Signal()
+        self._exit_requested = asyncio.Event()
+        self._is_restart = True
+        router = Router()
+        router.add(SpecVersion, self._accept_spec_version)
+        router.add(ReplicaAssignment, self._accept_assignment)
+        router.add(RunStateUpdate, lambda _, update: self._supervisor.follow_run_states(update.states))
+        router.add(ScheduleUpdate, lambda *_: cache.set_marks(self._link.marks))
+        router.add(RestartAgent, lambda *_: self._exit_requested.set())
+        router.add(RestartProcess, self._restart_process)
+        self._link = ControllerLink(context, router)
+        self._link.marks = cache.record.marks
+        self._link.on_leadership = self._accept_leadership
+        self._relay = AlertRelay(context, self._link, lambda: cache.spec)
+
+    async def run(self) -> bool:
+        """Return True if the agent must be restarted, in which case its processes are still running."""
+        context = self._context
+        adopted = await discover_processes(list_socket_addresses(self._settings.server_directory))
+        await self._check_startup(is_restart=bool(adopted))
+        # Adopted replicas run until a controller says otherwise. Others wait for one, because they may have moved.
+        self._replicas = [identity for identity in adopted if identity.replica]
+        self._daemons += [identity for identity in adopted if not identity.replica and identity not in self._daemons]
+        router = Router()
+        router.add(ReadOutput, self._read_output)
+        self._relay.add_handlers(router)
+        self._handle_signals()
+        supervision = SupervisionContext(
+            settings=self._settings,
+            host=context.node.server.host,
+            fork_server=self._fork_server,
+            prepare_launch=self._prepare_launch,
+            report_exit=lambda name, pid: self._link.broadcast(NodeExit(name, pid)),
+            report_change=self._status_changed.notify,
+        )
+        with contextlib.closing(await context.network.listen(context.node.address, router)):
+            async with asyncio.TaskGroup() as group:
+                self._supervisor = Supervisor(supervision, group, adopted)
+                write_cache = self._cache.run(random.uniform(*CACHE_WRITE_DELAY_RANGE_S))
+                loops = [self._follow_spec(), self._link.run(), self._relay.run(), self._send_reports(), write_cache]
+                tasks = [group.create_task(loop) for loop in loops]
+                await self._exit_requested.wait()
+                if not (is_restart := self._is_restart):
+                    await self._supervisor.stop_processes()
+                for task in (*tasks, *self._supervisor.tasks):
+                    task.cancel()
+        await self._cache.save_record()
+        return is_restart
+
+    async def _check_startup(self, is_restart: bool) -> None:
+        """An agent that has processes to supervise must not give up because of one daemon's port."""
+        node = self._context.node
+        if conflicts := find_port_conflicts([node] if is_restart else iterate_server_nodes(node.server)):
+            raise StartupError(f"{'; '.join(conflicts)}; free the port, or change the server's host or base_port")
+        if not is_restart and not self._cache.record.marks.term:
+            await check_cluster_identity(self._context)
+
+    def _handle_signals(self) -> None:
+        def request_shutdown() -> None:
+            self._is_restart = False
+            self._exit_requested.set()
+
+        def handle_fork_server_exit() -> None:
+            loop.remove_reader(self._fork_server.fileno())
+            logger.error("restarting the agent, because its fork server has exited")
+            self._exit_requested.set()
+
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, request_shutdown)
+        loop.add_signal_handler(signal.SIGINT, request_shutdown)
+        loop.add_signal_handler(signal.SIGHUP, self._exit_requested.set)
+        loop.add_reader(self._fork_server.fileno(), handle_fork_server_exit)
+
+    def _prepare_launch(self, identity: ProcessIdentity) -> Launch:
+        if identity.replica:
+            host = self._context.node.server.host
+            environment = build_environment(self._settings, self._cache.spec, host, identity.replica)
+            return Launch(identity=identity, environment=environment)
+        if identity.kind is NodeKind.READOUT:
+            self._relay.notify()
+        record = self._cache.record
+        return Launch(identity=identity, packed_spec=record.packed_spec, spec_generation=record.generation)
+
+    def _accept_leadership(self) -> None:
+        self._cache.set_marks(self._link.marks)
+        self._sent_report = None
+        self._status_changed.notify()
+
+    def _accept_spec_version(self, _: Connection, version: SpecVersion) -> None:
+        self._spec_version = version
+        self._spec_changed.notify()
+
+    def _accept_assignment(self, _: Connection, assignment: ReplicaAssignment) -> None:
+        self._replicas = [ProcessIdentity(replica.name, NodeKind.DECLARED, replica) for replica in assignment.replicas]
+        self._supervisor.declare_processes(self._daemons + self._replicas)
+
+    def _restart_process(self, _: Connection, request: RestartProcess) -> None:
+        if process := self._supervisor.processes.get(request.name):
+            process.restart(request.pid)
+
+    async def _read_output(self, _: Connection, request: ReadOutput) -> OutputPage:
+        if "/" in request.name:
+            raise RefusedError(f"name={request.name!r} is not a process name", "bad_input")
+        path = get_output_path(self._settings.server_directory, request.name)
+        return await asyncio.to_thread(read_output, path, request.cursor, request.line_count)
+
+    async def _send_reports(self) -> None:
+        while True:
+            await self._status_changed.wait()
+            statuses = [process.get_status() for process in self._supervisor.processes.values()]
+            if (report := ProcessReport(statuses, __version__)) != self._sent_report:
+                self._sent_report = report
+                self._link.send(report)
+
+    async def _follow_spec(self) -> None:
+        while True:
+            is_current = await self._fetch_spec()
+            daemons = self._list_declared_daemons()
+            for daemon in self._daemons:
+                # A member that stopped before etcd has removed it would count against the quorum.
+                if daemon.kind is NodeKind.ETCD and daemon not in daemons and await self._is_etcd_member():
+                    daemons.append(daemon)
+                    is_current = False
+            self._daemons = daemons
+            self._supervisor.declare_processes(self._daemons + self._replicas)
+            await self._spec_changed.wait(None if is_current else RETRY_INTERVAL_S)
+
+    async def _fetch_spec(self) -> bool:
+        """Return False if the controller has a spec that could not be fetched."""
+        if self._spec_version is None:
+            return True
+        if self._spec_version.digest == self._cache.digest:
+            self._cache.set_generation(self._spec_version.generation)
+            return True
+        try:
+            self._cache.set_spec((await self._link.call(GetSpec(), CALL_TIMEOUT_S)).data)
+        except TransportError as error:
+            logger.warning("cannot fetch generation=%d of the spec: %s", self._spec_version.generation, error)
+            return False
+        return True
+
+    def _list_declared_daemons(self) -> list[ProcessIdentity]:
+        server = self._cache.spec.servers_by_name.get(self._settings.server_name)
+        nodes = iterate_server_nodes(server) if server else ()
+        return [ProcessIdentity(node.name, node.kind) for node in nodes if node.kind is not NodeKind.AGENT]
+
+    async def _is_etcd_member(self) -> bool:
+        try:
+            address = get_supervisor_address(self._context.node.server)
+            with contextlib.closing(await self._context.network.connect(address)) as connection:
+                return (await connection.call(GetMemberReport(), CALL_TIMEOUT_S)).state is not MemberState.WAITING
+        except TransportError:
+            return False

@@ -1,0 +1,69 @@
+"""Turns a monitor's child into a built-in daemon or a declared process."""
+
+import os
+import shutil
+import signal
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from runctl.agent.monitor_protocol import Launch
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec
+from runctl.node.main import run_node, set_process_title
+from runctl.node.spec_codec import unpack_spec
+
+CONTROL_FD = 3
+FORKABLE_MODULE_PREFIX = "runctl.sdk."
+
+
+@dataclass(frozen=True)
+class AgentSettings:
+    server_name: str
+    # The spec that the agent was started with, which the cached or the applied one may have superseded.
+    bootstrap_spec: ClusterSpec
+    server_directory: Path
+    credentials_directory: Path
+
+    def get_working_directory(self, replica_name: str) -> Path:
+        return self.server_directory / "processes" / replica_name
+
+
+def run_process(settings: AgentSettings, launch: Launch) -> None:
+    if replica := launch.identity.replica:
+        working_directory = settings.get_working_directory(replica.name)
+        working_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        os.chdir(working_directory)
+        os.environ.update(launch.environment)
+        _run_command(replica.name, replica.process.command)
+        return
+    spec = unpack_spec(launch.packed_spec) if launch.packed_spec else settings.bootstrap_spec
+    if spec.generation != launch.spec_generation:
+        spec = replace(spec, generation=launch.spec_generation)
+    run_node(spec.nodes_by_name[launch.identity.name], spec, settings.server_directory, settings.credentials_directory)
+
+
+def _run_command(replica_name: str, command: tuple[str, ...]) -> None:
+    match command:
+        case (interpreter, "-m", module_name, *arguments) if _is_preloaded(interpreter, module_name):
+            set_process_title(NodeKind.DECLARED, replica_name)
+            sys.argv = [module_name, *arguments]
+            sys.modules[module_name].main()
+            return
+    # Python ignores these signals, and an ignored signal stays ignored across exec.
+    for signal_number in (signal.SIGPIPE, signal.SIGXFSZ):
+        signal.signal(signal_number, signal.SIG_DFL)
+    try:
+        os.execvp(command[0], command)
+    except OSError as error:
+        raise SystemExit(f"cannot execute {command[0]!r}: {error.strerror}") from error
+
+
+def _is_preloaded(interpreter: str, module_name: str) -> bool:
+    """An SDK program that this interpreter has already imported needs no new interpreter."""
+    if not module_name.startswith(FORKABLE_MODULE_PREFIX) or not hasattr(sys.modules.get(module_name), "main"):
+        return False
+    path = shutil.which(interpreter)
+    return path is not None and os.path.samefile(path, sys.executable)

@@ -1,0 +1,67 @@
+"""The agent's entry point, for `runctl agent` and for simulated servers."""
+
+import contextlib
+import importlib
+import logging
+import socket
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+
+import uvloop
+
+from runctl.agent.cache import AgentCache
+from runctl.agent.daemon import Agent
+from runctl.agent.fork_server import ForkServer
+from runctl.agent.launcher import AgentSettings
+from runctl.agent.monitor_protocol import build_socket_address
+from runctl.agent.output import BACKUP_COUNT, MAX_FILE_BYTES, get_output_path
+from runctl.agent.startup import StartupError
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
+from runctl.node.main import DAEMON_MODULES, LOG_FORMAT, build_context, set_process_title
+
+# The other kinds run on few servers and have heavy imports, which each loads after the fork.
+PRELOADED_KINDS = (NodeKind.READOUT, NodeKind.STORAGE)
+# The standard library imports these on first use.
+LAZY_MODULES = ("concurrent.futures.thread", "encodings.idna")
+
+
+def preload_modules() -> None:
+    for module_name in (*LAZY_MODULES, *(DAEMON_MODULES[kind] for kind in PRELOADED_KINDS)):
+        importlib.import_module(module_name)
+
+
+def run_agent(server_name: str, spec: ClusterSpec, server_directory: Path, credentials_directory: Path) -> bool:
+    """Run the agent in this process, which must have no other thread, or raise StartupError.
+
+    Return False after SIGTERM or SIGINT, which stop the server's processes. Return True if the agent must be
+    restarted, as after SIGHUP; its processes then keep running.
+    """
+    if server_name not in spec.servers_by_name:
+        raise StartupError(f"the configuration of cluster {spec.name!r} has no server {server_name!r}")
+    node = next(iterate_server_nodes(spec.servers_by_name[server_name]))
+    settings = AgentSettings(server_name, spec, server_directory.resolve(), credentials_directory.absolute())
+    preload_modules()
+    with contextlib.closing(ForkServer(settings)) as fork_server, socket.socket(socket.AF_UNIX) as directory_lock:
+        set_process_title(node.kind, node.name)
+        try:
+            directory_lock.bind(build_socket_address(settings.server_directory, ""))
+        except OSError as error:
+            raise StartupError(f"another agent is already using {server_directory}") from error
+        _configure_logging(get_output_path(settings.server_directory, node.name))
+        return uvloop.run(_run_daemon(node, settings, fork_server))
+
+
+async def _run_daemon(bootstrap_node: NodeSpec, settings: AgentSettings, fork_server: ForkServer) -> bool:
+    cache = AgentCache(settings)
+    node = cache.spec.nodes_by_name.get(bootstrap_node.name, bootstrap_node)
+    context = build_context(node, cache.spec, settings.server_directory, settings.credentials_directory)
+    return await Agent(context, settings, cache, fork_server).run()
+
+
+def _configure_logging(path: Path) -> None:
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    file_handler = RotatingFileHandler(path, maxBytes=MAX_FILE_BYTES, backupCount=BACKUP_COUNT, delay=True)
+    logging.basicConfig(
+        level=logging.INFO, format=LOG_FORMAT, handlers=[logging.StreamHandler(), file_handler], force=True
+    )

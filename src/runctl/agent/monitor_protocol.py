@@ -1,0 +1,103 @@
+"""What an agent and a monitor exchange: JSON lines over an abstract Unix socket.
+
+Invariant: a server runs at most one copy of a process. The socket's address is derived from the process's name, only
+one socket can be bound to it, and the kernel frees it when the monitor exits, which is after the whole process tree.
+No PID is stored anywhere, so a reused PID cannot be mistaken for a supervised process.
+
+A monitor outlives software upgrades of its agent, so new fields need defaults.
+"""
+
+import hashlib
+import os
+import socket
+import struct
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from runctl.model.control import ProcessTarget
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import DesiredRunState, ReplicaRecord
+
+PEER_CREDENTIALS = struct.Struct("iII")
+DAEMON_TERMINATION_TIMEOUT_S = 5.0
+
+
+class ProcessIdentity(Struct, frozen=True):
+    name: str
+    kind: NodeKind
+    # None for a built-in daemon.
+    replica: ReplicaRecord | None = None
+
+    @property
+    def termination_timeout_s(self) -> float:
+        return self.replica.process.termination_timeout_s if self.replica else DAEMON_TERMINATION_TIMEOUT_S
+
+
+class Launch(Struct, tag=True, kw_only=True):
+    identity: ProcessIdentity
+    restart_count: int = 0
+    last_error: str = ""
+    # For a built-in daemon. None stands for the spec that the fork server holds.
+    packed_spec: bytes | None = None
+    spec_generation: int = 0
+    # For a declared process.
+    environment: dict[str, str] = {}
+
+
+class Terminate(Struct, tag=True):
+    # Empty unless the process is ended for a fault of its own.
+    failure: str = ""
+
+
+class FollowRunState(Struct, tag=True):
+    desired: DesiredRunState
+
+
+class MonitorStatus(Struct, kw_only=True):
+    """All that a restarted agent needs to adopt the process."""
+
+    identity: ProcessIdentity
+    pid: int
+    restart_count: int
+    last_error: str
+    is_terminating: bool = False
+    has_exited: bool = False
+    has_failed: bool = False
+    run_state: ProcessTarget | None = None
+    desired: DesiredRunState | None = None
+
+
+MonitorCommand = Launch | Terminate | FollowRunState
+COMMAND_DECODER: msgspec.json.Decoder[MonitorCommand] = msgspec.json.Decoder(MonitorCommand)
+STATUS_DECODER = msgspec.json.Decoder(MonitorStatus)
+
+
+def encode_line(value: object) -> bytes:
+    return msgspec.json.encode(value) + b"\n"
+
+
+def build_socket_address(server_directory: Path, process_name: str) -> str:
+    return _build_address_prefix(server_directory) + _hash_text(process_name)
+
+
+def list_socket_addresses(server_directory: Path) -> set[str]:
+    """Return the bound addresses that belong to `server_directory`."""
+    prefix = _build_address_prefix(server_directory).replace("\0", "@").encode()
+    words = Path("/proc/net/unix").read_bytes().split()
+    return {"\0" + os.fsdecode(word[1:]) for word in words if word.startswith(prefix)}
+
+
+def is_peer_trusted(connection: socket.socket) -> bool:
+    """An abstract socket has no file permissions, so each side checks that the other runs as the same user."""
+    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, PEER_CREDENTIALS.size)
+    return bool(PEER_CREDENTIALS.unpack(credentials)[1] == os.geteuid())
+
+
+def _build_address_prefix(server_directory: Path) -> str:
+    return f"\0runctl/{_hash_text(str(server_directory))}/"
+
+
+def _hash_text(text: str) -> str:
+    return hashlib.sha256(os.fsencode(text)).hexdigest()[:24]

@@ -1,0 +1,48 @@
+"""The checks that make a misconfigured agent fail at once."""
+
+import asyncio
+import os
+import socket
+from collections.abc import Iterable
+
+from runctl.etcd.addresses import get_supervisor_address
+from runctl.model.identifiers import Address, NodeKind
+from runctl.model.spec import ETCD_PEER_PORT_OFFSET, NodeSpec
+from runctl.node.context import NodeContext
+from runctl.transport.connection import Connection
+from runctl.transport.errors import AuthenticationError
+
+
+class StartupError(Exception):
+    """The agent cannot run as configured. It has started no process."""
+
+
+def list_node_addresses(node: NodeSpec) -> list[Address]:
+    if node.kind is not NodeKind.ETCD:
+        return [node.address]
+    peer_address = Address(node.server.host, node.server.base_port + ETCD_PEER_PORT_OFFSET)
+    return [node.address, peer_address, get_supervisor_address(node.server)]
+
+
+def find_port_conflicts(nodes: Iterable[NodeSpec]) -> list[str]:
+    conflicts = []
+    for node in nodes:
+        for address in list_node_addresses(node):
+            try:
+                socket.create_server(address, family=socket.AF_INET6 if ":" in address.host else socket.AF_INET).close()
+            except OSError as error:
+                cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error
+                conflicts.append(f"{node.name} cannot listen on {address}: {cause}")
+    return conflicts
+
+
+async def check_cluster_identity(context: NodeContext) -> None:
+    """Raise StartupError if controllers answer and all of them reject this server's credentials."""
+    attempts = (context.network.connect(node.address) for node in context.spec.list_nodes(NodeKind.CONTROLLER))
+    results = await asyncio.gather(*attempts, return_exceptions=True)
+    connections = [result for result in results if isinstance(result, Connection)]
+    for connection in connections:
+        connection.close()
+    rejections = [result for result in results if isinstance(result, AuthenticationError)]
+    if rejections and not connections:
+        raise StartupError(f"{rejections[0]}; check the controllers' hosts and {context.credentials_directory}")

@@ -1,0 +1,215 @@
+"""Keeps one process running: adopts or launches it, checks it, and restarts it with a backoff that never gives up."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from runctl.agent.checks import CheckRunner
+from runctl.agent.fork_server import ForkServer
+from runctl.agent.launcher import AgentSettings
+from runctl.agent.monitor_client import MonitorClient
+from runctl.agent.monitor_protocol import (
+    FollowRunState,
+    Launch,
+    MonitorStatus,
+    ProcessIdentity,
+    Terminate,
+    build_socket_address,
+)
+from runctl.agent.process_tree import signal_group
+from runctl.model.processes import DesiredRunState
+from runctl.model.spec import CheckSpec, ProcessSpec
+from runctl.node.signals import Signal
+from runctl.protocol.processes import ProcessState, ProcessStatus
+
+logger = logging.getLogger(__name__)
+
+# By the number of consecutive failures. The last value repeats.
+RESTART_DELAYS_S = (0.0, 0.0, 0.1, 0.25, 0.5, 1.0, 2.0, 4.0, 8.0)
+# A process that fails after running for this long is restarted at once.
+STABLE_UPTIME_S = 10.0
+
+
+@dataclass(frozen=True)
+class SupervisionContext:
+    settings: AgentSettings
+    host: str
+    fork_server: ForkServer
+    prepare_launch: Callable[[ProcessIdentity], Launch]
+    report_exit: Callable[[str, int], None]
+    report_change: Callable[[], None]
+
+
+class SupervisedProcess:
+    def __init__(self, context: SupervisionContext, identity: ProcessIdentity) -> None:
+        self.identity = identity
+        self.is_removed = False
+        self._context = context
+        self._loop = asyncio.get_running_loop()
+        # Both are None between two launches.
+        self._monitor: MonitorClient | None = None
+        self._status: MonitorStatus | None = None
+        self._desired: DesiredRunState | None = None
+        self._is_ready = False
+        self._restart_count = 0
+        self._consecutive_failure_count = 0
+        self._last_error = ""
+        self._removed = Signal()
+
+    def get_status(self) -> ProcessStatus:
+        status, replica = self._status, self.identity.replica
+        return ProcessStatus(
+            name=self.identity.name,
+            kind=self.identity.kind,
+            server=self._context.settings.server_name,
+            state=self._get_state(),
+            pid=status.pid if status and not status.has_exited else None,
+            restart_count=self._restart_count,
+            last_error=self._last_error,
+            epoch=replica.epoch if replica else None,
+            run_state=status.run_state if status else None,
+        )
+
+    def follow_run_state(self, desired: DesiredRunState) -> None:
+        self._desired = desired
+        self._send_desired_state()
+
+    def restart(self, pid: int) -> None:
+        if self._monitor and self._status and self._status.pid == pid:
+            self._monitor.send_command(Terminate())
+
+    def remove(self) -> None:
+        """`run` returns when the process tree has ended."""
+        self.is_removed = True
+        self._removed.notify()
+        if self._monitor:
+            self._monitor.send_command(Terminate())
+
+    async def run(self, is_running: bool) -> None:
+        """`is_running` says that a monitor exists already, which must be stopped even after an early `remove`."""
+        while is_running or not self.is_removed:
+            is_running = False
+            start_time = self._loop.time()
+            try:
+                has_failed = await self._supervise_once()
+            except OSError as error:
+                has_failed, self._last_error = True, f"could not be launched: {error}"
+            if self.is_removed:
+                return
+            if not has_failed or self._loop.time() - start_time >= STABLE_UPTIME_S:
+                self._consecutive_failure_count = 0
+            self._consecutive_failure_count += has_failed
+            self._restart_count += 1
+            delay_s = RESTART_DELAYS_S[min(self._consecutive_failure_count, len(RESTART_DELAYS_S) - 1)]
+            if has_failed:
+                logger.warning("restarting %s in %g s: %s", self.identity.name, delay_s, self._last_error)
+            self._context.report_change()
+            await self._removed.wait(delay_s)
+
+    def _get_state(self) -> ProcessState:
+        if self.is_removed:
+            return ProcessState.STOPPING
+        if self._status is None:
+            return ProcessState.BACKOFF if self._consecutive_failure_count else ProcessState.STARTING
+        if self._status.is_terminating:
+            return ProcessState.BACKOFF if self._status.has_failed else ProcessState.STOPPING
+        return ProcessState.RUNNING if self._is_ready else ProcessState.STARTING
+
+    async def _connect_monitor(self) -> MonitorClient:
+        context = self._context
+        address = build_socket_address(context.settings.server_directory, self.identity.name)
+        try:
+            return await MonitorClient.connect(address)
+        except ConnectionRefusedError:
+            if self.is_removed:
+                raise
+        launch = context.prepare_launch(self.identity)
+        launch.restart_count, launch.last_error = self._restart_count, self._last_error
+        return await MonitorClient.start(address, context.fork_server, launch)
+
+    async def _supervise_once(self) -> bool:
+        """Return whether the process failed, when its tree has ended."""
+        with contextlib.ExitStack() as stack:
+            monitor = stack.enter_context(contextlib.closing(await self._connect_monitor()))
+            status = await monitor.receive_status()
+            if status is None:
+                raise ChildProcessError("its monitor exited")
+            stack.callback(self._forget_monitor)
+            self._monitor, self._restart_count = monitor, status.restart_count
+            self._desired = self._desired or status.desired
+            if self.is_removed or status.identity != self.identity:
+                monitor.send_command(Terminate())
+            replica = self.identity.replica
+            self._is_ready = replica is None or replica.process.readiness is None
+            if replica:
+                stack.callback(asyncio.create_task(self._run_checks(monitor, replica.process)).cancel)
+            else:
+                stack.enter_context(self._report_exit_early(status.pid))
+            self._send_desired_state()
+            self._accept_status(status)
+            while update := await monitor.receive_status():
+                self._accept_status(status := update)
+            if not status.has_exited:
+                signal_group(status.pid, signal.SIGKILL)
+                self._last_error = "its monitor was killed"
+            return status.has_failed or not status.has_exited
+
+    def _forget_monitor(self) -> None:
+        self._monitor = self._status = None
+
+    def _accept_status(self, status: MonitorStatus) -> None:
+        self._status = status
+        if status.has_failed or not self._last_error:
+            self._last_error = status.last_error
+        self._context.report_change()
+
+    @contextlib.contextmanager
+    def _report_exit_early(self, pid: int) -> Iterator[None]:
+        """A failover must not wait for the monitor, which may be writing output to a slow disk."""
+
+        def report_exit() -> None:
+            self._loop.remove_reader(pidfd)
+            self._context.report_exit(self.identity.name, pid)
+
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(ProcessLookupError):
+                pidfd = os.pidfd_open(pid)
+                stack.callback(os.close, pidfd)
+                self._loop.add_reader(pidfd, report_exit)
+                stack.callback(self._loop.remove_reader, pidfd)
+            yield
+        self._context.report_exit(self.identity.name, pid)
+
+    def _send_desired_state(self) -> None:
+        if self._monitor and self._desired and self._is_ready:
+            self._monitor.send_command(FollowRunState(self._desired))
+
+    async def _run_checks(self, monitor: MonitorClient, process: ProcessSpec) -> None:
+        """The liveness check starts when the process is first ready, so a slow start is not a failure."""
+        async with asyncio.TaskGroup() as group:
+            if process.readiness:
+                readiness = self._create_check_runner(process.readiness)
+                await readiness.wait_for_success()
+                group.create_task(self._track_readiness(readiness))
+            if process.liveness:
+                failure = await self._create_check_runner(process.liveness).wait_for_failure()
+                monitor.send_command(Terminate(f"its liveness check {failure}"))
+
+    async def _track_readiness(self, readiness: CheckRunner) -> None:
+        while True:
+            self._is_ready = True
+            self._send_desired_state()
+            self._context.report_change()
+            self._last_error = f"its readiness check {await readiness.wait_for_failure()}"
+            self._is_ready = False
+            self._context.report_change()
+            await readiness.wait_for_success()
+
+    def _create_check_runner(self, check: CheckSpec) -> CheckRunner:
+        context = self._context
+        working_directory = context.settings.get_working_directory(self.identity.name)
+        return CheckRunner(check, context.host, working_directory, context.prepare_launch(self.identity).environment)

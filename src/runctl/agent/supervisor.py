@@ -1,0 +1,86 @@
+"""Reconciles the set of a server's processes with the declared one."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterable
+
+from runctl.agent.monitor_client import MonitorClient
+from runctl.agent.monitor_protocol import ProcessIdentity
+from runctl.agent.supervised_process import SupervisedProcess, SupervisionContext
+from runctl.model.processes import DesiredRunState
+from runctl.node.signals import Broadcast
+
+logger = logging.getLogger(__name__)
+
+ADOPTION_TIMEOUT_S = 5.0
+
+
+async def discover_processes(addresses: Iterable[str]) -> list[ProcessIdentity]:
+    """Return the processes that the monitors of an earlier agent still run."""
+
+    async def fetch_identity(address: str) -> ProcessIdentity | None:
+        with contextlib.suppress(OSError), contextlib.closing(await MonitorClient.connect(address)) as monitor:
+            if status := await asyncio.wait_for(monitor.receive_status(), ADOPTION_TIMEOUT_S):
+                logger.info("adopting %s with pid=%d", status.identity.name, status.pid)
+                return status.identity
+        return None
+
+    return [identity for identity in await asyncio.gather(*map(fetch_identity, addresses)) if identity]
+
+
+class Supervisor:
+    """Cancelling `tasks` leaves the processes running."""
+
+    def __init__(self, context: SupervisionContext, group: asyncio.TaskGroup, adopted: list[ProcessIdentity]) -> None:
+        self.processes: dict[str, SupervisedProcess] = {}
+        self.tasks: set[asyncio.Task[None]] = set()
+        self._context = context
+        self._group = group
+        self._declared = {identity.name: identity for identity in adopted}
+        self._run_states: dict[str, DesiredRunState] = {}
+        self._is_shutting_down = False
+        self._process_ended = Broadcast()
+        for identity in adopted:
+            self._start_process(identity, is_running=True)
+
+    def declare_processes(self, identities: Iterable[ProcessIdentity]) -> None:
+        self._declared = {} if self._is_shutting_down else {identity.name: identity for identity in identities}
+        self._run_states = {name: state for name, state in self._run_states.items() if name in self._declared}
+        self._reconcile()
+
+    def follow_run_states(self, states: dict[str, DesiredRunState]) -> None:
+        self._run_states |= states
+        for name, desired in states.items():
+            if process := self.processes.get(name):
+                process.follow_run_state(desired)
+
+    async def stop_processes(self) -> None:
+        self._is_shutting_down = True
+        self.declare_processes(())
+        await self._process_ended.wait_until(lambda: not self.processes)
+
+    def _reconcile(self) -> None:
+        """A changed process starts only after its predecessor's tree has ended, and so has released its ports."""
+        for name, process in self.processes.items():
+            if not process.is_removed and self._declared.get(name) != process.identity:
+                logger.info("stopping %s", name)
+                process.remove()
+        for name, identity in self._declared.items():
+            if name not in self.processes:
+                self._start_process(identity, is_running=False)
+        self._context.report_change()
+
+    def _start_process(self, identity: ProcessIdentity, *, is_running: bool) -> None:
+        process = self.processes[identity.name] = SupervisedProcess(self._context, identity)
+        if desired := self._run_states.get(identity.name):
+            process.follow_run_state(desired)
+        task = self._group.create_task(self._run_process(process, is_running))
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+
+    async def _run_process(self, process: SupervisedProcess, is_running: bool) -> None:
+        await process.run(is_running)
+        del self.processes[process.identity.name]
+        self._process_ended.notify()
+        self._reconcile()

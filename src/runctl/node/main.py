@@ -1,0 +1,75 @@
+"""The entry point of every built-in daemon."""
+
+import asyncio
+import contextlib
+import gc
+import importlib
+import logging
+import os
+import resource
+import secrets
+import signal
+from pathlib import Path
+
+import uvloop
+from setproctitle import setproctitle
+
+from runctl.model.identifiers import Incarnation, NodeKind
+from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.node.context import NodeContext
+from runctl.node.credentials import CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
+from runctl.transport.tcp import TcpNetwork
+
+DAEMON_MODULES = {
+    NodeKind.CONTROLLER: "runctl.controller.daemon",
+    NodeKind.API: "runctl.api.daemon",
+    NodeKind.ETCD: "runctl.etcd.daemon",
+    NodeKind.STORAGE: "runctl.storage.daemon",
+    NodeKind.ARCHIVER: "runctl.archive.daemon",
+    NodeKind.READOUT: "runctl.readout.daemon",
+}
+LOG_FORMAT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
+
+
+def set_process_title(kind: str, name: str) -> None:
+    # Without this variable, setproctitle overwrites /proc/PID/environ.
+    os.environ.setdefault("SPT_NOENV", "1")
+    setproctitle(f"runctl {kind} {name}")
+
+
+def build_context(
+    node: NodeSpec, spec: ClusterSpec, server_directory: Path, credentials_directory: Path
+) -> NodeContext:
+    directory = server_directory / node.name
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return NodeContext(
+        node=node,
+        spec=spec,
+        directory=directory,
+        credentials_directory=credentials_directory,
+        incarnation=Incarnation(secrets.randbits(63)),
+        pid=os.getpid(),
+        network=TcpNetwork(read_keys(credentials_directory / CLUSTER_KEY_FILE)),
+        frontend_network=TcpNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE)),
+    )
+
+
+def run_node(node: NodeSpec, spec: ClusterSpec, server_directory: Path, credentials_directory: Path) -> None:
+    """Run the daemon of `node` in this process until it fails or receives SIGTERM."""
+    set_process_title(node.kind, node.name)
+    logging.basicConfig(level=logging.INFO, format=LOG_FORMAT, force=True)
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    # No daemon does linear algebra, and NumPy would otherwise start a thread per core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    module = importlib.import_module(DAEMON_MODULES[node.kind])
+    gc.freeze()
+
+    async def run_until_terminated() -> None:
+        context = build_context(node, spec, server_directory, credentials_directory)
+        daemon = asyncio.create_task(module.run_daemon(context))
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, daemon.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await daemon
+
+    uvloop.run(run_until_terminated())

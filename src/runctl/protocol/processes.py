@@ -1,0 +1,100 @@
+"""Messages about the processes that agents supervise."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.control import ProcessTarget
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import DesiredRunState, ReplicaRecord
+from runctl.protocol.base import Done, Message, Request
+
+
+class ProcessState(StrEnum):
+    # Launched, but its readiness check does not pass.
+    STARTING = "starting"
+    RUNNING = "running"
+    BACKOFF = "backoff"
+    STOPPING = "stopping"
+    # Only the controller reports these two: no server can take the replica, or the server's agent is silent.
+    UNPLACED = "unplaced"
+    UNKNOWN = "unknown"
+
+
+class ProcessStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    name: str
+    kind: NodeKind
+    server: str | None
+    state: ProcessState
+    pid: int | None = None
+    restart_count: int = 0
+    last_error: str = ""
+    epoch: int | None = None
+    run_state: ProcessTarget | None = None
+
+
+class ProcessReport(Message):
+    """From an agent to the active controller, whenever it changes."""
+
+    processes: list[ProcessStatus]
+    software_version: str
+
+
+class SpecVersion(Message):
+    """From the active controller to an agent, which fetches the spec if its own has another digest."""
+
+    generation: int
+    digest: str
+
+
+class PackedSpec(Message):
+    data: bytes
+
+
+class GetSpec(Request[PackedSpec]):
+    pass
+
+
+class ReplicaAssignment(Message):
+    """Every replica of one server. The agent stops any replica that is not listed with the same epoch."""
+
+    replicas: list[ReplicaRecord]
+
+
+class RunStateUpdate(Message):
+    """The run state that the named replicas must reach. Other replicas keep theirs."""
+
+    states: dict[str, DesiredRunState]
+
+
+class RestartAgent(Request[Done]):
+    """Restart the agent alone, so that it loads the installed software and credentials."""
+
+
+class RestartProcess(Request[Done]):
+    """Restart a supervised process if it still has `pid`, which makes the request idempotent."""
+
+    name: str
+    pid: int
+
+
+class ProcessStatusList(Message):
+    processes: list[ProcessStatus]
+
+
+class GetProcesses(Request[ProcessStatusList]):
+    # None means all.
+    name: str | None = None
+
+
+class OutputPage(Message):
+    data: bytes
+    cursor: str
+
+
+class ReadOutput(Request[OutputPage]):
+    """To an agent: a process's output after `cursor`, or its last `line_count` lines if `cursor` is None."""
+
+    name: str
+    cursor: str | None
+    line_count: int
