@@ -7,6 +7,7 @@ import msgspec
 
 from runctl.api.context import ApiContext
 from runctl.api.errors import BadInputError, NotFoundError, UnavailableError
+from runctl.api.run_registry import read_numbered_record
 from runctl.api.schemas.data import DataSelection, PlannedGap, PlannedLog, ReadPlan
 from runctl.archive.source import DataSource, SavedLog
 from runctl.model.blocks import LogId, LogRange
@@ -61,18 +62,11 @@ async def build_read_plan(
 
 
 async def _read_record(context: ApiContext, selection: DataSelection) -> tuple[CaptureRecord, str]:
-    record: CaptureRecord | None
     if selection.run is not None and selection.dump is None:
-        kind, number = "run", selection.run
-        record, _ = await context.read_record(RUNS, number)
-    elif selection.dump is not None and selection.run is None:
-        kind, number = "dump", selection.dump
-        record, _ = await context.read_record(DUMPS, number)
-    else:
-        raise BadInputError("give exactly one of run and dump")
-    if record is None:
-        raise NotFoundError(f"there is no {kind} {number}; see `runctl get {kind}s`")
-    return record, f"{kind} {number}"
+        return await read_numbered_record(context, RUNS, selection.run), f"run {selection.run}"
+    if selection.dump is not None and selection.run is None:
+        return await read_numbered_record(context, DUMPS, selection.dump), f"dump {selection.dump}"
+    raise BadInputError("give exactly one of run and dump")
 
 
 def _select_ticks(context: ApiContext, record: CaptureRecord, label: str, selection: DataSelection) -> TickRange:

@@ -10,17 +10,15 @@ import typer
 
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.data import DataSelection
-from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_slots_argument, parse_time
+from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_slots_argument, parse_tick
 from runctl.cli.output import format_bytes, print_notice, print_result, print_text
 from runctl.cli.progress import show_transfer_progress
 from runctl.model.gaps import Gap
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Stream
-from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
+from runctl.model.ticks import Tick, to_seconds
 
 _TIME_HELP = "A tick, an ISO 8601 time, Unix seconds, or an age such as 5m."
-# Unix seconds have at most 10 digits.
-_MIN_TICK_DIGITS = 11
 
 RunOption = Annotated[int | None, typer.Option("--run", metavar="N", help="The run number.")]
 DumpOption = Annotated[int | None, typer.Option("--dump", metavar="N", help="The dump number.")]
@@ -31,10 +29,7 @@ ToOption = Annotated[str | None, typer.Option("--to", metavar="T", help=_TIME_HE
 
 
 def _parse_tick(text: str | None) -> Tick | None:
-    if text is None:
-        return None
-    is_tick = text.isascii() and text.isdigit() and _MIN_TICK_DIGITS <= len(text) <= len(str(MAX_TICK))
-    return Tick(max(0, min(MAX_TICK, int(text) if is_tick else to_ticks(parse_time(text).timestamp()))))
+    return None if text is None else parse_tick(text)
 
 
 def _build_selection(

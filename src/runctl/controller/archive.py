@@ -70,7 +70,7 @@ class ArchiveReconciler:
                     await self._copies.reconcile_copies()
                     if loop.time() >= next_planning_time:
                         next_planning_time = loop.time() + 2 * len(self._context.slot_records) / _PLANNED_LOGS_PER_S
-                        await self._plan_files()
+                        await self._commit_trims(await self._plan_files())
                         self._forget_trimmed_files()
                         self._pool.max_bytes_per_s = self._compute_rate_limit()
                     self._assigner.assign_tasks(self._copies.underreplicated_files, self._compute_file_bytes())
