@@ -120,6 +120,5 @@ if __name__ == "__main__":
     from runctl.sim.host import programs
     from runctl.sim.host.__main__ import run_reaper
 
-    programs.preload_programs = lambda: None
     programs.run_agent_program = serve_probe
     run_reaper(ClusterLayout(sys.argv[1]))

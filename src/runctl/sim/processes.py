@@ -18,7 +18,7 @@ _POLL_INTERVAL_S = 0.005
 class SimulatedProcess:
     pid: int
     name: str
-    # A NodeKind, "frontend", "helper" (a daemon's auxiliary process) or "simulator".
+    # A NodeKind, "frontend", or "helper" for an auxiliary process of one of those.
     kind: str
     server: str | None
     rack: str | None

@@ -50,7 +50,8 @@ class Init:
 
     def run(self) -> None:
         become_subreaper()
-        os.setpgid(0, 0)
+        # With scheduler autogroups, all processes of a session share the CPU weight of one process.
+        os.setsid()
         if self._settings.namespace_fd is not None:
             call_libc("setns", self._settings.namespace_fd, CLONE_NEWNET)
         with self._settings.log_path.open("ab") as log:

@@ -124,7 +124,7 @@ class Machines:
         for pid, init_pid in sorted(self._process_table.list_descendants(machines_by_pid).items(), key=itemgetter(1)):
             machine = machines_by_pid[init_pid]
             try:
-                kind, name = programs.identify_process(pid, init_pid)
+                kind, name = programs.identify_process(pid)
             except psutil.NoSuchProcess:
                 continue
             server, rack = (machine.server.name, machine.server.rack) if machine.server else (None, None)

@@ -1,27 +1,31 @@
 """The programs that simulated machines run, and how their processes are recognized."""
 
-import importlib
 import os
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 
+from runctl.agent.main import run_agent
 from runctl.model.identifiers import NodeKind
 from runctl.sim.faults import FRONTEND_KIND
 from runctl.sim.layout import ClusterLayout
 
 OUTPUT_DIRECTORY_NAME = "logs"
+HELPER_KIND = "helper"
 _FRONTEND_NICENESS = 5
+_TITLE_KINDS = (*NodeKind, FRONTEND_KIND, "monitor", "fork-server", "sim")
+# The kind of a process without a title, by the kind in its parent's title.
+_CHILD_KINDS: dict[str, str] = {"monitor": NodeKind.DECLARED, NodeKind.ETCD: NodeKind.ETCD}
 
 
-def preload_programs() -> None:
-    importlib.import_module("runctl.agent.main").preload_modules()
+class _Title(NamedTuple):
+    kind: str
+    name: str
 
 
 def run_agent_program(layout: ClusterLayout, server_name: str) -> None:
-    importlib.import_module("runctl.agent.main").run_agent(
-        server_name, layout.read_spec(), layout.servers_directory / server_name, layout.credentials_directory
-    )
+    run_agent(server_name, layout.read_spec(), layout.servers_directory / server_name, layout.credentials_directory)
 
 
 def run_frontend_program(layout: ClusterLayout, directory: Path) -> None:
@@ -32,10 +36,26 @@ def run_frontend_program(layout: ClusterLayout, directory: Path) -> None:
     run_frontend(directory, layout.credentials_directory)
 
 
-def identify_process(pid: int, init_pid: int) -> tuple[str, str]:
-    """Return the kind and the name of a descendant of `init_pid`, or raise `psutil.NoSuchProcess`."""
+def identify_process(pid: int) -> tuple[str, str]:
+    """Return the kind and the name of a process of a simulated machine, or raise `psutil.NoSuchProcess`."""
     process = psutil.Process(pid)
-    match " ".join(process.cmdline()).split(maxsplit=2):
-        case ["runctl", kind, name] if kind in (*NodeKind, FRONTEND_KIND):
-            return kind, name.strip()
-    return "helper", process.name()
+    if process.status() == psutil.STATUS_ZOMBIE:
+        raise psutil.ZombieProcess(pid)
+    title = _read_title(process)
+    ancestor = psutil.Process(process.ppid())
+    ancestor_title = _read_title(ancestor)
+    if title and title.kind not in (*NodeKind, FRONTEND_KIND):
+        return HELPER_KIND, f"{title.kind}-{title.name}"
+    if title:
+        # The kind `etcd` goes to the etcd server, which is the child of the daemon with that title.
+        return HELPER_KIND if title == ancestor_title or title.kind == NodeKind.ETCD else title.kind, title.name
+    if ancestor_title:
+        return _CHILD_KINDS.get(ancestor_title.kind, HELPER_KIND), ancestor_title.name
+    return HELPER_KIND, identify_process(ancestor.pid)[1]
+
+
+def _read_title(process: psutil.Process) -> _Title | None:
+    match " ".join(process.cmdline()).strip().split(maxsplit=2):
+        case ["runctl", kind, name] if kind in _TITLE_KINDS:
+            return _Title(kind, name)
+    return None

@@ -10,6 +10,7 @@ from multiprocessing.connection import Connection, wait
 from multiprocessing.reduction import recv_handle
 from pathlib import Path
 
+from runctl.agent.main import preload_modules
 from runctl.model.identifiers import Address
 from runctl.sim.faults import Fault
 from runctl.sim.host.forking import fork_process
@@ -18,7 +19,6 @@ from runctl.sim.host.init import Init
 from runctl.sim.host.injector import Injector
 from runctl.sim.host.machines import Machines
 from runctl.sim.host.network import PrivateNetwork
-from runctl.sim.host.programs import preload_programs
 from runctl.sim.host.rpc import serve_call, shorten_socket_path
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.processes import SimulatedProcess
@@ -39,7 +39,7 @@ class Supervisor:
         self._forwarded_addresses: dict[Address, Address] = {}
 
     def serve_requests(self) -> None:
-        preload_programs()
+        preload_modules()
         listener = socket.socket(socket.AF_UNIX)
         socket_path = self._machines.layout.control_socket_path
         with shorten_socket_path(socket_path.with_suffix(".new")) as address:
