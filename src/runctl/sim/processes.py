@@ -85,12 +85,3 @@ def find_cluster_pids(cluster_id: str) -> list[int]:
         for process in psutil.process_iter(["environ"])
         if (process.info["environ"] or {}).get(CLUSTER_ID_VARIABLE) == cluster_id
     ]
-
-
-def reap_children() -> dict[int, int]:
-    """Return the exit code of each child that has exited."""
-    exit_codes = {}
-    with contextlib.suppress(ChildProcessError):
-        while (result := os.waitpid(-1, os.WNOHANG))[0]:
-            exit_codes[result[0]] = os.waitstatus_to_exitcode(result[1])
-    return exit_codes

@@ -9,11 +9,11 @@ from functools import partial
 import psutil
 from setproctitle import setproctitle
 
+from runctl.agent.process_tree import become_subreaper, reap_children
 from runctl.api.errors import BadInputError
 from runctl.sim.host.forking import fork_process
-from runctl.sim.host.linux import become_subreaper
 from runctl.sim.layout import ClusterLayout
-from runctl.sim.processes import kill_processes, reap_children
+from runctl.sim.processes import kill_processes
 
 _TERMINATION_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 _POLL_INTERVAL_S = 0.2

@@ -4,11 +4,11 @@ import gc
 import os
 import resource
 import signal
-import sys
-import traceback
 from collections.abc import Callable, Collection
 
 from setproctitle import setproctitle
+
+from runctl.agent.process_tree import fork_child
 
 
 def fork_process(title: str, function: Callable[[], object], kept_fds: Collection[int] = ()) -> int:
@@ -16,10 +16,8 @@ def fork_process(title: str, function: Callable[[], object], kept_fds: Collectio
     # The child must neither copy the pages of inherited objects nor finalize those that own a file descriptor.
     gc.collect()
     gc.freeze()
-    if pid := os.fork():
-        return pid
-    exit_code = 1
-    try:
+
+    def run_child() -> None:
         setproctitle(title)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -29,9 +27,5 @@ def fork_process(title: str, function: Callable[[], object], kept_fds: Collectio
             os.closerange(first_fd, kept_fd)
             first_fd = kept_fd + 1
         function()
-        exit_code = 0
-    except BaseException:
-        traceback.print_exc()
-        sys.stderr.flush()
-    finally:
-        os._exit(exit_code)
+
+    return fork_child(run_child)

@@ -13,13 +13,13 @@ from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+from runctl.agent.process_tree import become_subreaper, reap_children
 from runctl.sim.errors import SimulationError
 from runctl.sim.host.disk import DiskFault, SimulatedDisk
 from runctl.sim.host.forking import fork_process
-from runctl.sim.host.linux import CLONE_NEWNET, become_subreaper, call_libc
+from runctl.sim.host.linux import CLONE_NEWNET, call_libc
 from runctl.sim.host.rpc import serve_call
 from runctl.sim.host.wall_clock import WallClock
-from runctl.sim.processes import reap_children
 
 RESTART_DELAY_S = 0.5
 

@@ -6,7 +6,6 @@ from pathlib import Path
 
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
-PR_SET_CHILD_SUBREAPER = 36
 PR_SET_NO_NEW_PRIVS = 38
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -18,11 +17,6 @@ def call_libc(function_name: str, *arguments: int) -> int:
         error_number = ctypes.get_errno()
         raise OSError(error_number, f"{function_name}: {os.strerror(error_number)}")
     return result
-
-
-def become_subreaper() -> None:
-    """Make this process the parent of its orphaned descendants."""
-    call_libc("prctl", PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 
 
 def create_user_namespace() -> None:
