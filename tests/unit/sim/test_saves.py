@@ -79,7 +79,9 @@ def test_trace_reader_returns_each_complete_record_once_in_time_order(tmp_path):
     assert reader.read_new_records() == [third]
 
 
-@pytest.mark.parametrize("defect", [{"lost_ticks": "1"}, {"healthy_moves": 1}, {"audit_ok": False}])
+@pytest.mark.parametrize(
+    "defect", [{"lost_ticks": "1"}, {"healthy_moves": 1}, {"audit_ok": False}, {"is_fault_late": True}]
+)
 def test_one_bad_trial_fails_the_benchmark_and_sets_the_worst_figures(defect):
     trial = {"lost_ticks": "0", "healthy_moves": 0, "audit_ok": True, "resume_s": 0.5, "min_ring_headroom_s": 9}
     summary = summarize_trials([trial, trial | defect | {"resume_s": 3, "min_ring_headroom_s": 2}, trial])

@@ -144,11 +144,13 @@ def summarize_trials(trials: list[Figures]) -> Figures:
     lost_ticks = sum(int(trial["lost_ticks"]) for trial in trials)
     healthy_moves = sum(trial["healthy_moves"] for trial in trials)
     audit_ok = all(trial["audit_ok"] for trial in trials)
+    late_faults = sum(trial.get("is_fault_late", False) for trial in trials)
     summary: Figures = {
-        "ok": audit_ok and not lost_ticks and not healthy_moves,
+        "ok": audit_ok and not lost_ticks and not healthy_moves and not late_faults,
         "audit_ok": audit_ok,
         "lost_ticks": str(lost_ticks),
         "healthy_moves": healthy_moves,
+        "late_faults": late_faults,
     }
     medians = {}
     for key in (key for key, value in trials[0].items() if value is not None):
