@@ -43,14 +43,15 @@ def list_hazards(context: ActiveContext, server_name: str, other_servers: Collec
 
 def list_quorum_hazards(context: ActiveContext, server_name: str, removed_servers: Collection[str]) -> Iterator[str]:
     server = context.spec.servers_by_name[server_name]
-    remaining_servers = list_live_servers(context).difference(removed_servers)
-    for kind in (NodeKind.ETCD, NodeKind.CONTROLLER, NodeKind.API):
+    controllers = context.membership.list_members(NodeKind.CONTROLLER)
+    working_servers = {
+        NodeKind.ETCD: set(context.store.list_voting_servers()) if NodeKind.ETCD in server.roles else set(),
+        NodeKind.CONTROLLER: {member.node.server.name for member in controllers if member.is_alive},
+        NodeKind.API: list_live_servers(context),
+    }
+    for kind, servers in working_servers.items():
         members = context.membership.list_members(kind)
-        # Of these, only controllers send heartbeats.
-        remaining_count = sum(
-            member.node.server.name in remaining_servers and (member.is_alive or kind is not NodeKind.CONTROLLER)
-            for member in members
-        )
+        remaining_count = sum(member.node.server.name in servers.difference(removed_servers) for member in members)
         required_count = len(members) // 2 + 1 if kind is NodeKind.ETCD else 1
         if kind in server.roles and remaining_count < required_count:
             yield f"{remaining_count} of {len(members)} {kind} servers would remain; the minimum is {required_count}"

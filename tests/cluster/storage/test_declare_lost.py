@@ -1,0 +1,58 @@
+"""A slot loses its owner and both replicas at once, so its next owner saves to a spool (S6)."""
+
+import pytest
+
+from tests.support.cli import run_cli, run_cli_json
+from tests.support.storage_cluster import build_unarchived_config, get_condition_keys, stop_and_audit, wait_for_capture
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def spooling_slot(start_cluster):
+    """Return the cluster, the run, and slot 0 as it was before the fault."""
+    cluster = start_cluster(build_unarchived_config({"ring_depth_s": 6, "dump.pretrigger_s": 1}))
+    run = cluster.client.start_run()
+    # The start of the run must have left the ring, or the new owner would simply read it again.
+    wait_for_capture(cluster, run, 6)
+    slot = cluster.client.list_slots()[0]
+    assert "runctl drain" in run_cli(cluster, "declare-lost", slot.storage_servers[0], expected_code=1).stderr
+    cluster.inject_fault("pause", f"process/{slot.process}", *list_replica_targets(slot))
+    wait_until(lambda: cluster.client.list_slots()[0].state == "spooling")
+    wait_until(lambda: cluster.client.get_status().health == "at_risk")
+    return cluster, run, slot
+
+
+def list_replica_targets(slot):
+    return [f"process/storage-{server}" for server in slot.storage_servers]
+
+
+def list_gap_reasons(cluster, run):
+    return [gap.reason for gap in cluster.client.list_gaps(run_number=run.number) if gap.slot == 0]
+
+
+def test_spool_is_linked_without_loss_when_the_replicas_return(spooling_slot):
+    cluster, run, slot = spooling_slot
+    cluster.restore(*list_replica_targets(slot))
+    wait_for_capture(cluster, run)
+    assert stop_and_audit(cluster) == set()
+
+
+def test_declare_lost_links_the_spool_and_records_the_loss(spooling_slot):
+    cluster, run, slot = spooling_slot
+    saved_tick = cluster.client.list_slots()[0].saved_tick
+    for server in slot.storage_servers:
+        assert cluster.client.list_slots()[0].saved_tick == saved_tick
+        assert list_gap_reasons(cluster, run) == ["pending"]
+        assert 0 in run_cli_json(cluster, "declare-lost", server, "--reason", "flooded")["affected_slots"]
+    wait_for_capture(cluster, run)
+    wait_until(
+        lambda: not {"slots_spooling", "storage_unreadable", "storage_copy_missing"} & get_condition_keys(cluster)
+    )
+
+    assert sum("flooded" in event.message for event in cluster.client.list_events()) == 2
+    assert stop_and_audit(cluster) == {"storage_lost"}
+    assert list_gap_reasons(cluster, run) == ["storage_lost"]
+    assert run_cli_json(cluster, "verify", "--run", run.number)["ok"]
+
+    cluster.restore(*list_replica_targets(slot))
+    wait_until(lambda: all(disk.state not in ("lost", "down") for disk in cluster.client.list_storage()))
