@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from fastapi import Depends, Request
+from fastapi.routing import APIRoute
 
 from runctl.api.errors import ForbiddenError
 from runctl.api.schemas.tokens import Principal, Role
@@ -27,6 +28,13 @@ def check_role(principal: Principal, required_role: Role) -> None:
         raise ForbiddenError(
             f"token {principal.name!r} has the role '{principal.role}', but this request requires '{required_role}'"
         )
+
+
+def get_required_role(route: APIRoute) -> Role | None:
+    checks = [dependency.call for dependency in route.dependant.dependencies if isinstance(dependency.call, RoleCheck)]
+    if len(checks) != 1:
+        raise TypeError(f"route {route.path} declares {len(checks)} roles; expected exactly one")
+    return checks[0].required_role
 
 
 AnyRole = Annotated[Principal, Depends(RoleCheck(None))]

@@ -1,8 +1,8 @@
 """The status snapshot that all polling clients share.
 
 Run state must reflect every finished command, on whichever API server it ran. So a request waits for a linearizable
-read that starts after it arrived, and concurrent requests share that read. Health may be HEALTH_MAX_AGE_S old, which
-bounds the load on the controller. While a source is down, requests do not wait for it.
+read that starts after it arrived, and concurrent requests share that read. Health may be one progress interval old,
+which bounds the load on the controller. While a source is down, requests do not wait for it.
 """
 
 import asyncio
@@ -19,13 +19,13 @@ from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition, Health, compute_health, format_names
 from runctl.model.identifiers import NodeKind
+from runctl.model.timing import derive_timing
 from runctl.protocol.queries import GetHealth, HealthReport
 from runctl.runs.exclusions import list_active_exclusions
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 
-HEALTH_REFRESH_AGE_S = 0.1
-HEALTH_MAX_AGE_S = 0.25
+PROBE_INTERVAL_S = 0.25
 # Longer than an election of etcd's leader and of a controller.
 SOURCE_TIMEOUT_S = 1.5
 
@@ -86,11 +86,10 @@ class StatusCache:
         return self._snapshot
 
     async def run(self) -> None:
-        """Keep trying a source that is down, so that the first request after its return sees it."""
+        """Notice an outage of etcd, and the return of either source, before a request has to wait for it."""
         while True:
-            await asyncio.sleep(HEALTH_REFRESH_AGE_S)
-            if not self._is_store_available:
-                self._control_fetch.request_fetch()
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            self._control_fetch.request_fetch()
             if not self._is_controller_available:
                 self._health_fetch.request_fetch()
 
@@ -99,9 +98,10 @@ class StatusCache:
             await asyncio.shield(self._control_fetch.request_fetch())
         if self._is_controller_available:
             age_s = asyncio.get_running_loop().time() - self._health_time
-            if age_s > HEALTH_MAX_AGE_S:
+            max_age_s = derive_timing(self._context.spec).progress_interval_s
+            if age_s > max_age_s:
                 await asyncio.shield(self._health_fetch.request_fetch())
-            elif age_s > HEALTH_REFRESH_AGE_S and not self._health_fetch.is_running:
+            elif age_s > 0.7 * max_age_s and not self._health_fetch.is_running:
                 self._health_fetch.request_fetch()
 
     async def _fetch_control(self) -> None:

@@ -1,6 +1,7 @@
 """Keeps one alarm record per health condition, and delivers their changes to the webhook."""
 
 import asyncio
+import math
 import time
 
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from runctl.controller.context import ActiveContext
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.alarms import Alarm, advance_alarm, group_conditions
+from runctl.model.alarms import RACK_KEY_PREFIX, Alarm, advance_alarm, group_conditions
 from runctl.model.health import Condition
 from runctl.node.webhook import post_alarm
 
@@ -60,6 +61,9 @@ class AlarmReconciler:
         required_count = CLEAR_POLL_COUNT
         if condition:
             required_count = RAISE_POLL_COUNT if is_transition else TEXT_UPDATE_POLL_COUNT
+            if is_transition and key.startswith(RACK_KEY_PREFIX):
+                # Until the agents have timed out, a lost rack looks like a few failed processes.
+                required_count = math.ceil(self._context.timing.agent_timeout_s / POLL_INTERVAL_S) + 1
         if new == old:
             self._mismatch_counts[key] = 0
         if self._mismatch_counts[key] < required_count:

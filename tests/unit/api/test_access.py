@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from runctl.api.auth import RoleCheck
+from runctl.api.auth import get_required_role
 from runctl.api.errors import CommandRefusedError, UnauthenticatedError
 from runctl.api.middleware import MAX_BODY_BYTES
 from runctl.api.routes import load_route_modules
@@ -24,10 +24,8 @@ ALLOWED_ROLES = {
 def list_endpoints():
     for module in load_route_modules():
         for route in module.router.routes:
-            checks = [item.call for item in route.dependant.dependencies if isinstance(item.call, RoleCheck)]
-            assert len(checks) == 1, f"{route.path} must declare exactly one role"
             (method,) = route.methods
-            yield method, "/api/v1" + re.sub(r"\{[^}]*\}", "1", route.path), checks[0].required_role
+            yield method, "/api/v1" + re.sub(r"\{[^}]*\}", "1", route.path), get_required_role(route)
 
 
 def is_token_accepted(api, token, endpoint):

@@ -60,6 +60,7 @@ def run_alarm_reconciler(api):
                 mirror=mirror,
                 commit=mirror.commit,
                 spec=mirror.get_view(SPEC).get(),
+                timing=SimpleNamespace(agent_timeout_s=0.1),
                 slot_records={0: None},
                 is_store_reachable=True,
                 list_conditions=lambda: api.conditions,
