@@ -6,10 +6,9 @@ import logging
 import random
 import signal
 
-from runctl import __version__
 from runctl.agent.alerts import AlertRelay
 from runctl.agent.cache import AgentCache
-from runctl.agent.environment import build_environment
+from runctl.agent.environment import build_client_config, build_environment
 from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor_protocol import Launch, ProcessIdentity, list_socket_addresses
@@ -17,7 +16,6 @@ from runctl.agent.output import get_output_path, read_output
 from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
-from runctl.etcd.addresses import get_supervisor_address
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import iterate_server_nodes
 from runctl.node.context import NodeContext
@@ -35,7 +33,6 @@ from runctl.protocol.processes import (
     RunStateUpdate,
     SpecVersion,
 )
-from runctl.protocol.store_members import GetMemberReport, MemberState
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
 
@@ -52,7 +49,6 @@ class Agent:
         self._settings = settings
         self._cache = cache
         self._fork_server = fork_server
-        self._daemons = self._list_declared_daemons()
         self._replicas: list[ProcessIdentity] = []
         self._spec_version: SpecVersion | None = None
         self._sent_report: ProcessReport | None = None
@@ -79,14 +75,13 @@ class Agent:
         await self._check_startup(is_restart=bool(adopted))
         # Adopted replicas run until a controller says otherwise. Others wait for one, because they may have moved.
         self._replicas = [identity for identity in adopted if identity.replica]
-        self._daemons += [identity for identity in adopted if not identity.replica and identity not in self._daemons]
         router = Router()
         router.add(ReadOutput, self._read_output)
         self._relay.add_handlers(router)
         self._handle_signals()
         supervision = SupervisionContext(
             settings=self._settings,
-            host=context.node.server.host,
+            server=context.node.server,
             fork_server=self._fork_server,
             prepare_launch=self._prepare_launch,
             report_exit=lambda name, pid: self._link.broadcast(NodeExit(name, pid)),
@@ -134,7 +129,8 @@ class Agent:
         if identity.replica:
             host = self._context.node.server.host
             environment = build_environment(self._settings, self._cache.spec, host, identity.replica)
-            return Launch(identity=identity, environment=environment)
+            client_config = build_client_config(self._settings, self._cache.spec, identity.replica)
+            return Launch(identity=identity, environment=environment, client_config=client_config)
         if identity.kind is NodeKind.READOUT:
             self._relay.notify()
         record = self._cache.record
@@ -151,7 +147,7 @@ class Agent:
 
     def _accept_assignment(self, _: Connection, assignment: ReplicaAssignment) -> None:
         self._replicas = [ProcessIdentity(replica.name, NodeKind.DECLARED, replica) for replica in assignment.replicas]
-        self._supervisor.declare_processes(self._daemons + self._replicas)
+        self._declare_processes()
 
     def _restart_process(self, _: Connection, request: RestartProcess) -> None:
         if process := self._supervisor.processes.get(request.name):
@@ -167,26 +163,31 @@ class Agent:
         while True:
             await self._status_changed.wait()
             statuses = [process.get_status() for process in self._supervisor.processes.values()]
-            if (report := ProcessReport(statuses, __version__)) != self._sent_report:
+            if (report := ProcessReport(statuses)) != self._sent_report:
                 self._sent_report = report
                 self._link.send(report)
 
+    def _is_server_declared(self) -> bool:
+        return self._settings.server_name in self._cache.spec.servers_by_name
+
+    def _declare_processes(self) -> None:
+        self._supervisor.declare_processes(self._list_declared_daemons() + self._replicas)
+
     async def _follow_spec(self) -> None:
+        was_declared = self._is_server_declared()
         while True:
             is_current = await self._fetch_spec()
-            daemons = self._list_declared_daemons()
-            for daemon in self._daemons:
-                # A member that stopped before etcd has removed it would count against the quorum.
-                if daemon.kind is NodeKind.ETCD and daemon not in daemons and await self._is_etcd_member():
-                    daemons.append(daemon)
-                    is_current = False
-            self._daemons = daemons
-            self._supervisor.declare_processes(self._daemons + self._replicas)
+            if self._is_server_declared() != was_declared:
+                # Controllers ignore the connections of a removed server, so a new agent waits for its return.
+                await self._supervisor.stop_processes()
+                self._exit_requested.set()
+            self._declare_processes()
             await self._spec_changed.wait(None if is_current else RETRY_INTERVAL_S)
 
     async def _fetch_spec(self) -> bool:
         """Return False if the controller has a spec that could not be fetched."""
-        if self._spec_version is None:
+        # A lower generation comes from a store that was restored from a backup.
+        if self._spec_version is None or self._spec_version.generation < self._cache.record.generation:
             return True
         if self._spec_version.digest == self._cache.digest:
             self._cache.set_generation(self._spec_version.generation)
@@ -202,11 +203,3 @@ class Agent:
         server = self._cache.spec.servers_by_name.get(self._settings.server_name)
         nodes = iterate_server_nodes(server) if server else ()
         return [ProcessIdentity(node.name, node.kind) for node in nodes if node.kind is not NodeKind.AGENT]
-
-    async def _is_etcd_member(self) -> bool:
-        try:
-            address = get_supervisor_address(self._context.node.server)
-            with contextlib.closing(await self._context.network.connect(address)) as connection:
-                return (await connection.call(GetMemberReport(), CALL_TIMEOUT_S)).state is not MemberState.WAITING
-        except TransportError:
-            return False

@@ -4,9 +4,13 @@ import os
 import sys
 from pathlib import Path
 
-from runctl.agent.launcher import CONTROL_FD, AgentSettings
+import msgspec
+
+from runctl.agent.launcher import CLIENT_CONFIG_FILE, CONTROL_FD, AgentSettings
 from runctl.model.processes import ReplicaRecord
 from runctl.model.spec import ClusterSpec
+from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, read_keys
+from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
 
 
 def build_environment(settings: AgentSettings, spec: ClusterSpec, host: str, replica: ReplicaRecord) -> dict[str, str]:
@@ -17,6 +21,7 @@ def build_environment(settings: AgentSettings, spec: ClusterSpec, host: str, rep
         "RUNCTL_HOST": host,
         "RUNCTL_PROCESS_NAME": replica.name,
         "RUNCTL_REPLICA_INDEX": str(replica.index),
+        "RUNCTL_CONFIG": str(settings.get_working_directory(replica.name) / CLIENT_CONFIG_FILE),
         "RUNCTL_EPOCH": str(replica.epoch),
     }
     if process.follows_run_state:
@@ -24,3 +29,14 @@ def build_environment(settings: AgentSettings, spec: ClusterSpec, host: str, rep
     # As in an activated virtual environment, `python3` is the interpreter that has the SDK.
     search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
     return {"PATH": search_path, "PYTHONUNBUFFERED": "1", **process.environment, **variables}
+
+
+def build_client_config(settings: AgentSettings, spec: ClusterSpec, replica: ReplicaRecord) -> bytes:
+    """Return a client configuration whose token is valid for this epoch only. It is JSON, and so also YAML."""
+    key = read_keys(settings.credentials_directory / CLUSTER_KEY_FILE)[0]
+    config = {
+        "endpoints": spec.list_api_endpoints(),
+        "token": sign_replica_token(key, ReplicaClaims(replica.name, replica.epoch, replica.process.api_role)),
+        "ca_certificate": (settings.credentials_directory / CA_BUNDLE_FILE).read_text(),
+    }
+    return msgspec.json.encode(config)

@@ -16,6 +16,7 @@ from runctl.node.main import run_node, set_process_title
 from runctl.node.spec_codec import unpack_spec
 
 CONTROL_FD = 3
+CLIENT_CONFIG_FILE = "runctl-client.yaml"
 FORKABLE_MODULE_PREFIX = "runctl.sdk."
 
 
@@ -36,6 +37,8 @@ def run_process(settings: AgentSettings, launch: Launch) -> None:
         working_directory = settings.get_working_directory(replica.name)
         working_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         os.chdir(working_directory)
+        Path(CLIENT_CONFIG_FILE).touch(mode=0o600)
+        Path(CLIENT_CONFIG_FILE).write_bytes(launch.client_config)
         os.environ.update(launch.environment)
         _run_command(replica.name, replica.process.command)
         return

@@ -13,6 +13,7 @@ import socket
 import time
 from collections.abc import Callable
 
+from runctl import __version__
 from runctl.agent import process_tree
 from runctl.agent.launcher import CONTROL_FD, AgentSettings, run_process
 from runctl.agent.monitor_protocol import (
@@ -61,7 +62,7 @@ class LineSocket:
 
 def run_monitor(settings: AgentSettings, listener: socket.socket) -> None:
     """The agent has already connected to `listener`, and its first command is a Launch."""
-    os.setsid()
+    os.setpgid(0, 0)
     process_tree.become_subreaper()
     agent = LineSocket(listener.accept()[0])
     while is_peer_trusted(agent.socket) and (lines := agent.receive_lines()) is not None:
@@ -97,11 +98,15 @@ class Monitor:
         monitor_pid = os.getpid()
         pid = process_tree.fork_child(lambda: self._run_child(settings, launch, monitor_pid))
         self._status = MonitorStatus(
-            identity=identity, pid=pid, restart_count=launch.restart_count, last_error=launch.last_error
+            identity=identity,
+            pid=pid,
+            restart_count=launch.restart_count,
+            last_error=launch.last_error,
+            software_version=__version__,
         )
         self._signal_fd, wakeup_fd = os.pipe2(os.O_NONBLOCK)
         signal.set_wakeup_fd(wakeup_fd)
-        for signal_number in (signal.SIGCHLD, signal.SIGTERM):
+        for signal_number in (signal.SIGCHLD, signal.SIGTERM, signal.SIGHUP):
             signal.signal(signal_number, lambda *_: None)
 
     def run(self) -> None:

@@ -44,6 +44,7 @@ class Launch(Struct, tag=True, kw_only=True):
     spec_generation: int = 0
     # For a declared process.
     environment: dict[str, str] = {}
+    client_config: bytes = b""
 
 
 class Terminate(Struct, tag=True):
@@ -62,6 +63,7 @@ class MonitorStatus(Struct, kw_only=True):
     pid: int
     restart_count: int
     last_error: str
+    software_version: str
     is_terminating: bool = False
     has_exited: bool = False
     has_failed: bool = False

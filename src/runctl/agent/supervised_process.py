@@ -21,8 +21,9 @@ from runctl.agent.monitor_protocol import (
     build_socket_address,
 )
 from runctl.agent.process_tree import signal_group
+from runctl.model.identifiers import NodeKind
 from runctl.model.processes import DesiredRunState
-from runctl.model.spec import CheckSpec, ProcessSpec
+from runctl.model.spec import PORT_OFFSETS, CheckSpec, ServerSpec
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ProcessStatus
 
@@ -32,12 +33,16 @@ logger = logging.getLogger(__name__)
 RESTART_DELAYS_S = (0.0, 0.0, 0.1, 0.25, 0.5, 1.0, 2.0, 4.0, 8.0)
 # A process that fails after running for this long is restarted at once.
 STABLE_UPTIME_S = 10.0
+# After consecutive failures, a process is reported as in backoff until it has run for this long.
+RECOVERED_UPTIME_S = 1.0
+# These daemons do not register with the controllers, so an open port shows that they have started.
+PORT_CHECKED_KINDS = (NodeKind.API, NodeKind.CONTROLLER)
 
 
 @dataclass(frozen=True)
 class SupervisionContext:
     settings: AgentSettings
-    host: str
+    server: ServerSpec
     fork_server: ForkServer
     prepare_launch: Callable[[ProcessIdentity], Launch]
     report_exit: Callable[[str, int], None]
@@ -55,6 +60,7 @@ class SupervisedProcess:
         self._status: MonitorStatus | None = None
         self._desired: DesiredRunState | None = None
         self._is_ready = False
+        self._is_crash_looping = False
         self._restart_count = 0
         self._consecutive_failure_count = 0
         self._last_error = ""
@@ -70,6 +76,7 @@ class SupervisedProcess:
             pid=status.pid if status and not status.has_exited else None,
             restart_count=self._restart_count,
             last_error=self._last_error,
+            software_version=status.software_version if status else "",
             epoch=replica.epoch if replica else None,
             run_state=status.run_state if status else None,
         )
@@ -103,6 +110,7 @@ class SupervisedProcess:
             if not has_failed or self._loop.time() - start_time >= STABLE_UPTIME_S:
                 self._consecutive_failure_count = 0
             self._consecutive_failure_count += has_failed
+            self._is_crash_looping = self._consecutive_failure_count > 1
             self._restart_count += 1
             delay_s = RESTART_DELAYS_S[min(self._consecutive_failure_count, len(RESTART_DELAYS_S) - 1)]
             if has_failed:
@@ -113,10 +121,12 @@ class SupervisedProcess:
     def _get_state(self) -> ProcessState:
         if self.is_removed:
             return ProcessState.STOPPING
+        if self._is_crash_looping:
+            return ProcessState.BACKOFF
         if self._status is None:
-            return ProcessState.BACKOFF if self._consecutive_failure_count else ProcessState.STARTING
+            return ProcessState.STARTING
         if self._status.is_terminating:
-            return ProcessState.BACKOFF if self._status.has_failed else ProcessState.STOPPING
+            return ProcessState.FAILED if self._status.has_failed else ProcessState.STOPPING
         return ProcessState.RUNNING if self._is_ready else ProcessState.STARTING
 
     async def _connect_monitor(self) -> MonitorClient:
@@ -143,11 +153,11 @@ class SupervisedProcess:
             self._desired = self._desired or status.desired
             if self.is_removed or status.identity != self.identity:
                 monitor.send_command(Terminate())
-            replica = self.identity.replica
-            self._is_ready = replica is None or replica.process.readiness is None
-            if replica:
-                stack.callback(asyncio.create_task(self._run_checks(monitor, replica.process)).cancel)
-            else:
+            self._is_ready = self._get_readiness_check() is None
+            stack.callback(asyncio.create_task(self._run_checks(monitor)).cancel)
+            if self._is_crash_looping:
+                stack.callback(self._loop.call_later(RECOVERED_UPTIME_S, self._end_crash_loop).cancel)
+            if self.identity.replica is None:
                 stack.enter_context(self._report_exit_early(status.pid))
             self._send_desired_state()
             self._accept_status(status)
@@ -188,28 +198,44 @@ class SupervisedProcess:
         if self._monitor and self._desired and self._is_ready:
             self._monitor.send_command(FollowRunState(self._desired))
 
-    async def _run_checks(self, monitor: MonitorClient, process: ProcessSpec) -> None:
+    def _end_crash_loop(self) -> None:
+        self._is_crash_looping = False
+        self._context.report_change()
+
+    def _get_readiness_check(self) -> CheckSpec | None:
+        if self.identity.kind in PORT_CHECKED_KINDS:
+            return CheckSpec(tcp_port=self._context.server.base_port + PORT_OFFSETS[self.identity.kind], interval_s=0.2)
+        return self.identity.replica.process.readiness if self.identity.replica else None
+
+    def _set_ready(self, is_ready: bool) -> None:
+        self._is_ready = is_ready
+        self._send_desired_state()
+        self._context.report_change()
+
+    async def _run_checks(self, monitor: MonitorClient) -> None:
         """The liveness check starts when the process is first ready, so a slow start is not a failure."""
+        replica = self.identity.replica
         async with asyncio.TaskGroup() as group:
-            if process.readiness:
-                readiness = self._create_check_runner(process.readiness)
+            if check := self._get_readiness_check():
+                readiness = self._create_check_runner(check)
                 await readiness.wait_for_success()
-                group.create_task(self._track_readiness(readiness))
-            if process.liveness:
-                failure = await self._create_check_runner(process.liveness).wait_for_failure()
+                self._set_ready(True)
+                if replica:
+                    group.create_task(self._track_readiness(readiness))
+            if replica and replica.process.liveness:
+                failure = await self._create_check_runner(replica.process.liveness).wait_for_failure()
                 monitor.send_command(Terminate(f"its liveness check {failure}"))
 
     async def _track_readiness(self, readiness: CheckRunner) -> None:
         while True:
-            self._is_ready = True
-            self._send_desired_state()
-            self._context.report_change()
             self._last_error = f"its readiness check {await readiness.wait_for_failure()}"
-            self._is_ready = False
-            self._context.report_change()
+            self._set_ready(False)
             await readiness.wait_for_success()
+            self._set_ready(True)
 
     def _create_check_runner(self, check: CheckSpec) -> CheckRunner:
         context = self._context
         working_directory = context.settings.get_working_directory(self.identity.name)
-        return CheckRunner(check, context.host, working_directory, context.prepare_launch(self.identity).environment)
+        return CheckRunner(
+            check, context.server.host, working_directory, context.prepare_launch(self.identity).environment
+        )

@@ -45,8 +45,10 @@ class Supervisor:
             self._start_process(identity, is_running=True)
 
     def declare_processes(self, identities: Iterable[ProcessIdentity]) -> None:
-        self._declared = {} if self._is_shutting_down else {identity.name: identity for identity in identities}
-        self._run_states = {name: state for name, state in self._run_states.items() if name in self._declared}
+        declared = {} if self._is_shutting_down else {identity.name: identity for identity in identities}
+        for name in self._declared.keys() - declared.keys():
+            self._run_states.pop(name, None)
+        self._declared = declared
         self._reconcile()
 
     def follow_run_states(self, states: dict[str, DesiredRunState]) -> None:

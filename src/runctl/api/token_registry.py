@@ -7,6 +7,7 @@ signature. The signature alone is trusted only while etcd is unavailable.
 
 import asyncio
 import base64
+import contextlib
 import hashlib
 import hmac
 import logging
@@ -14,10 +15,12 @@ import logging
 from runctl.api.context import ApiContext
 from runctl.api.errors import UnauthenticatedError
 from runctl.api.schemas.tokens import Principal, Role
+from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.etcd.store import StoreUnavailableError
 from runctl.node.credentials import CLUSTER_KEY_FILE, KEY_SIZE, read_expert_token
 from runctl.node.files import write_file_atomically
+from runctl.node.replica_tokens import TOKEN_PREFIX, ReplicaClaims, verify_replica_token
 from runctl.node.signals import Signal
 
 logger = logging.getLogger(__name__)
@@ -45,6 +48,7 @@ class TokenRegistry:
         initial_record = TokenRecord(name=INITIAL_TOKEN_NAME, role=Role.EXPERT, created_by="installer")
         self._initial_records = {compute_token_digest(read_expert_token(credentials_directory)): initial_record}
         self._records = self._initial_records
+        self._min_replica_epochs: dict[str, int] = {}
         self._changed = Signal()
         self._cache_path = context.node_context.directory / CACHE_FILE
         try:
@@ -71,12 +75,28 @@ class TokenRegistry:
         return f"{_compute_signature(self._keys[0], claims)}.{claims}"
 
     async def authenticate_token(self, token: str) -> Principal:
+        if token.startswith(TOKEN_PREFIX) and (claims := verify_replica_token(self._keys, token)):
+            await self._check_replica_epoch(claims)
+            return Principal(name=f"process/{claims.name}", role=Role(claims.role))
         record = self._records.get(compute_token_digest(token)) or await self._look_up_token(token)
         if record is None:
             raise UnauthenticatedError("the token is not valid for this cluster; check the client configuration")
         if record.revoked_by:
             raise UnauthenticatedError(f"token {record.name!r} was revoked; ask an expert for a new one")
         return Principal(name=record.name, role=Role(record.role))
+
+    async def _check_replica_epoch(self, claims: ReplicaClaims) -> None:
+        """Without etcd, only an epoch that this server already knows to be stale is refused."""
+        min_epoch = self._min_replica_epochs.get(claims.name, 0)
+        with contextlib.suppress(StoreUnavailableError):
+            snapshot = await self._context.store.get_keys([REPLICAS.build_key(claims.name)], _LOOKUP_TIMEOUT_S)
+            value = snapshot.entries[0].value
+            min_epoch = max(min_epoch, REPLICAS.decode(value).epoch if value else claims.epoch + 1)
+            self._min_replica_epochs[claims.name] = min_epoch
+        if claims.epoch < min_epoch:
+            raise UnauthenticatedError(
+                f"epoch={claims.epoch} of process {claims.name} is stale: the replica was replaced or removed"
+            )
 
     async def _look_up_token(self, token: str) -> TokenRecord | None:
         signature, _, claims = token.partition(".")

@@ -44,6 +44,12 @@ COMMANDS = {
     "mute": "dumps:mute_source",
     "unmute": "dumps:unmute_source",
     # Processes and installation
+    "get processes": "processes:list_processes",
+    "logs": "processes:print_logs",
+    "restart process": "processes:restart_process",
+    "restart cluster": "processes:restart_cluster",
+    "restart status": "processes:show_restart",
+    "restart cancel": "processes:cancel_restart",
     # Storage
     "get storage": "storage:list_storage",
     "drain": "storage:drain_server",
@@ -90,6 +96,7 @@ GROUP_HELP = {
     "get": "List servers, slots, runs and other resources.",
     "describe": "Show one slot, server or run with its history.",
     "run": "Start, stop, pause and resume runs.",
+    "restart": "Restart one process, or the whole cluster rack by rack.",
     "report": "Compute reports.",
     "store": "Back up and restore the etcd store.",
     "config": "Check configuration files, and list the applied ones.",

@@ -6,6 +6,7 @@ from runctl.client.data import DataMethods
 from runctl.client.dumps import DumpMethods
 from runctl.client.events import EventMethods
 from runctl.client.locks import LockMethods
+from runctl.client.processes import ProcessMethods
 from runctl.client.runs import RunMethods
 from runctl.client.slots import SlotMethods
 from runctl.client.status import StatusMethods
@@ -20,6 +21,7 @@ class Client(
     DumpMethods,
     EventMethods,
     LockMethods,
+    ProcessMethods,
     RunMethods,
     SlotMethods,
     StatusMethods,

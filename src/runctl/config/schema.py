@@ -162,6 +162,7 @@ class ProcessSection(Section):
     environment: dict[Annotated[str, Field(pattern=r"^[^=\x00]+$")], Argument] = {}
     readiness: CheckSection | None = None
     liveness: CheckSection | None = None
+    api_role: Literal["viewer", "alert", "operator"] = "viewer"
     follows_run_state: bool = False
     order: int = Field(0, ge=-1_000_000, le=1_000_000)
     transition_timeout_s: Seconds = 10.0

@@ -12,6 +12,7 @@ from runctl.controller.context import ActiveContext
 from runctl.controller.drain import DrainReconciler
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.leases import LeaseReconciler
+from runctl.controller.processes import ProcessReconciler
 from runctl.controller.queries import add_query_handlers
 from runctl.controller.repair import RepairReconciler
 from runctl.controller.runs import RunReconciler
@@ -31,6 +32,7 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     TrimReconciler,
     RepairReconciler,
     DrainReconciler,
+    ProcessReconciler,
     ArchiveReconciler,
     AlarmReconciler,
     HistoryPruner,

@@ -163,6 +163,7 @@ class LeaseReconciler:
             sources = {slot: self._find_server(slot) for slot in request.slots}
             demands = [snapshot.build_demand(*item) for item in sources.items() if target is None or item[1] != target]
             candidates = [candidate for candidate in snapshot.list_candidates() if target in (None, candidate.server)]
+            candidates = [candidate for candidate in candidates if candidate.server not in request.excluded_servers]
             placement = place_slots(demands, candidates)
             if unplaced := [demand.slot for demand in demands if demand.slot not in placement]:
                 subject = f"server {target} is down, is draining or has no" if target else "no other server has"

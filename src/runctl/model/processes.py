@@ -5,9 +5,21 @@ from enum import StrEnum
 from msgspec import Struct
 
 from runctl.model.control import PartitionState, ProcessTarget
-from runctl.model.identifiers import RunNumber
-from runctl.model.spec import ProcessSpec
+from runctl.model.identifiers import NodeKind, RunNumber
+from runctl.model.spec import ClusterSpec, ProcessSpec
 from runctl.model.ticks import Tick
+
+# The agent is first, because every other process is forked from the software that it has loaded.
+RESTART_ORDER = (
+    NodeKind.AGENT,
+    NodeKind.READOUT,
+    NodeKind.STORAGE,
+    NodeKind.ARCHIVER,
+    NodeKind.ETCD,
+    NodeKind.API,
+    NodeKind.CONTROLLER,
+    NodeKind.DECLARED,
+)
 
 
 class ReplicaRecord(Struct, frozen=True, kw_only=True):
@@ -50,6 +62,38 @@ class DesiredRunState(Struct, frozen=True):
     target: ProcessTarget
     # The runs that the transitions to `target` may stop or start.
     runs: tuple[RunDetails, ...] = ()
+
+
+class RestartRecord(Struct, frozen=True, kw_only=True):
+    """The progress of a rolling restart. The current step restarts `kind` in the first of `remaining_racks`."""
+
+    operator: str
+    start_time: float
+    rack_count: int
+    remaining_racks: tuple[str, ...]
+    kind: NodeKind = RESTART_ORDER[0]
+    # The PID of each process, or the incarnation of each agent, that the step replaces. None until it has begun.
+    old_instances: dict[str, int] | None = None
+    skipped_servers: tuple[str, ...] = ()
+    waiting_for: str = ""
+    is_cancelled: bool = False
+
+    @property
+    def state(self) -> str:
+        if self.is_cancelled:
+            return "cancelled"
+        return "running" if self.remaining_racks else "finished"
+
+
+def find_followed_partition(spec: ClusterSpec, process: ProcessSpec) -> str | None:
+    """A follower that is not tied to a partition follows the first one."""
+    if not process.follows_run_state or not spec.partitions:
+        return None
+    return process.partition or spec.partitions[0].name
+
+
+def list_replica_names(process: ProcessSpec) -> list[str]:
+    return [format_replica_name(process.name, index) for index in range(process.replicas)]
 
 
 def format_replica_name(process_name: str, index: int) -> str:

@@ -100,6 +100,7 @@ class ProcessSpec(Struct, frozen=True, kw_only=True):
     environment: dict[str, str] = {}
     readiness: CheckSpec | None = None
     liveness: CheckSpec | None = None
+    api_role: str = "viewer"
     follows_run_state: bool = False
     # Position in the data flow. Lower is upstream: it stops first and starts last.
     order: int = 0
@@ -150,6 +151,10 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         """Each storage node's share of two dumps at the declared rates (S8)."""
         dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
         return round(2 * dump_bytes * self.replica_count / max(1, len(self.list_nodes(NodeKind.STORAGE))))
+
+    def list_api_endpoints(self) -> list[str]:
+        addresses = (node.address for node in self.list_nodes(NodeKind.API))
+        return [f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}" for host, port in addresses]
 
     def list_nodes(self, kind: NodeKind) -> list[NodeSpec]:
         return [node for node in self.nodes_by_name.values() if node.kind is kind]

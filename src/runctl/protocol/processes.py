@@ -14,6 +14,9 @@ class ProcessState(StrEnum):
     # Launched, but its readiness check does not pass.
     STARTING = "starting"
     RUNNING = "running"
+    # It has failed, and is restarted when its process tree has ended.
+    FAILED = "failed"
+    # It fails repeatedly.
     BACKOFF = "backoff"
     STOPPING = "stopping"
     # Only the controller reports these two: no server can take the replica, or the server's agent is silent.
@@ -29,6 +32,7 @@ class ProcessStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     pid: int | None = None
     restart_count: int = 0
     last_error: str = ""
+    software_version: str = ""
     epoch: int | None = None
     run_state: ProcessTarget | None = None
 
@@ -37,7 +41,6 @@ class ProcessReport(Message):
     """From an agent to the active controller, whenever it changes."""
 
     processes: list[ProcessStatus]
-    software_version: str
 
 
 class SpecVersion(Message):
@@ -67,7 +70,7 @@ class RunStateUpdate(Message):
     states: dict[str, DesiredRunState]
 
 
-class RestartAgent(Request[Done]):
+class RestartAgent(Message):
     """Restart the agent alone, so that it loads the installed software and credentials."""
 
 

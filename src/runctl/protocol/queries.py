@@ -124,6 +124,7 @@ class MoveSlots(Request[SlotMoveList]):
     # None lets placement choose another server.
     target_server: str | None
     operator: str
+    excluded_servers: list[str] = []
 
 
 class RebalanceSlots(Request[SlotMoveList]):

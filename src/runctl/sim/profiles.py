@@ -196,4 +196,21 @@ def _build_modules(profile: Profile, busy_slots: set[int], typical_rate: int) ->
 
 
 def _build_processes(profile: Profile) -> list[Document]:
-    return []
+    """Return three stages of a data flow, each of which follows run state."""
+    stages = (
+        ("trigger", "underground", profile.trigger_replica_count - profile.trigger_replica_count // 2),
+        ("event-builder", "underground", profile.trigger_replica_count // 2),
+        ("data-quality", "surface", profile.monitor_replica_count),
+    )
+    return [
+        {
+            "name": name,
+            "command": ["python3", "-m", "runctl.sdk.follower"],
+            "replicas": replica_count,
+            "placement": {"site": site},
+            "follows_run_state": True,
+            "order": order,
+        }
+        for order, (name, site, replica_count) in enumerate(stages)
+        if replica_count
+    ]

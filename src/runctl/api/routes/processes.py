@@ -1,0 +1,146 @@
+"""Listing and restarting supervised processes, and reading their output."""
+
+import time
+from typing import Annotated
+
+from fastapi import APIRouter, Query
+from msgspec.structs import asdict, replace
+
+from runctl.api.auth import Expert, Operator, Viewer
+from runctl.api.commands import Decision, commit_command
+from runctl.api.context import ApiContext, Context
+from runctl.api.errors import CommandRefusedError, UnavailableError
+from runctl.api.locks import check_control_lock
+from runctl.api.schemas.processes import (
+    DEFAULT_LINE_COUNT,
+    ProcessInfo,
+    ProcessOutput,
+    RestartProcessRequest,
+    RollingRestartInfo,
+    RollingRestartRequest,
+)
+from runctl.etcd.process_tables import RESTART
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import RestartRecord
+from runctl.protocol.processes import GetProcesses, ProcessStatus, ReadOutput, RestartProcess
+from runctl.runs.tables import CONTROL
+from runctl.transport.errors import UnreachableError
+
+router = APIRouter()
+
+READ_TIMEOUT_S = 3.0
+# The server comes first, because a position is meaningless once the process has moved.
+CURSOR_PATTERN = r"^[^/]{1,63}/[0-9]{1,20}:[0-9]{1,18}$"
+
+
+def _describe_process(status: ProcessStatus) -> ProcessInfo:
+    state = status.run_state
+    run_fields = {"run_state": state.state if state else None, "run_number": state.run_number if state else None}
+    return ProcessInfo.model_validate({**asdict(status), **run_fields})
+
+
+async def _fetch_status(context: ApiContext, name: str) -> ProcessStatus:
+    return (await context.controller.call(GetProcesses(name))).processes[0]
+
+
+@router.get("/processes")
+async def list_processes(context: Context, _: Viewer) -> list[ProcessInfo]:
+    """List the built-in daemons and the replicas of declared processes."""
+    return [_describe_process(status) for status in (await context.controller.call(GetProcesses())).processes]
+
+
+@router.get("/processes/{name}")
+async def get_process(context: Context, _: Viewer, name: str) -> ProcessInfo:
+    """Return one process."""
+    return _describe_process(await _fetch_status(context, name))
+
+
+@router.get("/processes/{name}/logs")
+async def read_process_output(
+    context: Context,
+    _: Viewer,
+    name: str,
+    cursor: Annotated[str | None, Query(pattern=CURSOR_PATTERN)] = None,
+    line_count: Annotated[int, Query(ge=0, le=100_000)] = DEFAULT_LINE_COUNT,
+) -> ProcessOutput:
+    """Return up to 1 MiB of the output of a process or an agent: what follows `cursor`, or else the last lines."""
+    node = context.spec.nodes_by_name.get(name)
+    server = node.server.name if node else (await _fetch_status(context, name)).server
+    agent = context.spec.nodes_by_name.get(f"{NodeKind.AGENT}-{server}")
+    if server is None or agent is None:
+        raise CommandRefusedError(f"process {name} has no server, and so no output; `runctl status` says why")
+    if cursor:
+        cursor_server, _separator, position = cursor.partition("/")
+        cursor = position if cursor_server == server else "0:0"
+    try:
+        page = await context.peers.call(agent.address, ReadOutput(name, cursor, line_count), READ_TIMEOUT_S)
+    except UnreachableError as error:
+        raise UnavailableError(f"the output of {name} is on server {server}, which is unreachable: {error}") from error
+    return ProcessOutput(text=page.data.decode(errors="replace"), cursor=f"{server}/{page.cursor}")
+
+
+@router.post("/processes/{name}/restart")
+async def restart_process(
+    context: Context, principal: Operator, name: str, request: RestartProcessRequest
+) -> ProcessInfo:
+    """Restart one process on its server, and return its status before the restart."""
+    status = await _fetch_status(context, name)
+    if (control := context.mirror.get_view(CONTROL).get()) and control.is_dump_in_progress:
+        raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
+    await check_control_lock(context, principal, [partition.name for partition in context.spec.partitions])
+    if status.pid == request.pid:
+        await context.record_event(principal.name, "process_restarted", f"restarted process {name}")
+        await context.controller.call(RestartProcess(name, request.pid))
+    return _describe_process(status)
+
+
+@router.get("/restart")
+async def get_rolling_restart(context: Context, _: Viewer) -> RollingRestartInfo:
+    """Return the progress of the latest rolling restart."""
+    record, _revision = await context.read_record(RESTART)
+    if record is None:
+        raise CommandRefusedError("there has been no rolling restart; `runctl restart cluster` starts one")
+    return RollingRestartInfo.model_validate(record)
+
+
+@router.post("/restart")
+async def start_rolling_restart(
+    context: Context, principal: Expert, request: RollingRestartRequest
+) -> RollingRestartInfo:
+    """Restart every agent and process, one rack at a time."""
+
+    async def decide_start() -> Decision[RollingRestartInfo]:
+        old, revision = await context.read_record(RESTART)
+        if old and old.state == "running":
+            raise CommandRefusedError(f"{old.operator} has started a rolling restart; see `runctl restart status`")
+        compares = await check_control_lock(context, principal, [item.name for item in context.spec.partitions])
+        racks = tuple(dict.fromkeys(server.rack for server in context.spec.servers))
+        new = RestartRecord(
+            operator=principal.name, start_time=time.time(), rack_count=len(racks), remaining_racks=racks
+        )
+        return _build_decision(new, "started a rolling restart", {**compares, RESTART.build_key(): revision})
+
+    return await commit_command(context, principal, "restart_started", request, RollingRestartInfo, decide_start)
+
+
+@router.post("/restart/cancel")
+async def cancel_rolling_restart(
+    context: Context, principal: Operator, request: RollingRestartRequest
+) -> RollingRestartInfo:
+    """Stop the rolling restart where it is."""
+
+    async def decide_cancellation() -> Decision[RollingRestartInfo]:
+        old, revision = await context.read_record(RESTART)
+        if old is None or old.state != "running":
+            raise CommandRefusedError("no rolling restart is running")
+        new = replace(old, is_cancelled=True)
+        return _build_decision(new, "cancelled the rolling restart", {RESTART.build_key(): revision})
+
+    return await commit_command(
+        context, principal, "restart_cancelled", request, RollingRestartInfo, decide_cancellation
+    )
+
+
+def _build_decision(record: RestartRecord, message: str, compares: dict[str, int]) -> Decision[RollingRestartInfo]:
+    puts = {RESTART.build_key(): RESTART.encode(record)}
+    return Decision(RollingRestartInfo.model_validate(record), message, compares, puts)

@@ -1,0 +1,53 @@
+"""Supervised processes, their output, and restarts."""
+
+from datetime import datetime
+from typing import Literal
+
+from runctl.api.schemas.base import CommandRequest, RequestModel, ResponseModel
+from runctl.model.control import PartitionState
+from runctl.model.identifiers import NodeKind
+from runctl.protocol.processes import ProcessState
+
+DEFAULT_LINE_COUNT = 200
+
+
+class ProcessInfo(ResponseModel):
+    name: str
+    kind: NodeKind
+    server: str | None
+    pid: int | None
+    state: ProcessState
+    restart_count: int
+    last_error: str
+    software_version: str
+    # The remaining fields are null for built-in daemons. The last two are set only with follows_run_state.
+    epoch: int | None
+    run_state: PartitionState | None
+    run_number: int | None
+
+
+class ProcessOutput(ResponseModel):
+    text: str
+    # Pass it to the next request to get what follows `text`.
+    cursor: str
+
+
+class RestartProcessRequest(RequestModel):
+    """The process is restarted only if it still has `pid`, so the request can be resent."""
+
+    pid: int
+
+
+class RollingRestartRequest(CommandRequest):
+    pass
+
+
+class RollingRestartInfo(ResponseModel):
+    state: Literal["running", "finished", "cancelled"]
+    operator: str
+    start_time: datetime
+    rack_count: int
+    remaining_racks: list[str]
+    waiting_for: str
+    # The servers whose agent was unreachable when their rack's turn came.
+    skipped_servers: list[str]

@@ -1,0 +1,95 @@
+"""Commands for supervised processes."""
+
+import contextlib
+import time
+from typing import Annotated
+
+import typer
+
+from runctl.api.errors import BadInputError, CommandRefusedError, UnavailableError
+from runctl.api.schemas.processes import DEFAULT_LINE_COUNT, RollingRestartInfo
+from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
+from runctl.cli.output import escape_controls, print_json, print_notice, print_result, print_table
+from runctl.model.health import format_names
+from runctl.model.identifiers import NodeKind
+
+POLL_INTERVAL_S = 0.25
+
+
+def list_processes(kind: Annotated[NodeKind | None, typer.Option(help="Only processes of this kind.")] = None) -> None:
+    """List the built-in daemons and the replicas of declared processes."""
+    processes = [process for process in create_client().list_processes() if kind in (None, process.kind)]
+    print_table(processes, ["name", "kind", "server", "pid", "state", "run_state", "restart_count", "last_error"])
+
+
+def print_logs(
+    process: Annotated[str, typer.Argument(help="A name from `runctl get processes`, or agent-SERVER.")],
+    follow: Annotated[bool, typer.Option("--follow", "-f", help="Keep printing, also across restarts.")] = False,
+    lines: Annotated[int, typer.Option("--lines", "-n", metavar="N", help="The last N lines.")] = DEFAULT_LINE_COUNT,
+) -> None:
+    """Print a process's standard output and standard error."""
+    if follow and GLOBAL_OPTIONS.is_json:
+        raise BadInputError("--json prints one value, so it cannot be combined with --follow")
+    client = create_client()
+    page = client.read_process_output(process, line_count=lines)
+    if GLOBAL_OPTIONS.is_json:
+        print_json(page)
+        return
+    print(escape_controls(page.text), end="", flush=True)
+    while follow:
+        time.sleep(POLL_INTERVAL_S)
+        try:
+            page = client.read_process_output(process, cursor=page.cursor)
+            print(escape_controls(page.text), end="", flush=True)
+        except UnavailableError as error:
+            print_notice(f"Retrying: {error}")
+
+
+def restart_process(name: Annotated[str, typer.Argument(help="A name from `runctl get processes`.")]) -> None:
+    """Restart one process on its server."""
+    client = create_client()
+    process = client.get_process(name)
+    if process.pid is None:
+        raise CommandRefusedError(f"process {name} is not running: its state is {process.state}")
+    print_result(client.restart_process(name, process.pid), f"Restarting {name} on server {process.server}.")
+
+
+def restart_cluster(
+    wait: Annotated[bool, typer.Option(help="Wait until the restart has finished.")] = True,
+    request_id: RequestIdOption = None,
+) -> None:
+    """Restart every agent and process, one rack at a time, to load new software or credentials."""
+    client = create_client()
+    restart = client.start_rolling_restart(request_id=request_id)
+    printed_text = ""
+    while wait and restart.state == "running":
+        if (text := _describe_restart(restart)) != printed_text:
+            print_notice(printed_text := text)
+        time.sleep(POLL_INTERVAL_S)
+        with contextlib.suppress(UnavailableError):
+            restart = client.get_rolling_restart()
+    print_result(restart, _describe_restart(restart))
+    if restart.state == "cancelled":
+        raise typer.Exit(1)
+
+
+def show_restart() -> None:
+    """Show the progress of the latest rolling restart."""
+    restart = create_client().get_rolling_restart()
+    print_result(restart, _describe_restart(restart))
+
+
+def cancel_restart(request_id: RequestIdOption = None) -> None:
+    """Stop the rolling restart where it is."""
+    restart = create_client().cancel_rolling_restart(request_id=request_id)
+    print_result(restart, _describe_restart(restart))
+
+
+def _describe_restart(restart: RollingRestartInfo) -> str:
+    done_count = restart.rack_count - len(restart.remaining_racks)
+    text = f"The rolling restart is {restart.state}: {done_count} of {restart.rack_count} racks are done"
+    if restart.state == "running" and restart.waiting_for:
+        text += f"; waiting for {restart.waiting_for}"
+    if restart.skipped_servers:
+        text += f"; unreachable and not restarted: {format_names(restart.skipped_servers)}"
+    return f"{text}."

@@ -1,0 +1,161 @@
+"""Decides where the replicas of declared processes run, as a pure function of a snapshot."""
+
+import heapq
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from runctl.model.processes import ReplicaRecord, format_replica_name, list_replica_names
+from runctl.model.spec import ClusterSpec, PlacementSpec, ProcessSpec, ServerSpec
+
+# A rollout replaces this fraction of a process's replicas at a time, and at least one.
+ROLLOUT_FRACTION = 0.1
+# Absorbs the rounding error of summed CPU requests.
+CPU_TOLERANCE = 1e-9
+
+
+@dataclass(frozen=True, kw_only=True)
+class ProcessSnapshot:
+    spec: ClusterSpec
+    replicas: Mapping[str, ReplicaRecord]
+    reachable_servers: Container[str]
+    lost_servers: Container[str] = ()
+    draining_servers: Container[str] = ()
+    is_dump_in_progress: bool = False
+    # Whether the named replica works, so that a rollout may take down another one.
+    is_available: Callable[[str], bool]
+
+
+class ReplicaPlacement(NamedTuple):
+    process: ProcessSpec
+    replica_index: int
+    server: str
+    cause: str
+
+
+@dataclass
+class ProcessPlan:
+    placements: list[ReplicaPlacement] = field(default_factory=list)
+    removals: list[str] = field(default_factory=list)
+    # False while some replica is not as declared, whether or not this plan changes it.
+    is_converged: bool = True
+
+
+def build_template(process: ProcessSpec) -> ProcessSpec:
+    """Return `process` without the settings that can change while its replicas keep running."""
+    return replace(process, replicas=1, placement=PlacementSpec(), required=False, order=0)
+
+
+def matches_placement(server: ServerSpec, placement: PlacementSpec) -> bool:
+    return (
+        placement.site in (None, server.site)
+        and placement.rack in (None, server.rack)
+        and placement.server in (None, server.name)
+        and placement.labels.items() <= server.labels.items()
+    )
+
+
+class ServerLoads:
+    def __init__(self, replicas: Iterable[ReplicaRecord]) -> None:
+        self.processes: defaultdict[str, list[ProcessSpec]] = defaultdict(list)
+        for replica in replicas:
+            self.processes[replica.server].append(replica.process)
+
+    def has_room(self, server: ServerSpec, process: ProcessSpec, replaced: ProcessSpec | None = None) -> bool:
+        processes = [*self.processes[server.name], process]
+        if replaced:
+            processes.remove(replaced)
+        cpu_limit = math.inf if server.cpus is None else server.cpus + CPU_TOLERANCE
+        memory_limit = math.inf if server.memory_bytes is None else server.memory_bytes
+        return (
+            sum(item.cpus for item in processes) <= cpu_limit
+            and sum(item.memory_bytes for item in processes) <= memory_limit
+        )
+
+    def iterate_servers(self, servers: Iterable[ServerSpec], process: ProcessSpec) -> Iterator[str]:
+        """Yield a server for each further replica of `process`, spreading them over servers and then over racks."""
+        counts = [(sum(item.name == process.name for item in self.processes[s.name]), s) for s in servers]
+        rack_ranks: Counter[str] = Counter()
+        for replica_count, server in counts:
+            rack_ranks[server.rack] += replica_count
+        heap = []
+        for index, (replica_count, server) in enumerate(sorted(counts, key=lambda c: len(self.processes[c[1].name]))):
+            heap.append((replica_count, rack_ranks[server.rack], index, server))
+            rack_ranks[server.rack] += 1
+        heapq.heapify(heap)
+        while heap:
+            replica_count, rack_rank, index, server = heapq.heappop(heap)
+            if self.has_room(server, process):
+                yield server.name
+                heapq.heappush(heap, (replica_count + 1, rack_rank, index, server))
+
+
+def plan_processes(snapshot: ProcessSnapshot) -> ProcessPlan:
+    """During a dump, only replicas that are missing or lost are placed; nothing that runs is stopped."""
+    plan = ProcessPlan()
+    replica_counts = {process.name: process.replicas for process in snapshot.spec.processes}
+    for name, replica in snapshot.replicas.items():
+        if replica.index >= replica_counts.get(replica.process.name, 0):
+            plan.is_converged = False
+            if not snapshot.is_dump_in_progress:
+                plan.removals.append(name)
+    removed_names = set(plan.removals)
+    loads = ServerLoads(replica for name, replica in snapshot.replicas.items() if name not in removed_names)
+    # Required and pinned processes get the resources first.
+    for process in sorted(snapshot.spec.processes, key=lambda item: (not item.required, not item.placement.server)):
+        _plan_process(snapshot, process, loads, plan)
+    return plan
+
+
+def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan) -> None:
+    template = build_template(process)
+    if not (causes := _select_replicas(snapshot, process, plan)):
+        return
+    eligible = {
+        server.name: server
+        for server in snapshot.spec.servers
+        if server.name in snapshot.reachable_servers
+        and server.name not in snapshot.draining_servers
+        and matches_placement(server, process.placement)
+    }
+    free_servers = loads.iterate_servers(eligible.values(), template)
+    for index, cause in causes.items():
+        old = snapshot.replicas.get(format_replica_name(process.name, index))
+        can_stay = old and old.server in eligible and loads.has_room(eligible[old.server], template, old.process)
+        if server := old.server if old and can_stay else next(free_servers, None):
+            if old:
+                loads.processes[old.server].remove(old.process)
+            loads.processes[server].append(template)
+            plan.placements.append(ReplicaPlacement(template, index, server, cause))
+
+
+def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan) -> dict[int, str]:
+    """Return the indexes of the replicas that need a new record now, each with its cause."""
+    template = build_template(process)
+    names = list_replica_names(process)
+    selected: dict[int, str] = {}
+    outdated: dict[int, str] = {}
+    for index, name in enumerate(names):
+        replica = snapshot.replicas.get(name)
+        if replica is None:
+            selected[index] = "it is declared"
+        elif replica.server in snapshot.lost_servers or replica.server not in snapshot.spec.servers_by_name:
+            selected[index] = "its server was lost"
+        elif replica.server in snapshot.draining_servers:
+            outdated[index] = "its server is draining"
+        elif replica.process != template:
+            outdated[index] = "its declaration changed"
+        elif not matches_placement(snapshot.spec.servers_by_name[replica.server], process.placement):
+            outdated[index] = "its placement changed"
+    plan.is_converged &= not (selected or outdated)
+    if outdated and not snapshot.is_dump_in_progress:
+        unavailable = {index for index, name in enumerate(names) if not snapshot.is_available(name)}
+        budget = max(1, int(ROLLOUT_FRACTION * process.replicas)) - len(unavailable)
+        for index, cause in outdated.items():
+            if index in unavailable or (budget := budget - 1) >= 0:
+                selected[index] = cause
+    return selected
