@@ -26,8 +26,9 @@ PRELOADED_KINDS = (NodeKind.READOUT, NodeKind.STORAGE)
 LAZY_MODULES = ("concurrent.futures.thread", "encodings.idna")
 
 
-def preload_modules() -> None:
-    for module_name in (*LAZY_MODULES, *(DAEMON_MODULES[kind] for kind in PRELOADED_KINDS)):
+def preload_modules(*sdk_programs: str) -> None:
+    """A declared `python -m MODULE` is forked instead of executed if MODULE is one of `sdk_programs`."""
+    for module_name in (*sdk_programs, *LAZY_MODULES, *(DAEMON_MODULES[kind] for kind in PRELOADED_KINDS)):
         importlib.import_module(module_name)
 
 

@@ -39,7 +39,7 @@ class Supervisor:
         self._forwarded_addresses: dict[Address, Address] = {}
 
     def serve_requests(self) -> None:
-        preload_modules()
+        preload_modules("runctl.sdk.follower")
         listener = socket.socket(socket.AF_UNIX)
         socket_path = self._machines.layout.control_socket_path
         with shorten_socket_path(socket_path.with_suffix(".new")) as address:
