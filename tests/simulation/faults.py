@@ -149,6 +149,12 @@ def slow_down_disk(world):
     world.disk_latencies_s[name] = 0.004
 
 
+def slow_down_all_disks(world):
+    world.disk_latencies_s.update(dict.fromkeys(world.disks, world.random.choice([0.1, 0.5])))
+    yield
+    world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.004))
+
+
 def fail_syncs(world):
     name = choose_node(world, NodeKind.STORAGE)
     world.disks[name].is_sync_failing = True
@@ -233,4 +239,5 @@ ALL_FAULTS = [
     delay_packets,
     drop_packets,
     fill_disks,
+    slow_down_all_disks,
 ]

@@ -28,6 +28,7 @@ class Oracle:
         self._listed_segment_ids = set()
         self._sealed_ticks = defaultdict(int)
         self._values = {}
+        self._spool_start_times = {}
         self.counts = Counter()
         self.peak_age_s = 0.0
         handle_durable_chunks, apply_transaction = SlotCapture.handle_durable_chunks, world.store.apply_transaction
@@ -113,7 +114,10 @@ class Oracle:
             self._check_replicas(chain.open_segment)
             sealed_tick = self._sealed_ticks[new.slot, stream]
             assert chain.linked_segment.start_tick == sealed_tick, f"P4: {chain} does not start at {sealed_tick}"
-            if old and stream in old.chains and old.chains[stream].unlinked and not chain.unlinked:
+            if chain.unlinked:
+                self._spool_start_times.setdefault((new.slot, stream), self._world.loop.time())
+            elif start_time := self._spool_start_times.pop((new.slot, stream), None):
+                self.peak_age_s = max(self.peak_age_s, self._world.loop.time() - start_time)
                 self.counts["linked_spools"] += 1
 
     def _check_control(self, old, new):

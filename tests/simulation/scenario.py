@@ -35,7 +35,8 @@ class Result(NamedTuple):
     seed: int
     failure: str
     counts: Counter
-    end_time: float
+    # It depends on every earlier random draw, so it differs if a replay diverges.
+    fingerprint: float
 
 
 async def hold_fault(world, fault, duration_s):
@@ -118,7 +119,7 @@ async def run_scenario(seed, faults, is_tolerated):
     while not scenario.done() and not world.errors:
         await asyncio.sleep(0.1)
     error = world.errors[0] if world.errors else scenario.exception()
-    return Result(seed, "".join(traceback.format_exception(error)) if error else "", oracle.counts, loop.time())
+    return Result(seed, "".join(traceback.format_exception(error)) if error else "", oracle.counts, random.random())
 
 
 def run_seed(seed, faults=None, is_tolerated=None, mutate=None):

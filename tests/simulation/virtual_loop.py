@@ -60,6 +60,9 @@ class VirtualLoop(asyncio.BaseEventLoop):
         heapq.heappush(self._timers, (when, next(self._timer_indexes), timer))
         return timer
 
+    def _write_to_self(self):
+        """There are no threads to wake the loop for."""
+
     def _run_once(self):
         ready = self._ready
         if not ready:
