@@ -30,6 +30,9 @@ from runctl.model.ticks import (
 from runctl.protocol.archive import WriteTask
 from runctl.runs.coverage import get_group_slots, list_group_streams
 
+# A remainder of a window that is shorter than this fraction of a file joins the file before it.
+_MIN_REMAINDER_FRACTION = 0.1
+
 
 class Span(NamedTuple):
     """A dump, or one unpaused interval of a run, on one stream."""
@@ -175,7 +178,9 @@ class FilePlanner:
         next_start_tick = min((span.start_tick for span in spans if span.start_tick > data_tick), default=MAX_TICK)
         origin_tick = max(span.start_tick for span in current)
         period_end_tick = Tick(origin_tick + ceil_to_grid(data_tick - origin_tick + 1, self._file_ticks))
-        stop_tick = min(period_end_tick, next_start_tick, *(span.stop_tick for span in current))
+        stop_tick = min(next_start_tick, *(span.stop_tick for span in current))
+        if stop_tick - period_end_tick > _MIN_REMAINDER_FRACTION * self._file_ticks:
+            stop_tick = period_end_tick
         # The last file of a window also takes what the owners stored past the window's end.
         is_last = all(span.stop_tick == stop_tick for span in current) and stop_tick <= self._settled_tick
         end_tick = min(end_tick, next_start_tick if is_last else min(stop_tick, self._settled_tick))

@@ -26,7 +26,7 @@ def test_small_disks_take_five_times_their_capacity_through_a_link_cut(start_clu
 
     def copy_and_release_files():
         nonlocal written_bytes
-        assert all(disk.used_bytes <= CAPACITY_BYTES[disk.kind] for disk in client.list_storage())
+        assert [disk for disk in client.list_storage() if disk.used_bytes > CAPACITY_BYTES[disk.kind]] == []
         if files := [file for file in client.list_files() if len(file.copies) == 2]:
             for (slot, _), records in read_records(file.copies[0].path for file in files).items():
                 sizes = [len(content) if isinstance(content, bytes) else content for _, _, content in records]
