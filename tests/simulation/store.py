@@ -13,6 +13,8 @@ class RemoteStore:
     def __init__(self, store, fabric, host):
         self._store, self._fabric, self._host = store, fabric, host
         self.get_leader_server = store.get_leader_server
+        self.list_voting_servers = store.list_voting_servers
+        self.count_discontinuities = store.count_discontinuities
         self.transfer_leadership = store.transfer_leadership
 
     async def get_keys(self, keys, timeout_s=DEFAULT_TIMEOUT_S):

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from runctl.api.context import ApiContext
 from runctl.api.errors import OutcomeUnknownError
+from runctl.api.store_guard import StoreGuard
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import Alert, AlertRecord
 from runctl.model.identifiers import Address, DumpNumber, NodeKind
@@ -57,7 +58,9 @@ class AlertDispatcher:
     async def _record_alert(self, alert: Alert) -> AlertRecord | None:
         context = self._context
         with contextlib.suppress(StoreUnavailableError):
-            return await commit_alert(context.mirror, context.mirror.commit, context.spec, alert)
+            return await commit_alert(
+                context.mirror, context.get_service(StoreGuard).commit_verified, context.spec, alert
+            )
         return None
 
     async def _deliver_alert(self, alert: Alert, recording: asyncio.Task[AlertRecord | None]) -> Alert | None:

@@ -14,6 +14,7 @@ from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.locks import check_control_lock
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
+from runctl.api.store_guard import StoreGuard
 from runctl.etcd.keys import SPEC
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition
@@ -54,6 +55,7 @@ async def commit_control_command(
         except CommandRefusedError as error:
             return Decision(StoredResult(refusal=str(error)))
         control, revision = await context.read_record(CONTROL)
+        await context.get_service(StoreGuard).verify_store()
         present_tick = await fetch_present_tick(context)
         change = ControlChange(control, context.spec, present_tick, principal.name)
         spec_revision = context.mirror.get_view(SPEC).get_revision()

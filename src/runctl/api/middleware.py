@@ -11,6 +11,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from runctl.api import errors
 from runctl.api.commands import describe_store_outage
 from runctl.api.schemas.base import API_PREFIX
+from runctl.api.schemas.store import MAX_RESTORED_BYTES
 from runctl.api.token_registry import TokenRegistry
 from runctl.config.errors import MAX_CONFIG_BYTES, ConfigError
 from runctl.etcd.store import StoreUnavailableError
@@ -20,7 +21,10 @@ logger = logging.getLogger(__name__)
 
 MAX_BODY_BYTES = 2**20
 # JSON escaping at most doubles an ordinary file.
-_MAX_BODY_BYTES_BY_PATH = {f"{API_PREFIX}/config": 2 * MAX_CONFIG_BYTES}
+_MAX_BODY_BYTES_BY_PATH = {
+    f"{API_PREFIX}/config": 2 * MAX_CONFIG_BYTES,
+    f"{API_PREFIX}/store/restore": 2 * MAX_RESTORED_BYTES,
+}
 
 
 class RequestGuard:

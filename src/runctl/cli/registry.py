@@ -62,6 +62,10 @@ COMMANDS = {
     "get files": "archive:list_files",
     "release": "archive:release_files",
     # The etcd store
+    "store status": "store:list_members",
+    "store backup": "store:back_up_store",
+    "store restore": "store:restore_store",
+    "store recover": "store:recover_store",
     # Shift work
     "get alarms": "alarms:list_alarms",
     "alarm acknowledge": "alarms:acknowledge_alarm",
@@ -98,7 +102,7 @@ GROUP_HELP = {
     "run": "Start, stop, pause and resume runs.",
     "restart": "Restart one process, or the whole cluster rack by rack.",
     "report": "Compute reports.",
-    "store": "Back up and restore the etcd store.",
+    "store": "Inspect, back up and restore the etcd store.",
     "config": "Check configuration files, and list the applied ones.",
     "alarm": "Acknowledge and shelve alarms.",
     "token": "Create and revoke API tokens.",

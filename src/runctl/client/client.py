@@ -11,6 +11,7 @@ from runctl.client.runs import RunMethods
 from runctl.client.slots import SlotMethods
 from runctl.client.status import StatusMethods
 from runctl.client.storage import StorageMethods
+from runctl.client.store import StoreMethods
 from runctl.client.tokens import TokenMethods
 
 
@@ -26,6 +27,7 @@ class Client(
     SlotMethods,
     StatusMethods,
     StorageMethods,
+    StoreMethods,
     TokenMethods,
 ):
     """A synchronous client of the HTTP API. Its methods raise the errors of `runctl.api.errors`."""

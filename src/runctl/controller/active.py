@@ -16,7 +16,11 @@ from runctl.controller.processes import ProcessReconciler
 from runctl.controller.queries import add_query_handlers
 from runctl.controller.repair import RepairReconciler
 from runctl.controller.runs import RunReconciler
+from runctl.controller.store_health import StoreHealthReconciler
+from runctl.controller.store_recovery import StoreRecovery
 from runctl.controller.trims import TrimReconciler
+from runctl.controller.witness import StoreWitness
+from runctl.protocol.membership import GetMarks, MarksReport
 
 
 class Reconciler(Protocol):
@@ -34,18 +38,21 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     DrainReconciler,
     ProcessReconciler,
     ArchiveReconciler,
+    StoreHealthReconciler,
     AlarmReconciler,
     HistoryPruner,
 ]
 
 
-async def run_reconcilers(context: ActiveContext, activate: Callable[[], None]) -> None:
+async def run_reconcilers(context: ActiveContext, witness: StoreWitness, activate: Callable[[], None]) -> None:
     """An exception in any reconciler ends the process, and a standby takes over."""
     add_query_handlers(context)
-    reconcilers = [create_reconciler(context) for create_reconciler in RECONCILERS]
-    activate()
+    context.router.add(GetMarks, lambda *_: MarksReport(witness.state.marks))
     async with asyncio.TaskGroup() as group:
         group.create_task(context.batches.run())
         group.create_task(context.monitor_store())
+        await StoreRecovery(context, witness).recover_if_older(activate)
+        reconcilers = [create_reconciler(context) for create_reconciler in RECONCILERS]
+        activate()
         for reconciler in reconcilers:
             group.create_task(reconciler.run())

@@ -64,6 +64,8 @@ class ActiveContext:
         # None until the first `publish_schedule` of this term.
         self.schedule: Schedule | None = None
         self.is_store_reachable = True
+        # Setting this ends the term. The next one starts by recovering the store.
+        self.is_store_older = False
         self.condition_sources: list[Callable[[], Iterable[Condition]]] = []
         # The rows of `get storage` besides those of the storage nodes.
         self.disk_sources: list[Callable[[], Iterable[DiskStatus]]] = []
@@ -148,7 +150,11 @@ class ActiveContext:
             listener(member)
 
     def is_replaced(self) -> bool:
-        return self._has_seen_higher_term or self.mirror.get_view(TERM).get_revision() != self._term_revision
+        return (
+            self.is_store_older
+            or self._has_seen_higher_term
+            or self.mirror.get_view(TERM).get_revision() != self._term_revision
+        )
 
     def is_claiming_term(self) -> bool:
         """A controller resigns by ceasing to claim its term. It answers queries until a standby has taken over."""

@@ -8,6 +8,7 @@ from runctl.controller.active import run_reconcilers
 from runctl.controller.context import ActiveContext
 from runctl.controller.election import HANDICAP_S, Election, PeerReport
 from runctl.controller.membership import Membership
+from runctl.controller.witness import WITNESS_FILE, StoreWitness, WitnessState, load_witness_state
 from runctl.etcd.client import open_store
 from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TermRecord
 from runctl.etcd.mirror import Mirror
@@ -30,7 +31,7 @@ CHECKS_PER_HEARTBEAT = 4
 
 
 class Controller(Router):
-    def __init__(self, node: NodeContext, store: Store) -> None:
+    def __init__(self, node: NodeContext, store: Store, witness_state: WitnessState | None = None) -> None:
         super().__init__()
         self._node = node
         self._mirror = Mirror(store, LIVE_PREFIX)
@@ -40,6 +41,9 @@ class Controller(Router):
         self._election = Election()
         self._checked = Broadcast()
         self._served_term = 0
+        self._reconcilers: asyncio.Task[None] | None = None
+        self._mirror.on_rollback = self._abandon_term
+        self.witness = StoreWitness(self._mirror, witness_state or WitnessState())
         self.active: ActiveContext | None = None
         # A standby decodes the large tables as they change, so that taking over does not have to.
         self._mirror.get_view(SLOTS)
@@ -73,14 +77,30 @@ class Controller(Router):
         self._mirror.clear_listeners()
         self._membership.change_listeners.clear()
         self._mirror.get_view(SPEC).listeners.append(self._apply_spec)
+        self.witness.add_listeners()
+
+    def _abandon_term(self) -> None:
+        """Stop at once, before any reconciler can pass the content of an older store on to the daemons."""
+        if self.active:
+            self.active.is_store_older = True
+            self._stop_reconcilers()
+
+    def _stop_reconcilers(self) -> None:
+        self.active = None
+        self._reset_listeners()
+        if self._reconcilers:
+            self._reconcilers.cancel()
 
     def _apply_spec(self, _key: str, _old: ClusterSpec | None, spec: ClusterSpec | None) -> None:
-        if spec:
+        if spec and spec.generation >= self._membership.spec.generation:
             self._membership.set_spec(spec)
             self._clock.set_spec(spec)
 
     def _register_member(self, connection: Connection, registration: Register) -> None:
         if member := self._membership.record_registration(connection, registration):
+            # A daemon's marks come from what controllers have published, so a current store never lags them.
+            if self.witness.add_marks([registration.marks]) and self.witness.describe_regression():
+                self._abandon_term()
             if self.active:
                 self.active.greet_member(member)
             self._membership.notify_change(member)
@@ -94,6 +114,7 @@ class Controller(Router):
                 if isinstance(message, Heartbeat):
                     membership.record_heartbeat(message)
             membership.expire_silent_members()
+            self.witness.has_seen_active_controller |= self._election.heard_term > 0
             if check_index % CHECKS_PER_HEARTBEAT == 0:
                 self._send_heartbeat(check_index)
             self._checked.notify()
@@ -107,6 +128,7 @@ class Controller(Router):
             active_term=self.active.term if self.active and self.active.is_claiming_term() else 0,
             heard_term=0 if self.active else self._election.heard_term,
             alive_count=self._membership.alive_count,
+            marks=self.witness.state.marks,
         )
         controllers = self._membership.list_members(NodeKind.CONTROLLER)
         self._node.network.send_datagram([member.node.address for member in controllers], heartbeat)
@@ -137,19 +159,29 @@ class Controller(Router):
             membership.timing.failure_timeout_s + (HANDICAP_S if server in directives.draining_servers else 0),
         )
 
+    def _has_enough_witnesses(self) -> bool:
+        """After a cold start, some server whose disk was not restored along with etcd's must have registered."""
+        if self.witness.has_seen_active_controller:
+            return True
+        membership = self._membership
+        servers = {member.node.server.name for member in membership.members.values() if member.pid is not None}
+        return len(servers) > min(len(membership.list_members(NodeKind.ETCD)), len(membership.spec.servers) // 2)
+
     async def _acquire_term(self) -> int:
         await self._mirror.wait_for_revision(1)
         while True:
-            await self._checked.wait_until(lambda: self._find_won_term() or self._should_campaign())
+            await self._checked.wait_until(
+                lambda: self._find_won_term() or (self._should_campaign() and self._has_enough_witnesses())
+            )
             if term := self._find_won_term():
                 # Assignments are complete lists, so they must include everything that earlier terms committed.
                 await self._mirror.catch_up(self._terms.get_revision())
                 if term == self._find_won_term():
                     return term
                 continue
-            stored = self._terms.get()
-            seen_terms = [member.marks.term for member in self._membership.members.values()]
-            term = max(stored.term if stored else 0, self._served_term, *seen_terms) + 1
+            # A peer's mirror can be ahead of this one, but not of the commit below.
+            self.witness.add_marks(peer.heartbeat.marks for peer in self._list_peer_reports())
+            term = max(self.witness.state.marks.term, self._served_term) + 1
             value = TERM.encode(TermRecord(term, self._node.node.name, self._node.incarnation))
             await self._mirror.commit(Transaction({TERM.prefix: self._terms.get_revision()}, {TERM.prefix: value}))
 
@@ -166,15 +198,16 @@ class Controller(Router):
             return context.is_replaced() or any(peer.heartbeat.active_term > term for peer in self._list_peer_reports())
 
         async with asyncio.TaskGroup() as group:
-            reconcilers = group.create_task(run_reconcilers(context, activate))
+            self._reconcilers = group.create_task(run_reconcilers(context, self.witness, activate))
             await self._checked.wait_until(is_replaced)
-            self.active = None
-            self._reset_listeners()
-            reconcilers.cancel()
+            self._stop_reconcilers()
         self._election.record_deposition(self._membership.clock.time)
         logger.info("term=%d has ended", term)
 
 
 async def run_daemon(context: NodeContext) -> None:
-    async with open_store(context) as store:
-        await Controller(context, store).run()
+    witness_path = context.directory / WITNESS_FILE
+    async with open_store(context) as store, asyncio.TaskGroup() as group:
+        controller = Controller(context, store, load_witness_state(witness_path))
+        group.create_task(controller.witness.save_changes(witness_path))
+        await controller.run()

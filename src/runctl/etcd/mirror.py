@@ -68,6 +68,8 @@ class Mirror:
         # Every change up to this revision is applied. It is 0 until the first listing.
         self.revision = 0
         self.changed = Broadcast()
+        # Called before the mirror adopts a listing that is older than what it has shown.
+        self.on_rollback: Callable[[], None] = lambda: None
         self._restart_requested = Signal()
 
     def get_view(self, table: Table[ValueT]) -> TableView[ValueT]:
@@ -127,9 +129,11 @@ class Mirror:
 
     async def _list_keys(self) -> None:
         # The listing is linearizable, so it supersedes earlier commits even if a restore has lowered the revisions.
-        superseded = dict(self._ahead)
+        superseded, shown = dict(self._ahead), dict(self._entries)
         prefix_end = compute_prefix_end(self._prefix)
         entries, revision = await self.store.get_range(self._prefix, prefix_end, timeout_s=LIST_TIMEOUT_S)
+        if revision < self.revision or any(item.revision < shown.get(item.key, item).revision for item in entries):
+            self.on_rollback()
         self._ahead = {key: known for key, known in self._ahead.items() if superseded.get(key) != known}
         listed = {key: Entry(key, None, revision) for key in self._entries} | {entry.key: entry for entry in entries}
         self._apply_batch([entry for key, entry in listed.items() if revision >= self._ahead.get(key, 0)], revision)

@@ -21,6 +21,16 @@ class HighWaterMarks(Struct, frozen=True):
     schedule_version: int = 0
     run_number: int = 0
     dump_number: int = 0
+    # A sum over all slot records that increases with every grant and segment change. Only controllers know it.
+    chain_version: int = 0
+
+
+class MarksReport(Message):
+    marks: HighWaterMarks
+
+
+class GetMarks(Request[MarksReport]):
+    """Asks the active controller for the highest marks of all the daemons that it has heard."""
 
 
 class Register(Message):
@@ -62,6 +72,7 @@ class ControllerHeartbeat(Heartbeat):
     heard_term: int = 0
     # The number of daemons that the sender hears.
     alive_count: int = 0
+    marks: HighWaterMarks = HighWaterMarks()
 
 
 class NodeExit(Message):

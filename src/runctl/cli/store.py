@@ -1,0 +1,45 @@
+"""Commands for the etcd members and for backups."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from runctl.api.schemas.store import StoreMember
+from runctl.cli.options import create_client
+from runctl.cli.output import print_result, print_table
+
+
+def _print_members(members: list[StoreMember]) -> None:
+    print_table(members, ["server", "state", "is_leader", "has_leader", "reason"])
+
+
+def list_members() -> None:
+    """List the etcd members, and what each is waiting for. This works without a quorum."""
+    _print_members(create_client().list_store_members())
+
+
+def recover_store(
+    absent_servers: Annotated[list[str], typer.Argument(help="Every etcd server that is down.")],
+) -> None:
+    """Start etcd without waiting for the named servers. Writes that only they hold are lost."""
+    _print_members(create_client().recover_store(absent_servers))
+
+
+def back_up_store(
+    file: Annotated[Path | None, typer.Argument(help="A new file. The default is runctl-store-TIME.json.gz.")] = None,
+) -> None:
+    """Write every key of the store to a file. It holds the configuration, and so any secrets in it."""
+    info = create_client().back_up_store(file or Path(f"runctl-store-{datetime.now(UTC):%Y%m%dT%H%M%SZ}.json.gz"))
+    print_result(info, f"Wrote {info.key_count} keys of revision {info.revision} to {info.file}.")
+
+
+def restore_store(
+    file: Annotated[Path, typer.Argument(help="A file from `runctl store backup`.")],
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Check the file, and change nothing.")] = False,
+) -> None:
+    """Add the records of a backup that the store lacks. Newer records are kept, and capture goes on."""
+    result = create_client().restore_store(file, dry_run=dry_run)
+    verb = "Would restore" if dry_run else "Restored"
+    print_result(result, f"{verb} {result.restored_key_count} keys. Records that the store already has are kept.")

@@ -1,0 +1,80 @@
+"""Client methods for the etcd members and for backups."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from runctl.api.errors import BadInputError
+from runctl.api.schemas.store import (
+    MAX_RESTORED_BYTES,
+    MAX_RESTORED_KEY_COUNT,
+    BackupInfo,
+    RecoverStoreRequest,
+    RestoreRequest,
+    RestoreResult,
+    StoreMember,
+)
+from runctl.client.base import ClientBase
+from runctl.etcd.backup import decode_backup
+from runctl.etcd.format import StoreFormatError
+from runctl.etcd.keys import STATE_PREFIX
+from runctl.node.files import write_file_atomically
+
+BACKUP_TIMEOUT_S = 300.0
+
+
+class StoreMethods(ClientBase):
+    def list_store_members(self) -> list[StoreMember]:
+        return self.get("/store/members", list[StoreMember])
+
+    def recover_store(self, absent_servers: Sequence[str]) -> list[StoreMember]:
+        return self.post("/store/recover", list[StoreMember], RecoverStoreRequest(absent_servers=list(absent_servers)))
+
+    def back_up_store(self, path: Path) -> BackupInfo:
+        """Write a backup to the new file `path`, with mode 0600."""
+        if path.exists():
+            raise BadInputError(f"{path} already exists; a backup never replaces a file")
+        content = self.get_bytes("/store/backup", timeout_s=BACKUP_TIMEOUT_S)
+        try:
+            backup = decode_backup(content, "the API's response")
+            write_file_atomically(path, content)
+        except (OSError, ValueError, StoreFormatError) as error:
+            raise BadInputError(f"cannot write {path}: {error}") from error
+        return BackupInfo(file=str(path), revision=backup.revision, key_count=len(backup.values))
+
+    def restore_store(self, path: Path, *, dry_run: bool = False) -> RestoreResult:
+        """Add the records of the backup `path` that the store lacks. An interrupted restore can be repeated."""
+        try:
+            backup = decode_backup(path.read_bytes(), str(path))
+        except (OSError, ValueError, StoreFormatError) as error:
+            raise BadInputError(str(error)) from error
+
+        def send_pages(is_dry_run: bool) -> RestoreResult:
+            key_count = 0
+            for page in _split_pages(backup.values):
+                body = RestoreRequest(
+                    format_version=backup.format_version,
+                    cluster=backup.cluster,
+                    tick=backup.tick,
+                    values=page,
+                    dry_run=is_dry_run,
+                )
+                key_count += self.post("/store/restore", RestoreResult, body, is_idempotent=True).restored_key_count
+            return RestoreResult(restored_key_count=key_count)
+
+        # The first pass has every page validated before any is written.
+        result = send_pages(True)
+        return result if dry_run else send_pages(False)
+
+
+def _split_pages(values: dict[str, str]) -> Iterator[dict[str, str]]:
+    """The state keys come first, so that the counters are raised before any run is added."""
+    page: dict[str, str] = {}
+    page_bytes = 0
+    for key in sorted(values, key=lambda key: (not key.startswith(STATE_PREFIX), key)):
+        byte_count = len((key + values[key]).encode())
+        if len(page) == MAX_RESTORED_KEY_COUNT or page_bytes + byte_count > MAX_RESTORED_BYTES:
+            yield page
+            page, page_bytes = {}, 0
+        page[key] = values[key]
+        page_bytes += byte_count
+    yield page

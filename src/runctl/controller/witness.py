@@ -1,0 +1,135 @@
+"""What a controller remembers of the store, so that it can recognize and repair one that has gone back in time."""
+
+import asyncio
+import logging
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import astuple
+
+from runctl.etcd.format import FORMAT_VERSION, decode_versioned
+from runctl.etcd.keys import LOSSES, SLOTS, TERM, TermRecord
+from runctl.etcd.mirror import Mirror
+from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import DumpNumber, RunNumber
+from runctl.model.segments import SlotRecord
+from runctl.node.files import write_file_atomically
+from runctl.node.signals import Signal
+from runctl.protocol.membership import HighWaterMarks
+from runctl.runs.tables import CONTROL
+
+logger = logging.getLogger(__name__)
+
+KeyT = TypeVar("KeyT")
+ValueT = TypeVar("ValueT")
+
+WITNESS_FILE = "witness.json"
+MAX_RECORD_COUNT = 500
+MAX_LOSS_COUNT = 20_000
+SAVE_INTERVAL_S = 0.2
+# Exceeds the number of segments that one owner creates.
+VERSIONS_PER_EPOCH = 2**20
+
+
+class WitnessState(msgspec.Struct):
+    format_version: int = FORMAT_VERSION
+    marks: HighWaterMarks = HighWaterMarks()
+    control: ControlRecord = ControlRecord()
+    # The last version seen of the most recent runs, dumps and loss index entries, oldest first.
+    runs: dict[RunNumber, RunRecord] = {}
+    dumps: dict[DumpNumber, DumpRecord] = {}
+    losses: dict[str, Gap] = {}
+
+
+def compute_slot_version(record: SlotRecord | None) -> int:
+    """Return a number that increases with every grant and every new segment of the slot."""
+    if record is None:
+        return 0
+    segment_ids = [chain.open_segment.id for chain in record.chains.values()]
+    segment_count = max((item.sequence + 1 for item in segment_ids if item.epoch == record.epoch), default=0)
+    return record.epoch * VERSIONS_PER_EPOCH + segment_count
+
+
+class StoreWitness:
+    def __init__(self, mirror: Mirror, state: WitnessState) -> None:
+        self._mirror = mirror
+        self._chain_version = 0
+        self._changed = Signal()
+        self.state = state
+        # Whether this process has seen any controller, itself included, serve a term.
+        self.has_seen_active_controller = False
+
+    def add_listeners(self) -> None:
+        self._mirror.get_view(TERM).listeners.append(self._observe_term)
+        self._mirror.get_view(CONTROL).listeners.append(self._observe_control)
+        self._mirror.get_view(SLOTS).listeners.append(self._observe_slot)
+        self._mirror.get_view(LOSSES).listeners.append(self._observe_loss)
+
+    def add_marks(self, marks: Iterable[HighWaterMarks]) -> bool:
+        """Return whether any mark has risen."""
+        previous = self.state.marks
+        self.state.marks = HighWaterMarks(*map(max, zip(*map(astuple, (previous, *marks)), strict=True)))
+        if self.state.marks != previous:
+            self._changed.notify()
+        return self.state.marks != previous
+
+    def describe_regression(self) -> str | None:
+        """Name a mark that the mirror is behind. That proves an older store only once the mirror has caught up."""
+        marks, control = self.state.marks, self._mirror.get_view(CONTROL).get() or ControlRecord()
+        for name, seen, stored in (
+            ("run number", marks.run_number, control.last_run_number),
+            ("dump number", marks.dump_number, control.last_dump_number),
+            ("schedule version", marks.schedule_version, control.schedule_version),
+            ("chain version", marks.chain_version, self._chain_version),
+        ):
+            if seen > stored:
+                return f"it has {name} {stored}, but the cluster has seen {seen}"
+        return None
+
+    async def save_changes(self, path: Path) -> None:
+        while True:
+            await self._changed.wait()
+            try:
+                await asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(self.state))
+            except OSError as error:
+                logger.warning("cannot write %s: %s", path, error)
+            await asyncio.sleep(SAVE_INTERVAL_S)
+
+    def _observe_term(self, _key: str, _old: TermRecord | None, record: TermRecord | None) -> None:
+        self.add_marks([HighWaterMarks(term=record.term if record else 0)])
+
+    def _observe_control(self, _key: str, _old: ControlRecord | None, control: ControlRecord | None) -> None:
+        state = self.state
+        if control is None or control.schedule_version < state.control.schedule_version:
+            return
+        state.control = control
+        _remember_values(state.runs, control.runs, MAX_RECORD_COUNT)
+        _remember_values(state.dumps, control.dumps, MAX_RECORD_COUNT)
+        self.add_marks([HighWaterMarks(0, control.schedule_version, control.last_run_number, control.last_dump_number)])
+        self._changed.notify()
+
+    def _observe_slot(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
+        self._chain_version += compute_slot_version(new) - compute_slot_version(old)
+        self.add_marks([HighWaterMarks(chain_version=self._chain_version)])
+
+    def _observe_loss(self, key: str, _old: Gap | None, loss: Gap | None) -> None:
+        if loss:
+            _remember_values(self.state.losses, {key: loss}, MAX_LOSS_COUNT)
+            self._changed.notify()
+
+
+def load_witness_state(path: Path) -> WitnessState:
+    try:
+        return decode_versioned(path.read_bytes(), WitnessState, str(path))
+    except (OSError, ValueError) as error:
+        logger.info("starting without a record of the store: %s", error)
+        return WitnessState()
+
+
+def _remember_values(values: dict[KeyT, ValueT], updates: dict[KeyT, ValueT], max_count: int) -> None:
+    values.update(updates)
+    while len(values) > max_count:
+        del values[next(iter(values))]

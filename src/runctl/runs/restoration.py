@@ -1,0 +1,34 @@
+"""Brings the control record and the registry of an older store up to what the cluster has seen."""
+
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from runctl.model.control import DumpRecord, RunRecord, RunState
+from runctl.model.ticks import MAX_TICK, Tick, clip_ranges
+from runctl.protocol.membership import HighWaterMarks
+from runctl.runs.change import ControlChange
+
+RecordT = TypeVar("RecordT", RunRecord, DumpRecord)
+
+# A client may have been given numbers that no surviving daemon had heard of yet, so this many are skipped.
+SKIPPED_NUMBER_COUNT = 10
+LOST_END_REASON = "record lost with the store"
+
+
+def skip_used_numbers(change: ControlChange, marks: HighWaterMarks) -> None:
+    change.raise_counters(
+        max(marks.run_number, change.control.last_run_number) + SKIPPED_NUMBER_COUNT,
+        max(marks.dump_number, change.control.last_dump_number) + SKIPPED_NUMBER_COUNT,
+        max(marks.schedule_version, change.control.schedule_version) + SKIPPED_NUMBER_COUNT,
+    )
+
+
+def settle_record(record: RecordT, end_tick: Tick) -> RecordT:
+    """Return the final form of a record that is no longer in the control record. An open run ends at `end_tick`."""
+    if isinstance(record, DumpRecord):
+        return replace(record, is_closed=True, is_settled=True)
+    if record.stop_tick == MAX_TICK:
+        record = replace(record, stop_tick=max(record.start_tick, end_tick), end_reason=LOST_END_REASON)
+    pauses = tuple(clip_ranges(record.pauses, record.start_tick, record.stop_tick))
+    return replace(record, state=RunState.STOPPED, pauses=pauses, deferred_action=None, is_settled=True)
