@@ -20,7 +20,7 @@ from runctl.model.ticks import to_ticks
 from runctl.node.context import NodeContext
 from runctl.node.credentials import CA_BUNDLE_FILE, generate_credentials, read_expert_token
 from runctl.protocol.frontend import ReadRings, RingData
-from runctl.protocol.membership import GetLeadership
+from runctl.protocol.membership import GetLeadership, GetMarks, HighWaterMarks, MarksReport
 from runctl.protocol.queries import GetHealth, HealthReport
 from runctl.transport.connection import Router
 from runctl.transport.errors import UnreachableError
@@ -83,6 +83,8 @@ class ApiHarness:
         self.router = Router()
         self.router.add(GetLeadership, lambda *_: None)
         self.router.add(GetHealth, self._report_health)
+        self.marks = HighWaterMarks()
+        self.router.add(GetMarks, lambda *_: MarksReport(self.marks))
         self.router.add(ReadRings, lambda *_: RingData(self._get_present_tick(), 0, 0, []))
         self._network = _ScriptedNetwork([bytes(32)])
         self._server_tasks = {}

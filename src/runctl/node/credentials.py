@@ -52,10 +52,12 @@ def generate_credentials(directory: Path, spec: ClusterSpec) -> None:
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     directory.chmod(0o700)
     if not (directory / CA_BUNDLE_FILE).exists():
-        for name in KEY_FILES:
-            write_file_atomically(directory / name, secrets.token_bytes(KEY_SIZE))
-        write_file_atomically(directory / EXPERT_TOKEN_FILE, f"{secrets.token_hex(KEY_SIZE)}\n".encode())
-        write_file_atomically(directory / CA_IDENTITY_FILE, create_authority())
+        contents = {name: secrets.token_bytes(KEY_SIZE) for name in KEY_FILES}
+        contents[EXPERT_TOKEN_FILE] = f"{secrets.token_hex(KEY_SIZE)}\n".encode()
+        contents[CA_IDENTITY_FILE] = create_authority()
+        for name, content in contents.items():
+            if not (directory / name).exists():
+                write_file_atomically(directory / name, content)
         _write_bundle(directory, CA_IDENTITY_FILE)
     _issue_identities(directory, _read_authority(directory), spec)
 

@@ -1,0 +1,94 @@
+import itertools
+
+import pytest
+
+from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, compute_quorum, decide_start
+from runctl.etcd.members import explain_unsafe_member_change
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec, ServerSpec
+from runctl.protocol.store_members import LogPosition, MemberReport, MemberState
+
+ACKNOWLEDGED_INDEX = 3
+
+
+def build_report(server, index=None, state=MemberState.WAITING, cluster_id=7, **fields):
+    """An `index` of None means an empty disk."""
+    disk = {} if index is None else {"cluster_id": cluster_id, "position": LogPosition(1, index)}
+    return MemberReport(server=server, state=state, nonce=f"nonce-{server}", **disk, **fields)
+
+
+def decide_all(reports, servers="abc", **options):
+    return [decide_start(own, [item for item in reports if item is not own], servers, **options) for own in reports]
+
+
+def iterate_disk_states(servers):
+    """Yield the last index of each disk, with the write on a majority and then at most one disk older or empty."""
+    for holders in itertools.combinations(servers, compute_quorum(len(servers))):
+        indexes = {server: ACKNOWLEDGED_INDEX if server in holders else 1 for server in servers}
+        yield indexes
+        for server, index in itertools.product(servers, (None, 0, 2)):
+            yield indexes | {server: index}
+
+
+@pytest.mark.parametrize("servers", ["abc", "abcde"])
+def test_first_quorum_holds_every_acknowledged_write_in_any_arrival_order(servers):
+    for indexes, order in itertools.product(iterate_disk_states(servers), itertools.permutations(servers)):
+        reports = []
+        for server in order:
+            reports.append(build_report(server, indexes[server]))
+            for report, decision in zip(reports, decide_all(reports, servers), strict=True):
+                if report.state is MemberState.WAITING and not isinstance(decision, Wait):
+                    report.state = MemberState.STARTING
+        started_indexes = [indexes[report.server] for report in reports if report.state is MemberState.STARTING]
+        assert len(started_indexes) == compute_quorum(len(servers))
+        assert ACKNOWLEDGED_INDEX in started_indexes and None not in started_indexes
+
+
+def test_late_founder_bootstraps_the_same_cluster_unless_it_has_restarted():
+    nonces = ["nonce-a", "nonce-b", "nonce-c"]
+    assert decide_all([build_report(server) for server in "abc"]) == 3 * [Bootstrap(nonces)]
+    founder, late = build_report("a", 1, MemberState.STARTING, bootstrap_nonces=nonces), build_report("b")
+    assert decide_start(late, [founder], "abc") == Bootstrap(nonces)
+    late.nonce = "renewed"
+    assert isinstance(decide_start(late, [founder], "abc"), Wait)
+
+
+def test_empty_member_starts_only_after_the_last_member_with_data():
+    reports = [build_report("a", 5), build_report("b"), build_report("c")]
+    assert [type(decision) for decision in decide_all(reports)] == [StartFromDisk, Wait, Wait]
+    reports[0].state = MemberState.STARTING
+    assert decide_all(reports)[2] == StartEmpty("a")
+
+
+def test_disks_are_never_discarded_when_all_fail_to_start():
+    reports = [build_report(server, 5, is_damaged=True) for server in "abc"]
+    assert {type(decision) for decision in decide_all(reports)} <= {StartFromDisk, Wait}
+
+
+def test_disk_of_an_earlier_cluster_does_not_start():
+    reports = [build_report("a", 900, cluster_id=6), build_report("b", 5), build_report("c", 5)]
+    assert [type(decision) for decision in decide_all(reports)] == [Wait, StartFromDisk, StartFromDisk]
+
+
+def test_one_more_member_starts_after_a_stalled_election_but_never_beside_a_leader():
+    reports = [build_report("a", 4), *(build_report(server, 5, MemberState.STARTING) for server in "bc")]
+    assert decide_all(reports, is_stalled=True)[0] == StartFromDisk()
+    reports[1].has_leader = True
+    assert isinstance(decide_all(reports, is_stalled=True)[0], Wait)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "voting", "is_safe"),
+    [
+        ("abc", "abd", "abc", True),
+        ("abc", "ade", "abc", False),
+        ("abc", "abd", "ac", False),
+        ("abcde", "abc", "abc", True),
+    ],
+)
+def test_member_change_must_leave_a_working_quorum(old, new, voting, is_safe):
+    def build_spec(names):
+        servers = (ServerSpec(name=name, site="site", rack=name, host=name, roles=(NodeKind.ETCD,)) for name in names)
+        return ClusterSpec(name="test", servers=tuple(servers))
+
+    assert (explain_unsafe_member_change(build_spec(old), build_spec(new), voting) is None) == is_safe

@@ -1,0 +1,62 @@
+from hypothesis import given
+from hypothesis import strategies as st
+
+from runctl.log.rebuild import rebuild_log
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import Stream
+from runctl.model.segments import Replica, SegmentId
+from runctl.protocol.storage import SegmentInventory
+
+
+def build_copy(node, epoch, start_tick, end_tick, gaps=(), ranges=None):
+    ranges = [(start_tick, end_tick)] if ranges is None else ranges
+    inventory = SegmentInventory(
+        SegmentId(0, Stream.RAW, epoch, 0), start_tick, end_tick, start_tick, ranges, list(gaps)
+    )
+    return Replica(node, 1), inventory
+
+
+def describe_segments(log):
+    return [
+        (segment.id.epoch, segment.start_tick, segment.end_tick, "".join(item.node for item in segment.replicas))
+        for segment in log.segments
+    ]
+
+
+def test_copied_tail_belongs_to_the_newer_segment():
+    copies = [
+        build_copy("a", 1, 0, 12),
+        build_copy("b", 1, 0, 10),
+        build_copy("c", 2, 8, 20),
+        build_copy("d", 2, 8, 21),
+    ]
+    log = rebuild_log(copies, 3)
+    assert (describe_segments(log), log.gaps, log.end_tick) == ([(1, 3, 8, "ab"), (2, 8, 21, "cd")], [], 21)
+
+
+def test_missing_segment_becomes_a_loss():
+    log = rebuild_log([build_copy("a", 1, 0, 5), build_copy("a", 3, 9, 12)], 0)
+    assert log.gaps == [Gap(5, 9, GapReason.STORAGE_LOST)]
+
+
+def test_damaged_data_is_not_hidden_under_a_newer_gap():
+    overrun = Gap(0, 10, GapReason.RING_OVERRUN)
+    log = rebuild_log([build_copy("a", 1, 0, 6, ranges=[(0, 2)]), build_copy("b", 2, 0, 10, [overrun])], 0)
+    assert (describe_segments(log), log.gaps) == ([(1, 0, 6, "a"), (2, 6, 10, "b")], [Gap(6, 10, overrun.reason)])
+
+
+@given(st.lists(st.tuples(st.integers(0, 30), st.integers(0, 10), st.booleans()), max_size=8), st.integers(0, 30))
+def test_segments_tile_the_log_and_serve_every_stored_tick(layouts, start_tick):
+    copies = [
+        build_copy("a", epoch, start, start + length, [Gap(start, start + length, GapReason.NO_CAPACITY)] * is_gap)
+        for epoch, (start, length, is_gap) in enumerate(layouts)
+    ]
+    data_ticks = [
+        set() if is_gap else set(range(max(start, start_tick), start + length)) for start, length, is_gap in layouts
+    ]
+    log = rebuild_log(copies, start_tick)
+    owners = [(tick, item.id.epoch) for item in log.segments for tick in range(item.start_tick, item.end_tick)]
+    served = [tick for tick, epoch in owners if tick in data_ticks[epoch]]
+    gap_ticks = [tick for gap in log.gaps for tick in range(gap.start_tick, gap.end_tick)]
+    assert [tick for tick, _ in owners] == sorted(served + gap_ticks) == list(range(start_tick, log.end_tick))
+    assert set(served) == set().union(*data_ticks)
