@@ -4,9 +4,11 @@ import asyncio
 
 import pytest
 
-from runctl.etcd.keys import SLOTS, TERM
+from runctl.etcd.keys import LOSSES, SLOTS, TERM
 from runctl.etcd.store import Snapshot
+from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
+from runctl.protocol.queries import GetHealth
 from runctl.runs.tables import DUMPS, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
@@ -64,7 +66,14 @@ async def play_rollback(world, oracle, faults, _is_tolerated):
     await operator.start_run()
     await asyncio.sleep(0.5)
     await scenario.settle_runs(world, operator)
-    assert await oracle.check_stored_logs(operator) == 0
+    # Repair copies the tail that the fence left on only some replicas.
+    async with asyncio.timeout(scenario.SETTLE_TIMEOUT_S):
+        while any(item.slots for item in (await operator.controller.call(GetHealth())).conditions):
+            await asyncio.sleep(0.1)
+    await oracle.check_stored_logs(operator)
+    # If no controller remembers that a run has stopped, it is open again, and its idle ticks count as requested late.
+    expected_reasons = {GapReason.ALERT_LATE} if are_controllers_restarted else set()
+    assert {loss.reason for loss in world.read_table(LOSSES).values()} <= expected_reasons
     assert operator.started_run_numbers == sorted(operator.started_run_numbers)
     assert world.read_table(TERM)[TERM.prefix].term > term
     assert are_controllers_restarted or start_ticks.items() <= read_start_ticks(world).items()
@@ -78,7 +87,7 @@ def test_rollback_loses_no_data_and_reuses_no_number(seed, monkeypatch):
 
 def test_recovery_that_ignores_the_inventories_is_caught(monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_rollback)
-    monkeypatch.setattr("runctl.controller.chain_rebuilder.rebuild_log", lambda _, start_tick: ([], [], start_tick))
+    monkeypatch.setattr("runctl.controller.chain_rebuilder.rebuild_log", lambda _, start_tick, __: ([], [], start_tick))
     assert any(
         "P1" in (failure := scenario.run_seed(seed, is_tolerated=True).failure) or "P2" in failure for seed in range(5)
     )

@@ -5,24 +5,26 @@ from collections.abc import Mapping
 
 from runctl.controller.batching import merge_transactions
 from runctl.controller.context import ActiveContext
+from runctl.controller.witness import WitnessState
 from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, TRIMS, build_segment_key, parse_log_key
 from runctl.etcd.store import Transaction
 from runctl.log.chain import select_skipped
 from runctl.log.rebuild import StoredCopy, rebuild_log
 from runctl.model.blocks import LogId
+from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.segments import Chain, Replica, Segment, SegmentId, SlotRecord
-from runctl.model.ticks import MIN_TICK, Tick
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.protocol.storage import Inventory
+from runctl.runs.coverage import compute_coverage, compute_gaps
+from runctl.runs.tables import CONTROL
 
 
 class ChainRebuilder:
-    def __init__(
-        self, context: ActiveContext, inventories: Mapping[str, Inventory], seen_losses: Mapping[str, Gap]
-    ) -> None:
-        """`seen_losses` are entries of the loss index that the store may have lost, by key."""
+    def __init__(self, context: ActiveContext, inventories: Mapping[str, Inventory], seen: WitnessState) -> None:
         self._context = context
+        self._seen_segments = seen.segments
         self._replicas = [Replica(node, inventory.boot_id) for node, inventory in inventories.items()]
         self._copies: defaultdict[LogId, list[StoredCopy]] = defaultdict(list)
         self._trimmed_ticks: defaultdict[LogId, list[Tick]] = defaultdict(list)
@@ -32,7 +34,7 @@ class ChainRebuilder:
                 self._copies[copy.segment_id.slot, copy.segment_id.stream].append((replica, copy))
             for trim in inventory.trims:
                 self._trimmed_ticks[trim.slot, trim.stream].append(trim.tick)
-        for key, loss in seen_losses.items():
+        for key, loss in seen.losses.items():
             self._seen_losses[parse_log_key(LOSSES, key)].append(loss)
 
     def build_transaction(self, slot: SlotId, epoch: Epoch) -> Transaction:
@@ -53,15 +55,34 @@ class ChainRebuilder:
         context, log = self._context, (open_id.slot, open_id.stream)
         trimmed_tick = max([context.get_trimmed_tick(*log), *self._trimmed_ticks[log]])
         start_tick = max(trimmed_tick, old_chain.linked_segment.start_tick if old_chain else MIN_TICK)
-        segments, gaps, end_tick = rebuild_log(self._copies[log], start_tick)
+        segments, gaps, end_tick = rebuild_log(self._copies[log], start_tick, self._list_seen_segments(log, start_tick))
         puts = {build_segment_key(segment): SEGMENTS.encode(segment) for segment in segments}
         if trimmed_tick:
             puts[TRIMS.build_key(*log)] = TRIMS.encode(trimmed_tick)
-        losses = [*self._seen_losses[log], *(gap for gap in gaps if gap.reason.is_loss)]
+        losses = [
+            *self._seen_losses[log],
+            *(gap for gap in gaps if gap.reason.is_loss),
+            *self._list_late_requests(log, gaps),
+        ]
         # Nobody writes the open segment. Any one node that has not restarted proves to the next owner that it is empty.
         open_segment = Segment(open_id, self._select_replicas(), end_tick)
         chain = Chain(open_segment, (), tuple(select_skipped([*(old_chain.skipped if old_chain else ()), *gaps])))
         return chain, merge_transactions([Transaction({}, puts), context.losses.build_insertion(*log, losses)])
+
+    def _list_seen_segments(self, log: LogId, start_tick: Tick) -> list[Segment]:
+        segments = []
+        while segment := self._seen_segments.get(SEGMENTS.build_key(*log, start_tick)):
+            segments.append(segment)
+            start_tick = segment.end_tick
+        return segments
+
+    def _list_late_requests(self, log: LogId, gaps: list[Gap]) -> list[Gap]:
+        """Return the `not_requested` ticks that an unsettled run or dump requests."""
+        slot, stream = log
+        skipped = [gap for gap in gaps if not gap.reason.is_loss]
+        records = (self._context.mirror.get_view(CONTROL).get() or ControlRecord()).list_records()
+        coverages = filter(None, (compute_coverage(record, slot).get(stream) for record in records))
+        return [gap for coverage in coverages for gap in compute_gaps(coverage, (), skipped, MAX_TICK, MAX_TICK)]
 
     def _select_replicas(self) -> tuple[Replica, ...]:
         spec = self._context.spec

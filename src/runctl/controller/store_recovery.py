@@ -120,6 +120,12 @@ class StoreRecovery:
         revisions = context.mirror.get_view(CONTROL).get_revision(), context.mirror.get_view(SPEC).get_revision()
         change = ControlChange(stored, context.spec, None, context.node.node.name)
         change.control = max(seen.control, stored, key=lambda control: control.schedule_version)
+        if change.control.schedule_version < seen.marks.schedule_version:
+            change.add_event(
+                "run_records_lost",
+                f"no controller remembers the transitions after tick {change.control.last_tick}; their data is kept "
+                "and archived, but check the state of each partition with `runctl status`",
+            )
         skip_used_numbers(change, seen.marks)
         try:
             puts = await self._settle_records(RUNS, (stored.runs | seen.runs).values(), change.control)
@@ -190,7 +196,7 @@ class StoreRecovery:
         return self._hold_every_segment(inventories) and await self._commit_chains(epochs, inventories)
 
     async def _commit_chains(self, epochs: Mapping[SlotId, Epoch], inventories: Mapping[str, Inventory]) -> bool:
-        rebuilder = ChainRebuilder(self._context, inventories, self._witness.state.losses)
+        rebuilder = ChainRebuilder(self._context, inventories, self._witness.state)
         commits = []
         for slot, epoch in sorted(epochs.items()):
             commits.append(self._context.batches.submit(rebuilder.build_transaction(slot, epoch)))

@@ -10,12 +10,12 @@ import msgspec
 from msgspec.structs import astuple
 
 from runctl.etcd.format import FORMAT_VERSION, decode_versioned
-from runctl.etcd.keys import LOSSES, SLOTS, TERM, TermRecord
+from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, TERM, TRIMS, TermRecord
 from runctl.etcd.mirror import Mirror
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import DumpNumber, RunNumber
-from runctl.model.segments import SlotRecord
+from runctl.model.segments import Segment, SlotRecord
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Signal
 from runctl.protocol.membership import HighWaterMarks
@@ -28,7 +28,9 @@ ValueT = TypeVar("ValueT")
 
 WITNESS_FILE = "witness.json"
 MAX_RECORD_COUNT = 500
-MAX_LOSS_COUNT = 20_000
+# These keep the encoding of the file to a few milliseconds.
+MAX_LOSS_COUNT = 10_000
+MAX_SEGMENT_COUNT = 5000
 SAVE_INTERVAL_S = 0.2
 # Exceeds the number of segments that one owner creates.
 VERSIONS_PER_EPOCH = 2**20
@@ -42,6 +44,8 @@ class WitnessState(msgspec.Struct):
     runs: dict[RunNumber, RunRecord] = {}
     dumps: dict[DumpNumber, DumpRecord] = {}
     losses: dict[str, Gap] = {}
+    # The most recent sealed segments that are not trimmed.
+    segments: dict[str, Segment] = {}
 
 
 def compute_slot_version(record: SlotRecord | None) -> int:
@@ -67,6 +71,7 @@ class StoreWitness:
         self._mirror.get_view(CONTROL).listeners.append(self._observe_control)
         self._mirror.get_view(SLOTS).listeners.append(self._observe_slot)
         self._mirror.get_view(LOSSES).listeners.append(self._observe_loss)
+        self._mirror.get_view(SEGMENTS).listeners.append(self._observe_segment)
 
     def add_marks(self, marks: Iterable[HighWaterMarks]) -> bool:
         """Return whether any mark has risen."""
@@ -119,6 +124,12 @@ class StoreWitness:
         if loss:
             _remember_values(self.state.losses, {key: loss}, MAX_LOSS_COUNT)
             self._changed.notify()
+
+    def _observe_segment(self, key: str, old: Segment | None, segment: Segment | None) -> None:
+        if segment:
+            _remember_values(self.state.segments, {key: segment}, MAX_SEGMENT_COUNT)
+        elif old and old.end_tick <= (self._mirror.get_view(TRIMS).get(old.id.slot, old.id.stream) or 0):
+            self.state.segments.pop(key, None)
 
 
 def load_witness_state(path: Path) -> WitnessState:

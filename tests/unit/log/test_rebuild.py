@@ -34,6 +34,10 @@ def test_copied_tail_belongs_to_the_newer_segment():
     assert (describe_segments(log), log.gaps, log.end_tick) == ([(1, 3, 8, "ab"), (2, 8, 21, "cd")], [], 21)
 
 
+def test_spool_that_ends_inside_the_older_segment_is_ignored():
+    assert describe_segments(rebuild_log([build_copy("a", 1, 0, 12), build_copy("b", 2, 4, 9)], 0)) == [(1, 0, 12, "a")]
+
+
 def test_missing_segment_becomes_a_loss():
     log = rebuild_log([build_copy("a", 1, 0, 5), build_copy("a", 3, 9, 12)], 0)
     assert log.gaps == [Gap(5, 9, GapReason.STORAGE_LOST)]
