@@ -1,22 +1,26 @@
 """What an agent keeps on disk, so that its server starts without a control plane."""
 
 import asyncio
+import gzip
 import logging
+import zlib
 
 import msgspec
 from msgspec.structs import replace
 
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.startup import StartupError
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Signal
-from runctl.node.spec_codec import compute_spec_digest, unpack_spec
+from runctl.node.spec_codec import compute_spec_digest, pack_spec, unpack_spec
 from runctl.protocol.membership import HighWaterMarks
 
 logger = logging.getLogger(__name__)
 
-FILE_NAME = "agent.json"
+# gzip adds a checksum, without which a damaged digit could raise the marks.
+FILE_NAME = "agent.json.gz"
 FORMAT_VERSION = 1
 RETRY_INTERVAL_S = 5.0
 
@@ -28,40 +32,51 @@ class CacheVersion(msgspec.Struct, frozen=True):
 class CacheRecord(CacheVersion, frozen=True, kw_only=True):
     cluster_name: str
     server_name: str
-    bootstrap_digest: str
-    # The applied spec. None means that it equals the bootstrap spec.
-    packed_spec: bytes | None = None
+    packed_spec: bytes
+    digest: str
     generation: int
     marks: HighWaterMarks = HighWaterMarks()
 
 
+def has_same_address(cached: ClusterSpec, bootstrap: ClusterSpec, server_name: str) -> bool:
+    """The cached spec supersedes the bootstrap spec, unless the latter gives this server a new address."""
+    agent_name = f"{NodeKind.AGENT}-{server_name}"
+    agent = cached.nodes_by_name.get(agent_name)
+    return agent is None or agent.address == bootstrap.nodes_by_name[agent_name].address
+
+
 class AgentCache:
-    """Call `run` in a task. The cached spec supersedes the bootstrap spec, until the latter is replaced."""
+    """Call `run` in a task."""
 
     def __init__(self, settings: AgentSettings) -> None:
         self._path = settings.server_directory / FILE_NAME
         self._changed = Signal()
         self.spec: ClusterSpec = settings.bootstrap_spec
-        self.digest = compute_spec_digest(self.spec)
+        self._bootstrap_digest = compute_spec_digest(self.spec)
         self.record = CacheRecord(
             FORMAT_VERSION,
             cluster_name=self.spec.name,
             server_name=settings.server_name,
-            bootstrap_digest=self.digest,
+            packed_spec=pack_spec(self.spec),
+            digest=self._bootstrap_digest,
             generation=self.spec.generation,
         )
         self._saved_record = stored = self._read_record()
         if stored:
             self.set_marks(stored.marks)
-            if stored.bootstrap_digest == self.digest:
-                if stored.packed_spec:
-                    self.set_spec(stored.packed_spec)
-                self.set_generation(stored.generation)
+            spec = self.spec if stored.digest == self._bootstrap_digest else unpack_spec(stored.packed_spec)
+            if stored.generation and has_same_address(spec, self.spec, settings.server_name):
+                self.spec, self.record = spec, stored
+
+    @property
+    def has_bootstrap_spec(self) -> bool:
+        return self.record.digest == self._bootstrap_digest
 
     def set_spec(self, packed_spec: bytes) -> None:
         self.spec = unpack_spec(packed_spec)
-        self.digest = compute_spec_digest(self.spec)
-        self._update_record(packed_spec=packed_spec, generation=self.spec.generation)
+        self._update_record(
+            packed_spec=packed_spec, digest=compute_spec_digest(self.spec), generation=self.spec.generation
+        )
 
     def set_generation(self, generation: int) -> None:
         self._update_record(generation=generation)
@@ -79,7 +94,9 @@ class AgentCache:
     async def save_record(self) -> None:
         if (record := self.record) != self._saved_record:
             try:
-                await asyncio.to_thread(write_file_atomically, self._path, msgspec.json.encode(record))
+                await asyncio.to_thread(
+                    write_file_atomically, self._path, gzip.compress(msgspec.json.encode(record), 1)
+                )
                 self._saved_record = record
             except OSError as error:
                 logger.warning("cannot write %s: %s", self._path, error)
@@ -91,14 +108,14 @@ class AgentCache:
 
     def _read_record(self) -> CacheRecord | None:
         try:
-            content = self._path.read_bytes()
+            content = gzip.decompress(self._path.read_bytes())
             version = msgspec.json.decode(content, type=CacheVersion).format_version
             if version > FORMAT_VERSION:
                 raise StartupError(f"{self._path} has format_version={version}; upgrade runctl to read it")
             stored = msgspec.json.decode(content, type=CacheRecord)
         except FileNotFoundError:
             return None
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except (gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError) as error:
             logger.error("ignoring the damaged file %s, which the controller will refill: %s", self._path, error)
             return None
         if (stored.cluster_name, stored.server_name) != (self.record.cluster_name, self.record.server_name):

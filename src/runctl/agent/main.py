@@ -15,7 +15,7 @@ from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor_protocol import build_socket_address
 from runctl.agent.output import BACKUP_COUNT, MAX_FILE_BYTES, get_output_path
-from runctl.agent.startup import StartupError
+from runctl.agent.startup import AGENT_LOCK_NAME, StartupError
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
 from runctl.node.main import DAEMON_MODULES, LOG_FORMAT, build_context, set_process_title
@@ -46,7 +46,7 @@ def run_agent(server_name: str, spec: ClusterSpec, server_directory: Path, crede
     with contextlib.closing(ForkServer(settings)) as fork_server, socket.socket(socket.AF_UNIX) as directory_lock:
         set_process_title(node.kind, node.name)
         try:
-            directory_lock.bind(build_socket_address(settings.server_directory, ""))
+            directory_lock.bind(build_socket_address(settings.server_directory, AGENT_LOCK_NAME))
         except OSError as error:
             raise StartupError(f"another agent is already using {server_directory}") from error
         _configure_logging(get_output_path(settings.server_directory, node.name))

@@ -5,12 +5,15 @@ import os
 import socket
 from collections.abc import Iterable
 
-from runctl.etcd.addresses import get_supervisor_address
+from runctl.etcd.addresses import get_peer_address, get_supervisor_address
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import ETCD_PEER_PORT_OFFSET, NodeSpec
+from runctl.model.spec import NodeSpec
 from runctl.node.context import NodeContext
 from runctl.transport.connection import Connection
 from runctl.transport.errors import AuthenticationError
+
+# The name, among those of the monitors, of the socket that locks a server directory. No process can have it.
+AGENT_LOCK_NAME = "/agent"
 
 
 class StartupError(Exception):
@@ -20,8 +23,7 @@ class StartupError(Exception):
 def list_node_addresses(node: NodeSpec) -> list[Address]:
     if node.kind is not NodeKind.ETCD:
         return [node.address]
-    peer_address = Address(node.server.host, node.server.base_port + ETCD_PEER_PORT_OFFSET)
-    return [node.address, peer_address, get_supervisor_address(node.server)]
+    return [node.address, get_peer_address(node.server), get_supervisor_address(node.server)]
 
 
 def find_port_conflicts(nodes: Iterable[NodeSpec]) -> list[str]:

@@ -44,6 +44,9 @@ COMMANDS = {
     "mute": "dumps:mute_source",
     "unmute": "dumps:unmute_source",
     # Processes and installation
+    "init": "install:initialize_cluster",
+    "agent": "install:start_agent",
+    "doctor": "install:run_doctor",
     "get processes": "processes:list_processes",
     "logs": "processes:print_logs",
     "restart process": "processes:restart_process",

@@ -1,0 +1,107 @@
+"""Commands that install a cluster and run its servers."""
+
+import os
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from runctl.api.errors import NotFoundError
+from runctl.cli.options import GLOBAL_OPTIONS
+from runctl.cli.output import format_table, print_result
+
+DEFAULT_BUNDLE_DIRECTORY = Path("/etc/runctl")
+
+BundleOption = Annotated[Path, typer.Option("--bundle", metavar="DIR", help="This server's bundle from `runctl init`.")]
+DataDirectoryOption = Annotated[
+    Path | None, typer.Option("--directory", metavar="DIR", help="The data directory. Default: the bundle's.")
+]
+
+
+def initialize_cluster(
+    config_path: Annotated[Path, typer.Option("--file", "-f", metavar="FILE", help="The cluster's YAML file.")],
+    output_directory: Annotated[Path, typer.Option("--output", metavar="DIR", help="Keep it: it holds the CA's key.")],
+    user: Annotated[str | None, typer.Option(metavar="NAME", help="The agents' user. Default: runctl.")] = None,
+    executable: Annotated[
+        str | None, typer.Option(metavar="PATH", help="On the servers. Default: /opt/runctl/current/bin/runctl.")
+    ] = None,
+    bundle_directory: Annotated[
+        str | None, typer.Option(metavar="DIR", help="On the servers. Default: /etc/runctl.")
+    ] = None,
+    data_directory: Annotated[
+        str | None, typer.Option(metavar="DIR", help="On the servers. Default: /var/lib/runctl.")
+    ] = None,
+    rotate_credentials: Annotated[
+        bool, typer.Option("--rotate-credentials", help="Apply the next of the three phases of a rotation.")
+    ] = False,
+) -> None:
+    """Write the credentials, client.yaml, and a bundle with a systemd unit for each server."""
+    from runctl.install.bundles import CLIENT_FILE, SERVERS_DIRECTORY, write_installation
+
+    options = {
+        "user": user,
+        "executable": executable,
+        "bundle_directory": bundle_directory,
+        "data_directory": data_directory,
+    }
+    overrides = {name: value for name, value in options.items() if value is not None}
+    spec, phase = write_installation(config_path, output_directory, overrides, rotate_credentials=rotate_credentials)
+    client_path, bundles_directory = output_directory / CLIENT_FILE, output_directory / SERVERS_DIRECTORY
+    lines = [
+        f"Wrote {client_path} and the bundles of {len(spec.servers)} servers.",
+        f"Next, copy {bundles_directory}/NAME to each server.",
+    ]
+    if phase:
+        lines.append(f"Then complete the rotation phase '{phase}': update the clients and front-ends, and run")
+        lines.append(f"  runctl --config {client_path} restart cluster")
+    else:
+        lines.append("Then start runctl-agent.service there, and run")
+        lines.append(f"  runctl --config {client_path} apply -f {config_path}")
+    result = {"client_config": client_path, "bundles": bundles_directory, "rotation_phase": phase}
+    print_result(result, "\n".join(lines))
+
+
+def start_agent(
+    bundle_directory: BundleOption = DEFAULT_BUNDLE_DIRECTORY, data_directory: DataDirectoryOption = None
+) -> None:
+    """Run this server's agent, which starts everything else. SIGTERM stops all; SIGHUP restarts only the agent."""
+    from runctl.agent.main import run_agent
+    from runctl.install.bundles import load_bundle
+
+    bundle = load_bundle(bundle_directory, data_directory)
+    if run_agent(bundle.server.name, bundle.spec, bundle.data_directory, bundle.credentials_directory):
+        # Executing the script by its original path follows a symbolic link that now points to another release.
+        command = [sys.executable, *sys.orig_argv[1:]] if sys.argv[0].endswith(".py") else sys.argv
+        os.execv(command[0], command)
+
+
+def run_doctor(
+    bundle_directory: BundleOption = DEFAULT_BUNDLE_DIRECTORY,
+    data_directory: DataDirectoryOption = None,
+    frontend: Annotated[str | None, typer.Option(metavar="HOST:PORT", help="Check only this front-end.")] = None,
+) -> None:
+    """Check this server's ports, disk, clock, etcd, peers and front-ends. Without a bundle, check the API servers."""
+    import asyncio
+
+    from runctl.client.settings import CONFIG_VARIABLE, load_client_settings
+    from runctl.install import doctor
+    from runctl.install.bundles import load_bundle
+
+    if bundle_directory != DEFAULT_BUNDLE_DIRECTORY or bundle_directory.exists() or data_directory or frontend:
+        bundle = load_bundle(bundle_directory, data_directory)
+        addresses = {str(slot.frontend): slot.frontend for slot in bundle.spec.slots}
+        if frontend is not None and frontend not in addresses:
+            raise NotFoundError.from_name("front-end address", frontend, addresses)
+        results = [] if frontend else list(doctor.check_server(bundle))
+        selected = [address for name, address in addresses.items() if frontend in (None, name)]
+        results += asyncio.run(doctor.check_frontends(bundle, selected))
+    elif GLOBAL_OPTIONS.config_path or os.environ.get(CONFIG_VARIABLE):
+        results = list(doctor.check_api_servers(load_client_settings(GLOBAL_OPTIONS.config_path)))
+    else:
+        detail = f"{bundle_directory} does not exist, so no server was checked; pass --bundle or --config"
+        results = [doctor.CheckResult("bundle", doctor.Verdict.WARNING, detail), doctor.check_etcd()]
+    is_ok = all(result.result is not doctor.Verdict.FAILED for result in results)
+    print_result({"ok": is_ok, "checks": results}, format_table(results, ["check", "result", "detail"]))
+    if not is_ok:
+        raise typer.Exit(1)

@@ -1,0 +1,1 @@
+"""Installation on real servers: per-server bundles and the checks of `doctor`."""

@@ -1,0 +1,198 @@
+"""The checks of `runctl doctor`. None changes the cluster."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import statistics
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from enum import StrEnum
+from pathlib import Path
+
+import psutil
+from msgspec.structs import replace
+
+from runctl.agent.monitor_protocol import build_socket_address, list_socket_addresses
+from runctl.agent.startup import AGENT_LOCK_NAME, find_port_conflicts
+from runctl.api.errors import ApiError
+from runctl.client.client import Client
+from runctl.client.settings import ClientSettings
+from runctl.etcd.addresses import get_supervisor_address
+from runctl.etcd.binary import EtcdBinaryError, read_etcd_version, resolve_etcd_binary
+from runctl.install.bundles import Bundle
+from runctl.install.frontend_check import FrontendChecker, ProtocolViolationError
+from runctl.model.health import format_names
+from runctl.model.identifiers import Address, NodeKind
+from runctl.model.spec import NodeSpec, iterate_server_nodes
+from runctl.model.ticks import to_seconds
+from runctl.model.timing import derive_timing
+from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
+from runctl.transport.errors import AuthenticationError, TransportError
+from runctl.transport.tcp import CONNECT_TIMEOUT_S, TcpNetwork
+
+SYNC_SAMPLE_COUNT = 20
+SYNC_SAMPLE_BYTES = 65536
+MAX_CONCURRENT_PROBES = 100
+MAX_FRONTEND_SKEW_S = 0.1
+MAX_WALL_CLOCK_OFFSET_S = 1.0
+VOLATILE_FILE_SYSTEMS = ("tmpfs", "ramfs")
+
+
+class Verdict(StrEnum):
+    OK = "ok"
+    WARNING = "warning"
+    FAILED = "failed"
+
+
+@dataclass(frozen=True)
+class CheckResult:
+    check: str
+    result: Verdict
+    detail: str
+
+
+def check_server(bundle: Bundle) -> Iterator[CheckResult]:
+    yield _check_credentials(bundle.credentials_directory)
+    yield _check_ports(bundle)
+    yield _check_disk(bundle)
+    if NodeKind.ETCD in bundle.server.roles:
+        yield check_etcd()
+    yield asyncio.run(_check_reachability(bundle))
+
+
+def check_etcd() -> CheckResult:
+    try:
+        binary = resolve_etcd_binary()
+    except (EtcdBinaryError, OSError) as error:
+        return CheckResult("etcd", Verdict.FAILED, str(error))
+    return CheckResult("etcd", Verdict.OK, f"{binary} is version {'.'.join(map(str, read_etcd_version(binary)))}")
+
+
+def check_api_servers(settings: ClientSettings) -> Iterator[CheckResult]:
+    for endpoint in settings.endpoints:
+        try:
+            with Client(replace(settings, endpoints=[endpoint]), failover_timeout_s=1.0) as client:
+                status = client.get_status()
+        except ApiError as error:
+            yield CheckResult(f"api {endpoint}", Verdict.FAILED, str(error))
+        else:
+            verdict = Verdict.OK if status.active_controller and status.store_leader else Verdict.FAILED
+            detail = f"active_controller={status.active_controller}, store_leader={status.store_leader}"
+            yield CheckResult(f"api {endpoint}", verdict, detail)
+
+
+async def check_frontends(bundle: Bundle, addresses: list[Address]) -> list[CheckResult]:
+    network = TcpNetwork(read_keys(bundle.credentials_directory / FRONTEND_KEY_FILE))
+    # For each front-end, the bounds of its clock minus the wall clock. They differ by one round trip.
+    offset_bounds: list[tuple[float, float]] = []
+
+    async def check_frontend(address: Address) -> CheckResult:
+        slots = [slot for slot in bundle.spec.slots if slot.frontend == address]
+        try:
+            with contextlib.closing(await network.connect(address)) as connection:
+                checker = FrontendChecker(connection, bundle.spec)
+                request_time = time.time()
+                frontend_time = to_seconds((await checker.read_rings([])).present_tick)
+                offset_bounds.append((frontend_time - time.time(), frontend_time - request_time))
+                await checker.check_protocol(slots)
+        except (TransportError, ProtocolViolationError) as error:
+            return CheckResult(f"front-end {address}", Verdict.FAILED, str(error))
+        return CheckResult(f"front-end {address}", Verdict.OK, f"{len(slots)} slots follow the protocol")
+
+    results = await asyncio.gather(*map(check_frontend, addresses))
+    return [*results, check_clocks(offset_bounds)] if offset_bounds else results
+
+
+def check_clocks(offset_bounds: list[tuple[float, float]]) -> CheckResult:
+    skew_s = max(low for low, _ in offset_bounds) - min(high for _, high in offset_bounds)
+    if skew_s > MAX_FRONTEND_SKEW_S:
+        detail = f"the front-ends' clocks differ by at least {skew_s:.3f} s; they must share one timing system"
+        return CheckResult("clocks", Verdict.FAILED, detail)
+    offset_s = statistics.median(sum(bounds) / 2 for bounds in offset_bounds)
+    detail = f"the detector clock is {offset_s:+.3f} s from this server's wall clock"
+    if abs(offset_s) > MAX_WALL_CLOCK_OFFSET_S:
+        return CheckResult("clocks", Verdict.WARNING, f"{detail}; trigger times need the detector clock to follow UTC")
+    return CheckResult("clocks", Verdict.OK, detail)
+
+
+def _check_credentials(directory: Path) -> CheckResult:
+    secret_paths = sorted(path for path in directory.iterdir() if path.name != CA_BUNDLE_FILE)
+    if exposed := [path.name for path in secret_paths if path.stat().st_mode & 0o077]:
+        detail = f"other users may access {format_names(exposed)}; run `chmod -R go= {directory}`"
+        return CheckResult("credentials", Verdict.FAILED, detail)
+    return CheckResult("credentials", Verdict.OK, f"only their owner can read the secrets in {directory}")
+
+
+def _check_ports(bundle: Bundle) -> CheckResult:
+    directory = bundle.data_directory.resolve()
+    bound_addresses = list_socket_addresses(directory)
+
+    def is_running(node: NodeSpec) -> bool:
+        name = AGENT_LOCK_NAME if node.kind is NodeKind.AGENT else node.name
+        return build_socket_address(directory, name) in bound_addresses
+
+    if conflicts := find_port_conflicts(node for node in iterate_server_nodes(bundle.server) if not is_running(node)):
+        return CheckResult("ports", Verdict.FAILED, "; ".join(conflicts))
+    return CheckResult("ports", Verdict.OK, f"every port on {bundle.server.host} is free or is used by its own daemon")
+
+
+def _check_disk(bundle: Bundle) -> CheckResult:
+    resolved = bundle.data_directory.resolve()
+    directory = next(path for path in (resolved, *resolved.parents) if path.exists())
+    try:
+        sync_s = _measure_sync_latency(directory)
+    except OSError as error:
+        return CheckResult("disk", Verdict.FAILED, f"cannot write and sync a file in {directory}: {error.strerror}")
+    mounts = [mount for mount in psutil.disk_partitions(all=True) if directory.is_relative_to(mount.mountpoint)]
+    file_system = max(reversed(mounts), key=lambda mount: len(mount.mountpoint)).fstype
+    free_bytes = shutil.disk_usage(directory).free
+    detail = f"{directory} is on {file_system}, has {free_bytes / 1e9:.1f} GB free and syncs in {1e3 * sync_s:.1f} ms"
+    roles, flush_interval_s = set(bundle.server.roles), derive_timing(bundle.spec).flush_interval_s
+    if file_system in VOLATILE_FILE_SYSTEMS and roles & {NodeKind.STORAGE, NodeKind.ARCHIVER, NodeKind.ETCD}:
+        return CheckResult("disk", Verdict.FAILED, f"{detail}; it would lose saved data in a power cut")
+    if NodeKind.STORAGE in roles and free_bytes < bundle.spec.dump_reserve_bytes:
+        return CheckResult(
+            "disk", Verdict.FAILED, f"{detail}; dumps need {bundle.spec.dump_reserve_bytes / 1e9:.1f} GB"
+        )
+    if sync_s > flush_interval_s:
+        return CheckResult("disk", Verdict.WARNING, f"{detail}; writers flush every {1e3 * flush_interval_s:.0f} ms")
+    return CheckResult("disk", Verdict.OK, detail)
+
+
+def _measure_sync_latency(directory: Path) -> float:
+    latencies = []
+    with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+        for _ in range(SYNC_SAMPLE_COUNT):
+            file.write(os.urandom(SYNC_SAMPLE_BYTES))
+            start_time = time.monotonic()
+            os.fdatasync(file.fileno())
+            latencies.append(time.monotonic() - start_time)
+    return statistics.median(latencies)
+
+
+async def _check_reachability(bundle: Bundle) -> CheckResult:
+    """A daemon that does not answer is only a warning, because servers are installed one after another."""
+    network = TcpNetwork(read_keys(bundle.credentials_directory / CLUSTER_KEY_FILE))
+    probe_limit = asyncio.Semaphore(MAX_CONCURRENT_PROBES)
+
+    async def probe_node(node: NodeSpec) -> None:
+        async with probe_limit:
+            if node.kind is NodeKind.API:
+                (await asyncio.wait_for(asyncio.open_connection(*node.address), CONNECT_TIMEOUT_S))[1].close()
+            else:
+                address = get_supervisor_address(node.server) if node.kind is NodeKind.ETCD else node.address
+                (await network.connect(address)).close()
+
+    nodes = bundle.spec.nodes_by_name
+    errors = dict(
+        zip(nodes, await asyncio.gather(*map(probe_node, nodes.values()), return_exceptions=True), strict=True)
+    )
+    if rejecting := [name for name, error in errors.items() if isinstance(error, AuthenticationError)]:
+        return CheckResult("reachability", Verdict.FAILED, f"{format_names(rejecting)}: {errors[rejecting[0]]}")
+    if silent := [name for name, error in errors.items() if error]:
+        detail = f"{len(silent)} of {len(nodes)} daemons are not started or not reachable: {format_names(silent)}"
+        return CheckResult("reachability", Verdict.WARNING, detail)
+    return CheckResult("reachability", Verdict.OK, f"all {len(nodes)} daemons answer")
