@@ -134,7 +134,8 @@ class Agent:
         if identity.kind is NodeKind.READOUT:
             self._relay.notify()
         record = self._cache.record
-        return Launch(identity=identity, packed_spec=record.packed_spec, spec_generation=record.generation)
+        packed_spec = None if self._cache.has_bootstrap_spec else record.packed_spec
+        return Launch(identity=identity, packed_spec=packed_spec, spec_generation=record.generation)
 
     def _accept_leadership(self) -> None:
         self._cache.set_marks(self._link.marks)
@@ -189,7 +190,7 @@ class Agent:
         # A lower generation comes from a store that was restored from a backup.
         if self._spec_version is None or self._spec_version.generation < self._cache.record.generation:
             return True
-        if self._spec_version.digest == self._cache.digest:
+        if self._spec_version.digest == self._cache.record.digest:
             self._cache.set_generation(self._spec_version.generation)
             return True
         try:

@@ -135,7 +135,7 @@ def _resolve_options(output_directory: Path, spec: ClusterSpec, overrides: dict[
         raise CommandRefusedError(f"`init` would overwrite files in {output_directory}; choose another --output")
     if options.cluster_name != spec.name:
         raise CommandRefusedError(
-            f"{output_directory} belongs to cluster {options.cluster_name!r}, not {spec.name!r}; choose another --output"
+            f"{output_directory} belongs to cluster {options.cluster_name!r}; choose another --output"
         )
     return msgspec.structs.replace(options, **overrides)
 
