@@ -165,14 +165,18 @@ class SimulatedCluster:
         self._wait_for_no_problems("accept the configuration", try_apply, None)
 
     def wait_until_healthy(self, timeout_s: float | None = None) -> None:
-        """Wait until health is `healthy`, every server is ready and every process runs."""
+        """Wait until health is `healthy`, every server is up and every process runs."""
 
         def list_problems() -> list[str]:
             status = self.client.get_status()
             if status.health is not Health.HEALTHY:
                 return [f"health is {status.health}", *status.reasons]
             servers = (server for server in self.client.list_servers() if server.state == "down")
-            return [f"server {server.name} is {server.state}" for server in servers]
+            processes = (process for process in self.client.list_processes() if process.state != "running")
+            return [
+                *(f"server {server.name} is down" for server in servers),
+                *(f"process {process.name} is {process.state} {process.last_error}".strip() for process in processes),
+            ] or self._probe_api_servers()
 
         self._wait_for_no_problems("become healthy", list_problems, timeout_s)
 
@@ -205,6 +209,17 @@ class SimulatedCluster:
         """Like `subprocess.run`, on a host of the cluster's network from which every address is reachable."""
         join_network = partial(join_namespaces, self._call_supervisor("get_pid")) if self.has_private_network else None
         return subprocess.run(command, preexec_fn=join_network, **options)
+
+    def _probe_api_servers(self) -> list[str]:
+        """They send no heartbeats, so only a request shows that each one is ready."""
+        from runctl.client.client import Client
+
+        problems = []
+        for endpoint in self.client.settings.endpoints:
+            settings = msgspec.structs.replace(self.client.settings, endpoints=[endpoint])
+            with Client(settings, failover_timeout_s=0) as client:
+                problems += client.get_status().reasons
+        return problems
 
     def _wait_for_no_problems(self, goal: str, list_problems: Callable[[], list[str]], timeout_s: float | None) -> None:
         timeout_s = timeout_s or 60 + len(self.spec.servers) / 3

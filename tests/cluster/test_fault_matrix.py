@@ -1,0 +1,151 @@
+"""Every fault kind against each role that it applies to, in a run and in a dump.
+
+A case reuses the previous one's cluster only if that ended healthy and with all promises kept.
+"""
+
+from collections import Counter
+from typing import NamedTuple
+
+import pytest
+
+from runctl.model.identifiers import NodeKind
+from runctl.sim.faults import select_servers
+from tests.support.progress import get_present_tick, start_capturing, wait_for_capture
+from tests.support.promises import check_promises, list_owned_slots
+from tests.support.waiting import wait_until
+
+# Longer than every detection timeout of the `small` profile.
+FAULT_DURATION_S = 2.5
+DUMP_DURATION_S = 4
+# The audit reads all that a cluster has stored, so an old cluster costs more than a new one.
+MAX_CASES_PER_CLUSTER = 6
+
+PROCESS_ROLES = ("readout", "storage", "controller", "etcd", "api", "archiver", "agent", "declared", "frontend", "rack")
+MACHINE_ROLES = ("readout", "storage", "controller", "etcd", "api", "archiver", "frontend", "rack")
+DISK_ROLES = ("storage", "etcd", "archiver", "agent")
+
+
+class Case(NamedTuple):
+    kind: str
+    role: str
+    options: dict
+
+    def __str__(self):
+        return "-".join([self.kind, *map(str, self.options.values()), self.role])
+
+
+CASES = [
+    Case(kind, role, options)
+    for kind, options, roles in [
+        ("kill", {}, PROCESS_ROLES),
+        ("pause", {}, PROCESS_ROLES),
+        ("power-loss", {}, MACHINE_ROLES),
+        ("network-partition", {}, MACHINE_ROLES),
+        # These roles send or receive datagrams. For TCP alone, a one-way partition equals a two-way one.
+        ("network-partition", {"direction": "inbound"}, ("readout", "storage", "controller", "rack")),
+        ("network-partition", {"direction": "outbound"}, ("readout", "storage", "controller", "rack")),
+        ("packet-loss", {}, MACHINE_ROLES),
+        ("clock-step", {}, MACHINE_ROLES),
+        ("slow-disk", {}, DISK_ROLES),
+        ("failing-disk", {}, DISK_ROLES),
+        ("full-disk", {}, DISK_ROLES),
+        ("wipe-disk", {}, DISK_ROLES),
+        ("rollback-disk", {}, DISK_ROLES),
+        ("corrupt-disk", {}, ("storage", "etcd", "archiver")),
+        ("frontend-down", {}, ("frontend",)),
+    ]
+    for role in roles
+]
+
+
+@pytest.fixture(scope="module")
+def reusable_clusters():
+    return []
+
+
+@pytest.fixture
+def matrix_cluster(start_module_cluster, reusable_clusters):
+    if reusable_clusters:
+        cluster = reusable_clusters.pop()
+        wait_until(lambda: all(server.state == "ready" for server in cluster.client.list_servers()), timeout_s=120)
+        cluster.client.rebalance_slots()
+        cluster.wait_until_healthy()
+    else:
+        cluster = start_module_cluster("small", {"dump.duration_s": DUMP_DURATION_S})
+    yield cluster
+    if cluster not in reusable_clusters:
+        cluster.stop()
+
+
+def choose_target(cluster, case, slots):
+    """Return the busiest or the leading holder of the role, and the servers whose readout the target includes."""
+    status = cluster.client.get_status()
+    if case.role == "frontend":
+        return "module/m1", []
+    if case.role == "rack":
+        target = f"rack/{cluster.spec.servers_by_name[status.active_controller].rack}"
+        return target, select_servers(cluster.spec, target)
+    if case.role == "declared":
+        return next(f"process/{entry.name}" for entry in cluster.list_processes() if entry.kind == "declared"), []
+    busiest_slot = max(slots, key=lambda slot: cluster.spec.slots_by_id[slot.slot].dump_bytes_per_s)
+    server = {
+        "readout": busiest_slot.server,
+        "agent": busiest_slot.server,
+        "storage": Counter(name for slot in slots for name in slot.storage_servers).most_common(1)[0][0],
+        "controller": status.active_controller,
+        "etcd": status.store_leader,
+        "api": status.api_server,
+        "archiver": cluster.spec.list_nodes(NodeKind.ARCHIVER)[0].server.name,
+    }[case.role]
+    if case.kind in ("kill", "pause") or case.kind.endswith("-disk"):
+        (node,) = (node for node in cluster.spec.list_nodes(NodeKind(case.role)) if node.server.name == server)
+        return f"process/{node.name}", [server] if case.role == "readout" else []
+    return f"server/{server}", [server]
+
+
+@pytest.mark.parametrize("phase", ["run", "dump"])
+@pytest.mark.parametrize("case", CASES, ids=str)
+def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase):
+    cluster = matrix_cluster
+    if (case.kind, case.role) == ("corrupt-disk", "archiver"):
+        start_capturing(cluster)
+        cluster.client.stop_run()
+        wait_until(cluster.client.list_files, timeout_s=60)
+    initial_slots = start_capturing(cluster)
+    target, servers = choose_target(cluster, case, initial_slots)
+    if case.kind == "rollback-disk":
+        cluster.inject_fault("snapshot-disk", target)
+        cluster.client.next_run()
+        wait_for_capture(cluster)
+    dump = cluster.client.send_alert() if phase == "dump" else None
+
+    cluster.inject_fault(case.kind, target, **case.options)
+    assert dump is None or get_present_tick(cluster) < dump.stop_tick
+    if case.kind == "corrupt-disk":
+        # A restart makes the daemon read its files again.
+        cluster.inject_fault("kill", target)
+    # Capture must resume while the fault lasts. Only a front-end has no substitute.
+    unreadable_slots = {slot.slot for slot in initial_slots if target == f"module/{slot.module}"}
+    readable_slots = cluster.spec.slots_by_id.keys() - unreadable_slots
+    wait_for_capture(cluster, FAULT_DURATION_S, readable_slots)
+
+    # For a clock, this is the step backward.
+    cluster.restore(target)
+    if (case.kind, case.role) == ("failing-disk", "storage"):
+        # The disk stays out of service until the operator restarts the node.
+        cluster.inject_fault("kill", target)
+    wait_for_capture(cluster, 0)
+    cluster.wait_until_healthy()
+
+    stops_owner = case.kind in ("kill", "pause", "power-loss", "network-partition")
+    erases_ring = case.role == "frontend" and case.kind in ("kill", "power-loss", "frontend-down")
+    check_promises(
+        cluster,
+        initial_slots,
+        movable_slots=list_owned_slots(initial_slots, servers) if stops_owner else (),
+        loss_reasons={"frontend_down"} if erases_ring else (),
+    )
+    if erases_ring:
+        assert {gap.slot for gap in cluster.client.list_gaps() if gap.reason.is_loss} == unreadable_slots
+    elif len(cluster.client.list_runs()) < MAX_CASES_PER_CLUSTER:
+        reusable_clusters.append(cluster)

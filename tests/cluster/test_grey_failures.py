@@ -1,0 +1,102 @@
+"""Failures in which a server is neither clearly up nor clearly down."""
+
+import pytest
+
+from runctl.sim.faults import select_servers
+from tests.support.progress import start_capturing, wait_for_capture
+from tests.support.promises import check_promises, list_moved_slots, list_owned_slots
+from tests.support.waiting import wait_until
+
+# A slot that is left on a useless owner for this long loses data.
+LONGER_THAN_RING_S = 11
+
+
+@pytest.fixture
+def dumping_cluster(start_cluster):
+    cluster = start_cluster("small", {"dump.duration_s": 6})
+    start_capturing(cluster)
+    cluster.client.send_alert()
+    return cluster
+
+
+@pytest.mark.parametrize("peer", ["role/frontend", "role/storage"])
+def test_slots_leave_a_server_that_sends_heartbeats_but_cannot_capture(dumping_cluster, peer):
+    cluster = dumping_cluster
+    initial_slots = cluster.client.list_slots()
+    orphans = list_owned_slots(initial_slots, ["r4-s3"])
+    assert orphans
+    cluster.inject_fault("network-partition", "server/r4-s3", peers=[peer])
+    wait_for_capture(cluster, 1)
+    assert list_moved_slots(cluster, initial_slots) == orphans
+    check_promises(cluster, initial_slots, movable_slots=orphans)
+
+
+def test_slots_stay_on_a_server_that_captures_but_cannot_reach_the_controllers(dumping_cluster):
+    cluster = dumping_cluster
+    wait_for_capture(cluster)
+    initial_slots = cluster.client.list_slots()
+    cluster.inject_fault("network-partition", "server/r4-s3", peers=["role/controller"])
+    wait_for_capture(cluster, 3)
+    assert list_moved_slots(cluster, initial_slots) == set()
+    # The server cannot learn of the run's end, so its slots may move then.
+    check_promises(cluster, initial_slots, movable_slots=list_owned_slots(initial_slots, ["r4-s3"]))
+
+
+def test_slots_leave_a_flapping_rack_once(dumping_cluster):
+    cluster = dumping_cluster
+    initial_slots = cluster.client.list_slots()
+    status = cluster.client.get_status()
+    # A rack with a standby controller.
+    target = "rack/r2" if status.active_controller == "r3-s1" else "rack/r3"
+    orphans = list_owned_slots(initial_slots, select_servers(cluster.spec, target))
+    for _ in range(5):
+        cluster.inject_fault("network-partition", target)
+        wait_for_capture(cluster, 1)
+        cluster.restore(target)
+        wait_for_capture(cluster, 1)
+    check_promises(cluster)
+    expected_epochs = [slot.epoch + (slot.slot in orphans) for slot in initial_slots]
+    assert [slot.epoch for slot in cluster.client.list_slots()] == expected_epochs
+    assert cluster.client.get_status().term == status.term
+
+
+def test_frozen_controller_that_wakes_changes_nothing(dumping_cluster):
+    cluster = dumping_cluster
+    frozen_server = cluster.client.get_status().active_controller
+    victim = cluster.client.list_slots()[0]
+    cluster.inject_fault("pause", f"process/controller-{frozen_server}")
+    # The report of this exit waits in the frozen controller's socket, and prompts it to give orders when it wakes.
+    cluster.inject_fault("kill", f"process/{victim.process}")
+    wait_for_capture(cluster, 2)
+    status, slots = cluster.client.get_status(), cluster.client.list_slots()
+    assert status.active_controller not in (None, frozen_server)
+
+    cluster.restore(f"process/controller-{frozen_server}")
+    wait_for_capture(cluster, 2)
+    check_promises(cluster, slots)
+    assert cluster.client.get_status().term == status.term
+
+
+def test_controller_that_cannot_reach_etcd_does_not_block_healing(dumping_cluster):
+    cluster = dumping_cluster
+    initial_slots = cluster.client.list_slots()
+    isolated_server = cluster.client.get_status().active_controller
+    cluster.inject_fault("network-partition", f"server/{isolated_server}", peers=["role/etcd"])
+    cluster.inject_fault("power-loss", "server/r4-s3")
+    wait_for_capture(cluster, 1)
+    check_promises(cluster, initial_slots, movable_slots=list_owned_slots(initial_slots, ["r4-s3"]))
+    assert cluster.client.get_status().active_controller != isolated_server
+
+
+def test_runs_and_healing_go_on_while_the_surface_link_is_cut(dumping_cluster):
+    cluster = dumping_cluster
+    initial_slots = cluster.client.list_slots()
+    cluster.inject_fault("network-partition", "site/surface")
+    cluster.inject_fault("power-loss", "server/r4-s3")
+    wait_for_capture(cluster, LONGER_THAN_RING_S)
+    cluster.client.stop_run()
+    start_capturing(cluster)
+
+    cluster.restore("site/surface")
+    check_promises(cluster, initial_slots, movable_slots=list_owned_slots(initial_slots, ["r4-s3"]))
+    wait_until(lambda: cluster.client.list_files(dump_number=1), timeout_s=60)
