@@ -46,15 +46,15 @@ class Archiver:
     async def handle_poll(self, _: Connection, poll: PollArchiver) -> ArchiverReport:
         repository = self._repository
         async with self._poll_lock:
+            self._limiter.bytes_per_s = poll.max_bytes_per_s
+            if poll.task:
+                self._start_task(poll.task)
             for name in poll.publish_names:
                 await repository.change_state(name, CopyState.STAGED, CopyState.PUBLISHED)
             for name in poll.delete_names:
                 await repository.delete_copy(name, is_released=False)
             for name in poll.release_names:
                 await repository.delete_copy(name, is_released=True)
-            self._limiter.bytes_per_s = poll.max_bytes_per_s
-            if poll.task:
-                self._start_task(poll.task)
             if self._runner:
                 await asyncio.wait([self._runner], timeout=poll.task_wait_s)
             return self._build_report(poll)
