@@ -13,6 +13,7 @@ from runctl.model.blocks import SavedFragment
 from runctl.model.ticks import to_seconds, to_ticks
 from tests.support.archive import assert_tiling, read_records, wait_until_saved
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -110,3 +111,16 @@ def test_live_and_stalled_followers_get_every_fragment_across_a_handover(cluster
         assert all(isinstance(record, SavedFragment) for record in records)
         assert [(record.start_tick, record.end_tick, record.payload) for record in records] == expected
         assert records[0].epoch < records[-1].epoch
+
+
+def test_declared_process_follows_a_slot_with_its_own_credentials(cluster):
+    program = "from runctl.sdk import follow_slot\nfor record in follow_slot(7): print('start_tick', record.start_tick)"
+    cluster.apply_config(
+        cluster.read_config() | {"processes": [{"name": "tail", "command": ["python3", "-c", program]}]}
+    )
+    [process] = wait_until(
+        lambda: [item for item in cluster.client.list_processes() if item.name.startswith("tail") and item.pid]
+    )
+    cluster.client.start_run()
+    wait_until(lambda: run_cli(cluster, "logs", process.name).stdout.count("start_tick") > 20)
+    cluster.client.stop_run()
