@@ -90,11 +90,12 @@ def list_removed_data_nodes(old: ClusterSpec, new: ClusterSpec) -> list[NodeSpec
 def is_truncated_copy(applied_text: str, applied: ClusterSpec, text: str, spec: ClusterSpec) -> bool:
     """Return whether `text`, although valid, is evidently the applied file without its end.
 
-    Deleting the last process is an ordinary edit that also gives a prefix, so a prefix alone is not evidence.
+    Deleting the last process or server is an ordinary edit that also gives a prefix, so that alone is not evidence.
     """
     applied_text, text = (content.replace("\r\n", "\n").rstrip() for content in (applied_text, text))
     if text == applied_text or not applied_text.startswith(text):
         return False
     ends_inside_line = bool(applied_text[len(text) :].partition("\n")[0].strip())
-    removes_hardware = len(spec.slots) < len(applied.slots) or len(spec.nodes_by_name) < len(applied.nodes_by_name)
-    return ends_inside_line or removes_hardware or applied_text.endswith("\n...")
+    removes_hardware = spec.slots != applied.slots or len(spec.servers) < len(applied.servers) - 1
+    alters_server = any(server != applied.servers_by_name.get(server.name) for server in spec.servers)
+    return ends_inside_line or removes_hardware or alters_server or applied_text.endswith("\n...")

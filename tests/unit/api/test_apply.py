@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from runctl.api.errors import BadInputError, CommandRefusedError
-from runctl.protocol.queries import GetServers, ServerState, ServerStatus, ServerStatusList
+from runctl.protocol.maintenance import DrainState, DrainStatus, GetDrainStatus
 from tests.support.api_server import CONFIG_TEXT
 
 
@@ -75,13 +75,13 @@ def test_unsafe_change_is_refused(api, edit_config, expected_cause):
 
 
 def test_storage_server_can_be_removed_only_when_drained(api):
-    server = ServerStatus(
-        name="s3", site="", rack="r3", row=None, roles=[], state=ServerState.DRAINING, slot_capacity=0, slot_count=0
-    )
-    api.router.add(GetServers, lambda *_: ServerStatusList([server]))
+    # This sorts the keys, so the server to remove becomes the end of the applied file.
+    api.apply_edit(lambda config: None)
+    drain = DrainStatus("s3", DrainState.DRAINING, [])
+    api.router.add(GetDrainStatus, lambda *_: drain)
     with pytest.raises(CommandRefusedError, match="storage-s3 may hold data"):
         api.apply_edit(lambda config: config["sites"][0]["racks"].pop())
-    server.state = ServerState.DRAINED
+    drain.state = DrainState.DRAINED
     assert api.apply_edit(lambda config: config["sites"][0]["racks"].pop()).changes == ["server s3 removed"]
 
 

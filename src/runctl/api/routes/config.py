@@ -22,9 +22,9 @@ from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
-from runctl.model.directives import Directives
-from runctl.model.spec import ClusterSpec
-from runctl.protocol.queries import GetServers, GetSlots, ServerState
+from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.protocol.maintenance import DrainState, GetDrainStatus
+from runctl.protocol.queries import GetSlots
 from runctl.runs.change import ControlChange
 from runctl.runs.spec_change import apply_spec_change
 from runctl.runs.tables import CONTROL
@@ -117,7 +117,9 @@ async def _plan_transition(
     causes = list(list_unsafe_changes(old_spec, spec))
     if cause := explain_unsafe_member_change(old_spec, spec, context.store.list_voting_servers()):
         causes.append(cause)
-    causes += [cause async for cause in _list_undrained_nodes(context, old_spec, spec, directives or Directives())]
+    lost_nodes = directives.lost_nodes if directives else ()
+    removed_nodes = [node for node in list_removed_data_nodes(old_spec, spec) if node.name not in lost_nodes]
+    causes += [cause async for cause in _list_undrained_nodes(context, removed_nodes, directives_revision)]
     if (control or ControlRecord()).list_records() and _count_excess_slots(spec) > _count_excess_slots(old_spec):
         causes.append(
             f"{_count_excess_slots(spec)} slots would have no capacity and lose data; stop the run or add capacity"
@@ -139,10 +141,9 @@ def _count_excess_slots(spec: ClusterSpec) -> int:
 
 
 async def _list_undrained_nodes(
-    context: ApiContext, old_spec: ClusterSpec, spec: ClusterSpec, directives: Directives
+    context: ApiContext, nodes: list[NodeSpec], directives_revision: int
 ) -> AsyncIterator[str]:
-    if nodes := [node for node in list_removed_data_nodes(old_spec, spec) if node.name not in directives.lost_nodes]:
-        states = {server.name: server.state for server in (await context.controller.call(GetServers())).servers}
-        for node in nodes:
-            if states.get(node.server.name) is not ServerState.DRAINED:
-                yield f"{node.name} may hold data; `runctl drain` or `runctl declare-lost` its server before removal"
+    for node in nodes:
+        drain = await context.controller.call(GetDrainStatus(node.server.name, directives_revision))
+        if drain.state is not DrainState.DRAINED:
+            yield f"{node.name} may hold data; use `runctl drain {node.server.name}` before removing it"
