@@ -99,6 +99,8 @@ async def play_scenario(world, oracle, faults, is_tolerated):
     await asyncio.sleep(1.0)
     await wait_until_capturing(world, operator)
     await settle_runs(world, operator)
+    # Owners may have saved past the last window. The controller learns that from their next periodic report.
+    await asyncio.sleep(0.5)
     lost_ticks = await oracle.check_stored_logs(operator)
     oracle.counts["scenarios_with_recorded_loss"] += lost_ticks > 0
     if is_tolerated:

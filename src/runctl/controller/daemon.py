@@ -12,11 +12,12 @@ from runctl.controller.witness import WITNESS_FILE, StoreWitness, WitnessState, 
 from runctl.etcd.client import open_store
 from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TermRecord
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import Store, Transaction
+from runctl.etcd.store import Store, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.directives import Directives
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
+from runctl.model.timing import CAPTURE_KINDS
 from runctl.node.context import NodeContext
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message
@@ -179,11 +180,26 @@ class Controller(Router):
                 if term == self._find_won_term():
                     return term
                 continue
+            if not await self._confirm_campaign():
+                continue
             # A peer's mirror can be ahead of this one, but not of the commit below.
             self.witness.add_marks(peer.heartbeat.marks for peer in self._list_peer_reports())
             term = max(self.witness.state.marks.term, self._served_term) + 1
             value = TERM.encode(TermRecord(term, self._node.node.name, self._node.incarnation))
             await self._mirror.commit(Transaction({TERM.prefix: self._terms.get_revision()}, {TERM.prefix: value}))
+
+    async def _confirm_campaign(self) -> bool:
+        """A standby that is cut off sends no commit, because it would apply, and depose a healthy controller, later."""
+        membership = self._membership
+        members = [member for kind in CAPTURE_KINDS for member in membership.list_members(kind)]
+        if 2 * sum(map(membership.is_suspected, members)) < len(members):
+            return True
+        try:
+            await self._mirror.store.get_keys([TERM.prefix])
+        except StoreUnavailableError:
+            return False
+        await asyncio.sleep(membership.timing.failure_timeout_s / 2)
+        return self._should_campaign()
 
     async def _serve_term(self, term: int) -> None:
         logger.info("became the active controller with term=%d", term)

@@ -120,11 +120,15 @@ class EvictionPolicy:
         if (
             report is None
             or report.epoch != record.epoch
-            or self._clock.time - context.progress.report_times[slot] > 1 + 2 * context.timing.progress_interval_s
+            or self._clock.time - context.progress.report_times[slot] > 2 * context.timing.progress_interval_s
         ):
             member = context.membership.members.get(record.owner.node)
             has_taken_over = any(chain.open_segment.id.epoch == record.epoch for chain in record.chains.values())
             return not (member and has_taken_over and self._is_writing(member, 0.0))
+        version, version_time = context.progress.schedule_versions[slot]
+        is_version_stuck = self._clock.time - version_time > context.timing.progress_interval_s
+        if context.schedule and version != context.schedule.version and is_version_stuck:
+            return True
         match report.state:
             case CaptureState.CAPTURING:
                 return report.unsaved_age_s > MAX_LAG_FRACTION * context.spec.ring_depth_s

@@ -31,6 +31,8 @@ class ProgressTable:
         # The latest report of each slot, which may be from a former owner, and its time on the observer's clock.
         self.reports: dict[SlotId, SlotProgress] = {}
         self.report_times: dict[SlotId, float] = {}
+        # The schedule version that each slot's owner follows, and when it first reported that version.
+        self.schedule_versions: dict[SlotId, tuple[int, float]] = {}
         self.listeners: list[Callable[[list[SlotProgress]], None]] = []
 
     def get_saved_tick(self, slot: SlotId, stream: Stream) -> Tick:
@@ -84,6 +86,8 @@ class ProgressTable:
                 continue
             self.reports[progress.slot] = progress
             self.report_times[progress.slot] = self._clock.time
+            if self.schedule_versions.get(progress.slot, (-1,))[0] != report.schedule_version:
+                self.schedule_versions[progress.slot] = (report.schedule_version, self._clock.time)
             for stream in progress.streams:
                 known = self._streams.get((progress.slot, stream.stream))
                 if known is None or known.saved_tick <= stream.saved_tick:

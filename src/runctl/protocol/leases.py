@@ -110,6 +110,10 @@ class SlotProgress(Struct, array_like=True, gc=False):
 
 
 class ReportProgress(Request[Done]):
-    """The reply confirms that every listed loss is in the loss index."""
+    """The reply confirms that every listed loss is in the loss index.
+
+    An owner that cannot reach the active controller sends it to a storage node, which relays it.
+    """
 
     slots: list[SlotProgress]
+    schedule_version: int = 0

@@ -1,6 +1,7 @@
 """The readout process: it captures the slots that it is assigned until storage or a newer assignment stops it."""
 
 import asyncio
+import itertools
 import logging
 
 from msgspec.structs import replace
@@ -46,6 +47,7 @@ class Readout:
         self._replicator = Replicator(self._storage_peers, lambda: self._link.timing)
         self._chain_client = ChainClient(self._link)
         self._report_requested = Signal()
+        self._relay_counter = itertools.count()
         self._cluster_clock = ClockEstimate()
         self._schedule: Schedule | None = None
         self._alert_windows: list[Window] = []
@@ -178,19 +180,26 @@ class Readout:
             self._replicator.refresh_nodes()
             elapsed_s, report_time = self._loop.time() - report_time, self._loop.time()
             captures = list(self.captures.values())
-            report = ReportProgress([capture.build_progress(elapsed_s) for capture in captures])
+            report = ReportProgress(
+                [capture.build_progress(elapsed_s) for capture in captures], self.services.schedule.version
+            )
             self._replicator.writer_status = None
             if self._schedule and all(
                 slot.state is CaptureState.CAPTURING and slot.unsaved_age_s < self._link.timing.lag_timeout_s
                 for slot in report.slots
             ):
                 self._replicator.writer_status = WriterStatus(self._context.incarnation, self._schedule.version)
-            if captures and self._link.is_connected:
+            if captures:
                 self._group.create_task(self._send_report(captures, report))
 
     async def _send_report(self, captures: list[SlotCapture], report: ReportProgress) -> None:
         try:
-            await self._link.call(report, REPORT_TIMEOUT_S)
+            if self._link.is_connected:
+                await self._link.call(report, REPORT_TIMEOUT_S)
+            elif replicas := self._replicator.selector.selection:
+                await self._replicator.call_node(replicas[next(self._relay_counter) % len(replicas)].node, report)
+            else:
+                return
         except TransportError:
             return
         for capture, slot in zip(captures, report.slots, strict=True):

@@ -6,6 +6,7 @@ from contextlib import closing, suppress
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
+from runctl.protocol.leases import ReportProgress
 from runctl.protocol.membership import StorageReport
 from runctl.protocol.storage import Append, CopySegment, Fence, GetInventory, GetStorageSettings, ReadSegment
 from runctl.storage.copier import SegmentCopier
@@ -23,6 +24,7 @@ REPORT_INTERVAL_S = 1.0
 MAINTENANCE_INTERVAL_S = 0.5
 SETTINGS_INTERVAL_S = 1.0
 SETTINGS_TIMEOUT_S = 2.0
+RELAY_TIMEOUT_S = 0.5
 # The weight of the latest interval in the reported write rate.
 RATE_SMOOTHING = 0.3
 
@@ -66,6 +68,7 @@ class StorageDaemon:
         router.add(ReadSegment, lambda _, request: service.read_segment(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
         router.add(CopySegment, lambda _, request: copier.copy_segment(request))
+        router.add(ReportProgress, lambda _, report: self._link.call(report, RELAY_TIMEOUT_S))
         return router
 
     def build_report(self) -> StorageReport:
