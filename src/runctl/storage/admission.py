@@ -76,6 +76,8 @@ class Batch:
         result = self._add_record(record, entry.priority if chunks else Priority.ESSENTIAL)
         if result is AppendResult.SYNCED:
             self._end_ticks[segment_id] = end_tick
+            # The new owner's fence may have missed this node, which must still refuse the old owner from now on.
+            self.admit_fences([FenceEntry(segment_id, segment_id.epoch)])
         return result
 
     def admit_copy(self, segment_id: SegmentId, chunks: list[Chunk]) -> AppendResult:

@@ -197,3 +197,10 @@ async def test_stalled_disk_bounds_the_queue_and_still_accepts_fences(monkeypatc
     await run_ready_tasks()
     node.disk.sync_allowed.set()
     assert (await first, (await fence).end_tick) == (AppendResult.SYNCED, 1)
+
+
+@run_in_loop
+async def test_append_of_a_newer_epoch_fences_a_node_that_missed_the_fence():
+    node = await start_storage(MemoryDisk())
+    assert await node.append_chunks(build_chunk(0, 2), segment_id=replace(SEGMENT_ID, epoch=2)) is AppendResult.SYNCED
+    assert await node.append_chunks(build_chunk(0, 2)) is AppendResult.STALE_EPOCH
