@@ -80,8 +80,7 @@ def test_audit_fails_when_one_fragment_is_changed_on_every_replica(captured, tmp
     assert all("slot=5 " in violation["message"] for violation in report["violations"])
 
 
-@pytest.mark.parametrize("mutation_name", ["remove_epoch_check", "remove_fences"])
-def test_audit_fails_when_fencing_is_removed(start_cluster, mutation_name):
+def wake_replaced_owner(start_cluster, mutation_name):
     environment = {"PYTHONPATH": str(MUTATIONS_DIRECTORY), "RUNCTL_TEST_MUTATION": mutation_name}
     cluster = start_cluster(replace(PROFILES["small"], archiver_count=0), environment=environment)
     client = cluster.client
@@ -93,7 +92,21 @@ def test_audit_fails_when_fencing_is_removed(start_cluster, mutation_name):
     controllers = [f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
     cluster.inject_fault("kill", *controllers)
     cluster.restore(target)
+    return cluster
+
+
+@pytest.mark.parametrize("mutation_name", ["remove_epoch_check", "remove_fences"])
+def test_audit_fails_when_fencing_is_removed(start_cluster, mutation_name):
+    cluster = wake_replaced_owner(start_cluster, mutation_name)
     wait_until(lambda: "stale_write" in audit_cluster(cluster).violation_counts)
+
+
+def test_audit_passes_in_the_same_scenario_with_fencing(start_cluster):
+    cluster = wake_replaced_owner(start_cluster, mutation_name="")
+    assert audit_cluster(cluster).violations == []
+    cluster.restore("all")
+    wait_until(lambda: cluster.client.get_status().stale_write_count)
+    assert audit_cluster(cluster).violations == []
 
 
 def test_digests_of_separate_machines_give_the_same_result(captured, tmp_path):

@@ -1,10 +1,15 @@
 """The guard on the failure detector's timers: stalls and packet loss that must move no slot."""
 
+import contextlib
 import math
 import random
+import signal
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+
+import psutil
 
 from runctl.model.identifiers import NodeKind
 from runctl.sim.audit.cluster import audit_cluster
@@ -18,21 +23,46 @@ from runctl.sim.faults import ALL_SERVERS, FaultKind
 STALL_S = 0.25
 STALL_GAP_RANGE_S = (0.1, 0.4)
 CONTROLLER_STALL_FRACTION = 0.25
+STALLS_PER_LISTING = 100
 PACKET_LOSS_PERCENT = 1.0
 # Each round has one dump. Its archive files are audited and then released, which bounds the disk use.
 MAX_ROUND_S = 180.0
 
 
-def inject_stalls(cluster: SimulatedCluster, generator: random.Random, stopped: threading.Event) -> int:
-    """Stall one server at a time until `stopped` is set, and return the number of stalls."""
+def inject_stalls(cluster: SimulatedCluster, generator: random.Random, stopped: threading.Event) -> list[float]:
+    """Stall one server at a time until `stopped` is set, and return the measured duration of each stall."""
     controller_servers = [node.server for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
-    stall_count = 0
-    while not stopped.is_set():
+    durations_s: list[float] = []
+    while not stopped.wait(generator.uniform(*STALL_GAP_RANGE_S)):
+        if len(durations_s) % STALLS_PER_LISTING == 0:
+            processes = _group_processes_by_server(cluster)
         servers = controller_servers if generator.random() < CONTROLLER_STALL_FRACTION else cluster.spec.servers
-        cluster.inject_fault(FaultKind.PAUSE, f"server/{generator.choice(servers).name}", duration_s=STALL_S)
-        stall_count += 1
-        time.sleep(STALL_S + generator.uniform(*STALL_GAP_RANGE_S))
-    return stall_count
+        durations_s.append(_stall_processes(processes[generator.choice(servers).name]))
+    return durations_s
+
+
+def _group_processes_by_server(cluster: SimulatedCluster) -> dict[str | None, list[psutil.Process]]:
+    processes = defaultdict(list)
+    for process in cluster.list_processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            processes[process.server].append(psutil.Process(process.pid))
+    return processes
+
+
+def _stall_processes(processes: list[psutil.Process]) -> float:
+    """The `pause` fault lists all processes of the machine before it resumes any, which would lengthen the stall."""
+    start_time = time.monotonic()
+    _send_signal(processes, signal.SIGSTOP)
+    time.sleep(STALL_S)
+    _send_signal(processes, signal.SIGCONT)
+    return time.monotonic() - start_time
+
+
+def _send_signal(processes: list[psutil.Process], signal_number: signal.Signals) -> None:
+    # psutil refuses a PID that has been reused since the listing.
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
 
 
 def _audit_and_release_files(experiment: Experiment) -> list[str]:
@@ -68,7 +98,7 @@ def run_noise_trial(settings: TrialSettings) -> Figures:
         with StatusPollers(experiment.client.settings) as pollers, ThreadPoolExecutor(1) as executor:
             experiment.start_run()
             cluster.inject_fault(FaultKind.PACKET_LOSS, ALL_SERVERS, loss_percent=PACKET_LOSS_PERCENT)
-            stall_count = executor.submit(inject_stalls, cluster, settings.generator, stopped)
+            stalls = executor.submit(inject_stalls, cluster, settings.generator, stopped)
             try:
                 violations = _capture_rounds(experiment, settings, extremes)
             finally:
@@ -80,6 +110,7 @@ def run_noise_trial(settings: TrialSettings) -> Figures:
         return figures | {
             "audit_ok": figures["audit_ok"] and not violations,
             "audit_violations": violations + figures["audit_violations"],
-            "stall_count": stall_count.result(),
+            "stall_count": len(stalls.result()),
+            "longest_stall_s": max(stalls.result(), default=0.0),
             "controller_changes": final_term - initial_term if final_term and initial_term else None,
         }
