@@ -3,7 +3,9 @@
 import pytest
 
 from tests.support.cli import run_cli, run_cli_json
-from tests.support.storage_cluster import build_unarchived_config, get_condition_keys, stop_and_audit, wait_for_capture
+from tests.support.progress import wait_for_capture
+from tests.support.promises import check_promises
+from tests.support.storage_cluster import build_unarchived_config, get_condition_keys
 from tests.support.waiting import wait_until
 
 
@@ -13,7 +15,7 @@ def spooling_slot(start_cluster):
     cluster = start_cluster(build_unarchived_config({"ring_depth_s": 6, "dump.pretrigger_s": 1}))
     run = cluster.client.start_run()
     # The start of the run must have left the ring, or the new owner would simply read it again.
-    wait_for_capture(cluster, run, 6)
+    wait_for_capture(cluster, 6)
     slot = cluster.client.list_slots()[0]
     assert "runctl drain" in run_cli(cluster, "declare-lost", slot.storage_servers[0], expected_code=1).stderr
     cluster.inject_fault("pause", f"process/{slot.process}", *list_replica_targets(slot))
@@ -31,10 +33,10 @@ def list_gap_reasons(cluster, run):
 
 
 def test_spool_is_linked_without_loss_when_the_replicas_return(spooling_slot):
-    cluster, run, slot = spooling_slot
+    cluster, _, slot = spooling_slot
     cluster.restore(*list_replica_targets(slot))
-    wait_for_capture(cluster, run)
-    assert stop_and_audit(cluster) == set()
+    wait_for_capture(cluster, 1)
+    check_promises(cluster)
 
 
 def test_declare_lost_links_the_spool_and_records_the_loss(spooling_slot):
@@ -44,15 +46,14 @@ def test_declare_lost_links_the_spool_and_records_the_loss(spooling_slot):
         assert cluster.client.list_slots()[0].saved_tick == saved_tick
         assert list_gap_reasons(cluster, run) == ["pending"]
         assert 0 in run_cli_json(cluster, "declare-lost", server, "--reason", "flooded")["affected_slots"]
-    wait_for_capture(cluster, run)
+    wait_for_capture(cluster, 1)
     wait_until(
         lambda: not {"slots_spooling", "storage_unreadable", "storage_copy_missing"} & get_condition_keys(cluster)
     )
 
     assert sum("flooded" in event.message for event in cluster.client.list_events()) == 2
-    assert stop_and_audit(cluster) == {"storage_lost"}
+    check_promises(cluster, loss_reasons={"storage_lost"})
     assert list_gap_reasons(cluster, run) == ["storage_lost"]
-    assert run_cli_json(cluster, "verify", "--run", run.number)["ok"]
 
     cluster.restore(*list_replica_targets(slot))
     wait_until(lambda: all(disk.state not in ("lost", "down") for disk in cluster.client.list_storage()))

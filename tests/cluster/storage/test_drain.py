@@ -1,14 +1,16 @@
 from runctl.model.identifiers import NodeKind
 from tests.support.cli import run_cli, run_cli_json
-from tests.support.storage_cluster import build_unarchived_config, get_condition_keys, stop_and_audit, wait_for_capture
+from tests.support.progress import wait_for_capture
+from tests.support.promises import check_promises
+from tests.support.storage_cluster import build_unarchived_config, get_condition_keys
 from tests.support.waiting import wait_until
 
 
 def test_drained_servers_can_be_rebooted_and_an_unsafe_drain_is_refused(start_cluster):
     cluster = start_cluster(build_unarchived_config())
     client = cluster.client
-    run = client.start_run()
-    wait_for_capture(cluster, run)
+    client.start_run()
+    wait_for_capture(cluster, 1)
     status = client.get_status()
     # Between them, these two have slots, storage, the active controller and the etcd leader.
     servers = {status.active_controller, status.store_leader}
@@ -28,27 +30,27 @@ def test_drained_servers_can_be_rebooted_and_an_unsafe_drain_is_refused(start_cl
 
     targets = [f"server/{server}" for server in servers]
     cluster.inject_fault("power-loss", *targets)
-    wait_for_capture(cluster, run, 2)
+    wait_for_capture(cluster, 2)
     assert "storage_copy_missing" not in get_condition_keys(cluster)
     cluster.restore(*targets)
     for server in servers:
         assert run_cli_json(cluster, "undrain", server)["state"] == "in_service"
     cluster.wait_until_healthy()
-    assert stop_and_audit(cluster) == set()
+    check_promises(cluster)
 
 
 def test_drain_waits_for_a_dump(start_cluster):
     cluster = start_cluster(build_unarchived_config({"dump.duration_s": 6}))
     client = cluster.client
-    run = client.start_run()
+    client.start_run()
     slot = client.list_slots()[0]
     dump = client.send_alert()
     client.drain_server(slot.server)
-    wait_for_capture(cluster, run)
+    wait_for_capture(cluster, 1)
     drain = client.get_drain(slot.server)
     assert (drain.state, drain.blockers) == ("pending", ["a dump is in progress"])
     assert client.list_slots()[0].epoch == slot.epoch
 
     wait_until(lambda: client.get_drain(slot.server).can_reboot, 60)
     assert client.get_dump(dump.number).state == "complete"
-    assert stop_and_audit(cluster) == set()
+    check_promises(cluster)

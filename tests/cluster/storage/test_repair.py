@@ -3,12 +3,11 @@
 import pytest
 
 from runctl.storage.offline import iterate_stored_chunks
-from tests.support.cli import run_cli_json
+from tests.support.progress import wait_for_capture
+from tests.support.promises import check_promises
 from tests.support.storage_cluster import (
     build_unarchived_config,
     get_condition_keys,
-    stop_and_audit,
-    wait_for_capture,
     wait_for_repair,
 )
 from tests.support.waiting import wait_until
@@ -16,8 +15,8 @@ from tests.support.waiting import wait_until
 
 def test_flipped_byte_then_owner_death_truncates_nothing_and_is_repaired(start_cluster):
     cluster = start_cluster(build_unarchived_config())
-    run = cluster.client.start_run()
-    wait_for_capture(cluster, run)
+    cluster.client.start_run()
+    wait_for_capture(cluster, 1)
     server = cluster.client.list_slots()[0].storage_servers[0]
     directory = cluster.get_node_directory(f"storage-{server}")
 
@@ -30,36 +29,37 @@ def test_flipped_byte_then_owner_death_truncates_nothing_and_is_repaired(start_c
     stored_after = list(iterate_stored_chunks(directory))
     assert stored_after[: len(stored_before)] == stored_before
     assert any(stored.is_intact and stored.chunk.checksum == damaged.chunk.checksum for stored in stored_after)
-    assert stop_and_audit(cluster) == set()
+    check_promises(cluster)
 
 
 def test_scrub_repairs_an_open_segment_without_moving_its_slot(start_cluster):
     cluster = start_cluster(build_unarchived_config())
-    wait_for_capture(cluster, cluster.client.start_run())
+    cluster.client.start_run()
+    wait_for_capture(cluster, 1)
     slots = cluster.client.list_slots()
     cluster.inject_fault("corrupt-disk", f"process/storage-{slots[0].storage_servers[0]}")
     wait_for_repair(cluster)
     assert [slot.epoch for slot in cluster.client.list_slots()] == [slot.epoch for slot in slots]
-    assert stop_and_audit(cluster) == set()
+    check_promises(cluster)
 
 
 @pytest.mark.parametrize("fault", ["wipe-disk", "rollback-disk"])
 def test_wiped_or_rolled_back_disk_is_refilled(start_cluster, fault):
     cluster = start_cluster(build_unarchived_config())
-    run = cluster.client.start_run()
-    wait_for_capture(cluster, run)
+    cluster.client.start_run()
+    wait_for_capture(cluster, 1)
     target = f"process/storage-{cluster.client.list_slots()[0].storage_servers[0]}"
     cluster.inject_fault("snapshot-disk", target)
-    wait_for_capture(cluster, run)
+    wait_for_capture(cluster, 1)
     cluster.inject_fault(fault, target)
     wait_for_repair(cluster)
-    assert stop_and_audit(cluster) == set()
+    check_promises(cluster)
 
 
 def test_three_replicas_survive_two_lost_disks_and_then_the_third(start_cluster):
     cluster = start_cluster(build_unarchived_config({"replica_count": 3}))
-    run = cluster.client.start_run()
-    wait_for_capture(cluster, run)
+    cluster.client.start_run()
+    wait_for_capture(cluster, 1)
     slots = cluster.client.list_slots()
     assert all(len({cluster.spec.servers_by_name[name].rack for name in slot.storage_servers}) == 3 for slot in slots)
     first, second, third = (f"process/storage-{server}" for server in slots[0].storage_servers)
@@ -69,7 +69,6 @@ def test_three_replicas_survive_two_lost_disks_and_then_the_third(start_cluster)
     assert cluster.client.get_status().health == "at_risk"
     wait_for_repair(cluster)
     cluster.inject_fault("pause", third)
-    wait_for_capture(cluster, run)
+    wait_for_capture(cluster, 1)
 
-    assert stop_and_audit(cluster) == set()
-    assert run_cli_json(cluster, "verify", "--run", run.number)["ok"]
+    check_promises(cluster)
