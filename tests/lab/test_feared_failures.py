@@ -133,6 +133,8 @@ def test_rack_lost_in_the_same_second_as_the_alert_costs_none_of_the_lookback(st
     lab = start_cluster("lab", {"dump.duration_s": 5})
     lab.client.start_run()
     slots, rack = get_slots(lab), find_fullest_rack(lab)
+    # The simulator's first scan of the process table is slow, and must not delay the fault.
+    lab.list_processes()
     with ThreadPoolExecutor(1) as executor:
         fault_time = executor.submit(lab.inject_fault, "power-loss", rack)
         trigger_time = time.monotonic()

@@ -49,7 +49,7 @@ def run_demo(profile: str, parent_directory: Path, report_progress: ProgressRepo
     report_progress(f"Booting the {profile} lab; every node is its own process.")
     with start_experiment(config, parent_directory, report_progress=report_progress) as experiment:
         cluster, spec = experiment.cluster, experiment.spec
-        process_count = len(cluster.list_processes())
+        process_count = experiment.os_process_count
         report_progress(f"Healthy: {len(spec.servers)} servers, {len(spec.slots)} slots, {process_count} processes.")
         run_number = experiment.start_run()
         report_progress(f"Run {run_number} started.")

@@ -62,6 +62,8 @@ class Experiment:
         self.client = cluster.client
         self.spec = cluster.spec
         self.clock = open_clock(cluster.frontends_directory)
+        # This also fills the simulator's process table, whose first scan would otherwise delay a fault.
+        self.os_process_count = len(cluster.list_processes())
         # If set, the cluster outlives `start_experiment`.
         self.is_kept = False
         self._traces = TraceReader(cluster.layout.logs_directory)

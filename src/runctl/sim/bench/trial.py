@@ -59,6 +59,7 @@ def conclude_trial(
         "status_requests": len(pollers.latencies_s),
         "status_errors": len(pollers.errors),
         "status_p99_s": compute_p99(pollers.latencies_s),
+        "os_process_count": experiment.os_process_count,
         "load_average": load_average,
         "has_private_network": experiment.cluster.has_private_network,
     }
