@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.startup import StartupError
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Signal
@@ -32,31 +32,31 @@ class CacheVersion(msgspec.Struct, frozen=True):
 class CacheRecord(CacheVersion, frozen=True, kw_only=True):
     cluster_name: str
     server_name: str
+    bootstrap_addresses: list[Address]
     packed_spec: bytes
     digest: str
     generation: int
     marks: HighWaterMarks = HighWaterMarks()
 
 
-def has_same_address(cached: ClusterSpec, bootstrap: ClusterSpec, server_name: str) -> bool:
-    """The cached spec supersedes the bootstrap spec, unless the latter gives this server a new address."""
-    agent_name = f"{NodeKind.AGENT}-{server_name}"
-    agent = cached.nodes_by_name.get(agent_name)
-    return agent is None or agent.address == bootstrap.nodes_by_name[agent_name].address
-
-
 class AgentCache:
-    """Call `run` in a task."""
+    """Call `run` in a task.
+
+    The cached spec supersedes the bootstrap spec, which may be outdated or not applied yet. The exception is a new
+    bootstrap spec with other addresses for this agent or the controllers, without which the agent may reach nothing.
+    """
 
     def __init__(self, settings: AgentSettings) -> None:
         self._path = settings.server_directory / FILE_NAME
         self._changed = Signal()
         self.spec: ClusterSpec = settings.bootstrap_spec
         self._bootstrap_digest = compute_spec_digest(self.spec)
+        agent = self.spec.nodes_by_name[f"{NodeKind.AGENT}-{settings.server_name}"]
         self.record = CacheRecord(
             FORMAT_VERSION,
             cluster_name=self.spec.name,
             server_name=settings.server_name,
+            bootstrap_addresses=[node.address for node in (agent, *self.spec.list_nodes(NodeKind.CONTROLLER))],
             packed_spec=pack_spec(self.spec),
             digest=self._bootstrap_digest,
             generation=self.spec.generation,
@@ -64,9 +64,9 @@ class AgentCache:
         self._saved_record = stored = self._read_record()
         if stored:
             self.set_marks(stored.marks)
-            spec = self.spec if stored.digest == self._bootstrap_digest else unpack_spec(stored.packed_spec)
-            if stored.generation and has_same_address(spec, self.spec, settings.server_name):
-                self.spec, self.record = spec, stored
+            if stored.generation and stored.bootstrap_addresses == self.record.bootstrap_addresses:
+                self.record = stored
+                self.spec = self.spec if self.has_bootstrap_spec else unpack_spec(stored.packed_spec)
 
     @property
     def has_bootstrap_spec(self) -> bool:

@@ -16,7 +16,7 @@ from runctl.agent.output import get_output_path, read_output
 from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import iterate_server_nodes
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
@@ -168,18 +168,19 @@ class Agent:
                 self._sent_report = report
                 self._link.send(report)
 
-    def _is_server_declared(self) -> bool:
-        return self._settings.server_name in self._cache.spec.servers_by_name
+    def _find_declared_address(self) -> Address | None:
+        node = self._cache.spec.nodes_by_name.get(self._context.node.name)
+        return node.address if node else None
 
     def _declare_processes(self) -> None:
         self._supervisor.declare_processes(self._list_declared_daemons() + self._replicas)
 
     async def _follow_spec(self) -> None:
-        was_declared = self._is_server_declared()
+        initial_address = self._find_declared_address()
         while True:
             is_current = await self._fetch_spec()
-            if self._is_server_declared() != was_declared:
-                # Controllers ignore the connections of a removed server, so a new agent waits for its return.
+            if self._find_declared_address() != initial_address:
+                # The server has left, returned or moved, so every listener and registration must be made anew.
                 await self._supervisor.stop_processes()
                 self._exit_requested.set()
             self._declare_processes()

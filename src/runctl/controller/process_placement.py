@@ -153,7 +153,9 @@ def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: Proc
             outdated[index] = "its placement changed"
     plan.is_converged &= not (selected or outdated)
     if outdated and not snapshot.is_dump_in_progress:
-        unavailable = {index for index, name in enumerate(names) if not snapshot.is_available(name)}
+        # A replica that no server can take must not stall the rollout of the others.
+        placed = ((index, name) for index, name in enumerate(names) if name in snapshot.replicas)
+        unavailable = {index for index, name in placed if not snapshot.is_available(name)}
         budget = max(1, int(ROLLOUT_FRACTION * process.replicas)) - len(unavailable)
         for index, cause in outdated.items():
             if index in unavailable or (budget := budget - 1) >= 0:

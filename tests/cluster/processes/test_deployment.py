@@ -1,0 +1,174 @@
+"""Follows docs/deployment.md on loopback addresses, without `sim up`."""
+
+import os
+import random
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import h5py
+import psutil
+import pytest
+import yaml
+
+from runctl.client.client import Client
+from runctl.sim.processes import CLUSTER_ID_VARIABLE, find_cluster_pids, is_process_alive, kill_processes
+from tests.support.cli import run_cli, run_cli_json
+from tests.support.waiting import wait_until
+
+
+class Deployment:
+    """Each server is a directory and a loopback address."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.marker = secrets.token_hex(8)
+        self.subnet = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
+        self.config_path = directory / "cluster.yaml"
+        self.installation = directory / "installation"
+        self.client_config_path = self.installation / "client.yaml"
+        self.frontend_address = f"{self.subnet}.100:7300"
+        self.agents = {}
+        self.racks = []
+        for roles in (["api"], ["api"], ["archiver"]):
+            self.add_server(["etcd", "controller", "storage", *roles])
+
+    def add_server(self, roles):
+        number = len(self.racks) + 1
+        server = {"name": f"s{number}", "host": f"{self.subnet}.{number}", "slot_capacity": 4, "roles": roles}
+        self.racks.append({"name": f"r{number}", "servers": [server]})
+
+    def write_installation(self, *options):
+        frontend = {
+            "address": self.frontend_address,
+            "slots": "0-3",
+            "reduced_bytes_per_s": 9e4,
+            "raw_bytes_per_s": 2e5,
+        }
+        config = {
+            "name": "guide",
+            "sites": [{"name": "underground", "racks": self.racks}],
+            "modules": [{"name": "m1", "frontends": [frontend]}],
+            "processes": [{"name": "watcher", "command": ["sh", "-c", "runctl status && exec sleep 1000"]}],
+        }
+        self.config_path.write_text(yaml.safe_dump(config, sort_keys=False))
+        return run_cli_json(None, "init", "-f", self.config_path, "--output", self.installation, *options)
+
+    def copy_bundle(self, server):
+        shutil.copytree(self.installation / "servers" / server, self.directory / server / "etc", dirs_exist_ok=True)
+
+    def list_server_options(self, server):
+        return ["--bundle", self.directory / server / "etc", "--directory", self.directory / server / "data"]
+
+    def start_command(self, *arguments):
+        command = [Path(sys.executable).with_name("runctl"), *arguments]
+        return subprocess.Popen(command, env=os.environ | {CLUSTER_ID_VARIABLE: self.marker, "SPT_NOENV": "1"})
+
+    def start_agent(self, server):
+        self.copy_bundle(server)
+        self.agents[server] = self.start_command("agent", *self.list_server_options(server))
+
+    def start_frontend(self):
+        options = ["--credentials", self.installation / "credentials", "--directory", self.directory / "frontends"]
+        process = self.start_command(
+            "sim", "frontend", "-f", self.config_path, "--address", self.frontend_address, *options
+        )
+        wait_until(psutil.Process(process.pid).net_connections)
+        return process
+
+    def run_doctor(self, server):
+        report = run_cli_json(None, "doctor", *self.list_server_options(server), expected_code=None)
+        # The disk check rightly fails on a machine whose temporary directory is a tmpfs.
+        return {check["check"]: check["result"] for check in report["checks"] if check["check"] != "disk"}
+
+    def get_health(self):
+        with Client.from_file(self.client_config_path) as client:
+            return client.get_status().health
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    deployment = Deployment(tmp_path)
+    try:
+        deployment.write_installation()
+        deployment.frontend = deployment.start_frontend()
+        deployment.copy_bundle("s1")
+        results = deployment.run_doctor("s1")
+        assert (results.pop("reachability"), set(results.values())) == ("warning", {"ok"})
+        for server in ("s1", "s2", "s3"):
+            deployment.start_agent(server)
+        wait_until(lambda: run_cli(deployment, "doctor", expected_code=None).returncode == 0, timeout_s=60)
+        run_cli(deployment, "apply", "-f", deployment.config_path)
+        wait_until(lambda: deployment.get_health() == "healthy")
+        yield deployment
+    finally:
+        while pids := find_cluster_pids(deployment.marker):
+            kill_processes(pids)
+        for etcd_directory in tmp_path.glob("*/data/etcd-*"):
+            shutil.rmtree(etcd_directory)
+
+
+def test_an_installed_cluster_survives_a_lost_server_and_delivers_hdf5(deployment):
+    assert set(deployment.run_doctor("s1").values()) == {"ok"}
+    client = Client.from_file(deployment.client_config_path)
+    run_cli(deployment, "run", "start")
+    wait_until(lambda: "guide: " in client.read_process_output("watcher-0").text)
+
+    deployment.add_server([])
+    deployment.write_installation()
+    deployment.start_agent("s4")
+    run_cli(deployment, "apply", "-f", deployment.config_path)
+    wait_until(lambda: [server.state for server in client.list_servers()] == 4 * ["ready"])
+
+    lost_agent = psutil.Process(deployment.agents["s1"].pid)
+    lost_agent.suspend()
+    kill_processes([process.pid for process in (*lost_agent.children(recursive=True), lost_agent)])
+    wait_until(
+        lambda: all(slot.server not in (None, "s1") and slot.state == "capturing" for slot in client.list_slots())
+    )
+    deployment.start_agent("s1")
+    wait_until(lambda: all(process.state == "running" for process in client.list_processes()))
+
+    run_cli(deployment, "drain", "s4")
+    leaving_pids = [process.pid for process in psutil.Process(deployment.agents["s4"].pid).children(recursive=True)]
+    deployment.agents["s4"].send_signal(signal.SIGTERM)
+    assert deployment.agents["s4"].wait(20) == 0
+    wait_until(lambda: not any(map(is_process_alive, leaving_pids)), timeout_s=1)
+    deployment.racks.pop()
+    deployment.write_installation()
+    run_cli(deployment, "apply", "-f", deployment.config_path)
+
+    run = run_cli_json(deployment, "run", "stop")
+    assert (run["lost_ticks"], run["pending_ticks"]) == ("0", "0")
+    assert run_cli_json(deployment, "verify", "--run", run["number"])["ok"]
+    run_cli(deployment, "export", "--run", run["number"], "--output", deployment.directory / "export")
+    stored_ticks = 0
+    for path in (deployment.directory / "export").glob("*.hdf5"):
+        with h5py.File(path) as file:
+            for slot in file["slots"].values():
+                fragments = slot["reduced/fragments"][:]
+                stored_ticks += int((fragments["end_tick"] - fragments["start_tick"]).sum())
+    assert stored_ticks == 4 * (int(run["stop_tick"]) - int(run["start_tick"]))
+
+
+def test_rotating_the_credentials_locks_out_the_old_ones(deployment):
+    shutil.copytree(deployment.directory / "s1" / "etc", deployment.directory / "old" / "etc")
+    run = run_cli_json(deployment, "run", "start")
+    for phase in ("prepare", "activate", "retire"):
+        assert deployment.write_installation("--rotate-credentials")["rotation_phase"] == phase
+        for server in deployment.agents:
+            deployment.copy_bundle(server)
+        if phase == "prepare":
+            kill_processes([deployment.frontend.pid])
+            deployment.start_frontend()
+            wait_until(lambda: deployment.get_health() == "healthy")
+            run = run_cli_json(deployment, "run", "next")
+        assert run_cli_json(deployment, "restart", "cluster", timeout_s=180)["skipped_servers"] == []
+    assert run_cli_json(deployment, "run", "stop")["lost_ticks"] == "0"
+    assert run_cli_json(deployment, "verify", "--run", run["number"])["ok"]
+    assert all(agent.poll() is None for agent in deployment.agents.values())
+    assert deployment.run_doctor("s1")["reachability"] == "ok"
+    assert deployment.run_doctor("old")["reachability"] == "failed"

@@ -1,0 +1,177 @@
+"""Agents keep declared processes running, and end them completely."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+
+from runctl.agent.output import BACKUP_COUNT, MAX_FILE_BYTES
+from runctl.sim.processes import is_process_alive
+from tests.support.cli import run_cli, run_cli_json
+from tests.support.declared_processes import (
+    build_follower,
+    build_shell_process,
+    declare_processes,
+    list_replicas,
+    read_transitions,
+    wait_for_output,
+    wait_for_replica,
+    wait_for_replicas,
+)
+from tests.support.progress import start_capturing, wait_for_capture
+from tests.support.promises import check_promises
+from tests.support.waiting import wait_until
+
+ESCAPING_PROGRAM = """
+import os, signal, socket, time
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+if os.fork() == 0:
+    os.setsid()
+    if os.fork():
+        os._exit(0)
+    listener = socket.create_server((os.environ["RUNCTL_HOST"], 7999))
+    print("grandchild", os.getpid())
+time.sleep(1000)
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster()
+
+
+def start_escaping_process(cluster):
+    """Return the replica, and the PID of its orphaned descendant, which holds a port."""
+    command = ["python3", "-c", ESCAPING_PROGRAM]
+    readiness = {"tcp_port": 7999}
+    declare_processes(
+        cluster, {"name": "tree", "command": command, "termination_timeout_s": 0.5, "readiness": readiness}
+    )
+    replica = wait_for_replicas(cluster)["tree-0"]
+    [orphan] = [child for child in psutil.Process(replica.pid).parent().children() if child.pid != replica.pid]
+    return replica, orphan.pid
+
+
+def test_removal_ends_a_tree_that_ignores_sigterm_and_calls_setsid(cluster):
+    replica, orphan_pid = start_escaping_process(cluster)
+    declare_processes(cluster)
+    wait_until(lambda: not is_process_alive(replica.pid) and not is_process_alive(orphan_pid))
+    host = cluster.spec.servers_by_name[replica.server].host
+    bind_port = f"import socket; socket.create_server(({host!r}, 7999))"
+    assert cluster.run_command([sys.executable, "-c", bind_port]).returncode == 0
+
+
+def test_descendants_of_a_killed_process_end_before_its_restart(cluster):
+    replica, orphan_pid = start_escaping_process(cluster)
+    os.kill(replica.pid, signal.SIGKILL)
+    restarted = wait_for_replicas(cluster, restart_count=1)["tree-0"]
+    assert not is_process_alive(orphan_pid)
+    assert (restarted.epoch, restarted.last_error) == (replica.epoch, "was ended by signal 9")
+
+
+def test_killing_a_monitor_does_not_double_its_process(cluster):
+    declare_processes(cluster, build_shell_process("parent", "sleep 1000; true"))
+    process = psutil.Process(wait_for_replicas(cluster)["parent-0"].pid)
+    [child] = wait_until(process.children)
+    process.parent().kill()
+    wait_for_replicas(cluster, restart_count=1)
+    wait_until(lambda: not is_process_alive(process.pid) and not is_process_alive(child.pid))
+
+
+def test_a_program_that_crashes_for_a_minute_backs_off_and_recovers(cluster):
+    script = f'[ $(date +%s) -ge {int(time.time()) + 60} ] && exec sleep 1000; echo "no calibration" >&2; exit 7'
+    declare_processes(cluster, build_shell_process("crasher", script, required=True))
+    crashing = wait_for_replica(cluster, "crasher-0", lambda replica: replica.restart_count >= 5)
+    assert (crashing.state, crashing.last_error) == ("backoff", "exited with code 7: no calibration")
+    status = run_cli_json(cluster, "status")
+    assert status["health"] == "degraded"
+    assert "restart_count=" in str(status["reasons"]) and "no calibration" in str(status["reasons"])
+    assert "crasher-0" in run_cli(cluster, "run", "start", expected_code=1).stderr
+    recovered = wait_for_replica(cluster, "crasher-0", lambda replica: replica.state == "running", timeout_s=80)
+    assert recovered.restart_count < 20
+    cluster.wait_until_healthy()
+
+
+def test_a_missing_executable_is_named(cluster):
+    declare_processes(cluster, {"name": "typo", "command": ["no-such-program"]})
+    replica = wait_for_replica(cluster, "typo-0", lambda replica: replica.state == "backoff")
+    assert "cannot execute 'no-such-program'" in replica.last_error
+    assert "did you mean 'typo-0'" in run_cli(cluster, "logs", "typo", expected_code=2).stderr
+
+
+def test_readiness_sets_the_state_and_liveness_restarts(cluster):
+    checks = {
+        "readiness": {"command": ["test", "-e", "ready"], "interval_s": 0.1},
+        "liveness": {"command": ["sh", "-c", "[ ! -e hung ] || sleep 100"], "interval_s": 0.1, "failure_threshold": 1},
+    }
+    declare_processes(cluster, build_shell_process("checked", "rm -f hung; echo up; exec sleep 1000", **checks))
+    replica = wait_for_replica(cluster, "checked-0", lambda replica: replica.pid)
+    wait_for_output(cluster, "checked-0", "up\n")
+    assert list_replicas(cluster)["checked-0"].state == "starting"
+    working_directory = cluster.get_server_directory(replica.server) / "processes" / "checked-0"
+    (working_directory / "ready").touch()
+    wait_for_replicas(cluster, pid=replica.pid)
+    (working_directory / "ready").unlink()
+    wait_for_replicas(cluster, pid=replica.pid, state="starting")
+    (working_directory / "hung").touch()
+    wait_for_replicas(cluster, state="starting", restart_count=1, last_error="its liveness check exceeded timeout_s=2")
+
+
+def test_processes_and_their_logging_survive_a_paused_and_killed_agent(cluster):
+    placement = {"server": "r4-s1"}
+    counter = build_shell_process("counter", "while sleep 0.05; do echo $((count += 1)); done", placement=placement)
+    declare_processes(cluster, counter, build_follower("adopted", placement=placement))
+    wait_for_replicas(cluster)
+    run = cluster.client.start_run()
+    wait_for_replica(cluster, "adopted-0", lambda replica: replica.run_number == run.number)
+
+    def list_server_processes():
+        return [process for process in cluster.client.list_processes() if process.server == "r4-s1"]
+
+    def list_agent_pids():
+        return [process.pid for process in cluster.list_processes() if process.name == "agent-r4-s1"]
+
+    expected_processes = list_server_processes()
+    logs_directory = cluster.get_server_directory("r4-s1") / "logs"
+    [agent_pid] = list_agent_pids()
+    os.kill(agent_pid, signal.SIGSTOP)
+    paused_size = (logs_directory / "counter-0.log").stat().st_size
+    wait_until(lambda: (logs_directory / "counter-0.log").stat().st_size > paused_size)
+    wait_until(lambda: all(process.state == "unknown" for process in list_server_processes()))
+    os.kill(agent_pid, signal.SIGKILL)
+    wait_until(lambda: list_server_processes() == expected_processes)
+    assert list_agent_pids() != [agent_pid]
+    cluster.client.stop_run()
+    transitions = [description for _, description in read_transitions(cluster, "adopted-0")]
+    assert transitions == ["configure", f"start run={run.number}", f"stop run={run.number}"]
+    counts = [
+        int(line) for line in run_cli(cluster, "logs", "counter-0", "-n", 9999).stdout.split("\n") if line.isdigit()
+    ]
+    assert counts == list(range(1, len(counts) + 1))
+
+
+def test_a_flood_of_output_with_a_stalled_subscriber_stays_bounded(cluster):
+    declare_processes(cluster, {"name": "flood", "command": ["yes", "x" * 99], "placement": {"server": "r4-s1"}})
+    monitor = psutil.Process(wait_for_replicas(cluster)["flood-0"].pid).parent()
+    initial_slots = start_capturing(cluster)
+    initial_memory_bytes = monitor.memory_info().rss
+    command = [sys.executable, "-m", "runctl", "--config", cluster.client_config_path, "logs", "flood-0", "-f"]
+    limit_bytes = (BACKUP_COUNT + 1) * (MAX_FILE_BYTES + 65536)
+    with psutil.Popen(command, stdout=subprocess.PIPE) as subscriber:
+        try:
+            wait_until(lambda: monitor.io_counters().write_chars > 2 * limit_bytes, timeout_s=60)
+            wait_for_capture(cluster)
+            assert subscriber.poll() is None
+            assert subscriber.stdout.readline().endswith(b"x\n")
+        finally:
+            subscriber.kill()
+    assert monitor.memory_info().rss < initial_memory_bytes + MAX_FILE_BYTES
+    declare_processes(cluster)
+    wait_until(lambda: not is_process_alive(monitor.pid))
+    paths = (cluster.get_server_directory("r4-s1") / "logs").glob("flood-0.log*")
+    assert MAX_FILE_BYTES < sum(path.stat().st_size for path in paths) <= limit_bytes
+    check_promises(cluster, initial_slots)
