@@ -74,7 +74,7 @@ class Agent:
         adopted = await discover_processes(list_socket_addresses(self._settings.server_directory))
         await self._check_startup(is_restart=bool(adopted))
         # Adopted replicas run until a controller says otherwise. Others wait for one, because they may have moved.
-        self._replicas = [identity for identity in adopted if identity.replica]
+        self._replicas = [status.identity for status in adopted if status.identity.replica]
         router = Router()
         router.add(ReadOutput, self._read_output)
         self._relay.add_handlers(router)

@@ -50,18 +50,18 @@ class SupervisionContext:
 
 
 class SupervisedProcess:
-    def __init__(self, context: SupervisionContext, identity: ProcessIdentity) -> None:
+    def __init__(self, context: SupervisionContext, identity: ProcessIdentity, adopted: MonitorStatus | None) -> None:
         self.identity = identity
         self.is_removed = False
         self._context = context
         self._loop = asyncio.get_running_loop()
         # Both are None between two launches.
         self._monitor: MonitorClient | None = None
-        self._status: MonitorStatus | None = None
+        self._status = adopted
         self._desired: DesiredRunState | None = None
-        self._is_ready = False
+        self._is_ready = self._get_readiness_check() is None
         self._is_crash_looping = False
-        self._restart_count = 0
+        self._restart_count = adopted.restart_count if adopted else 0
         self._consecutive_failure_count = 0
         self._last_error = ""
         self._removed = Signal()
@@ -96,15 +96,15 @@ class SupervisedProcess:
         if self._monitor:
             self._monitor.send_command(Terminate())
 
-    async def run(self, is_running: bool) -> None:
-        """`is_running` says that a monitor exists already, which must be stopped even after an early `remove`."""
-        while is_running or not self.is_removed:
-            is_running = False
+    async def run(self) -> None:
+        # An adopted process must be stopped even if it was removed before this task began.
+        while self._status or not self.is_removed:
             start_time = self._loop.time()
             try:
                 has_failed = await self._supervise_once()
             except OSError as error:
                 has_failed, self._last_error = True, f"could not be launched: {error}"
+            self._monitor = self._status = None
             if self.is_removed:
                 return
             if not has_failed or self._loop.time() - start_time >= STABLE_UPTIME_S:
@@ -148,7 +148,6 @@ class SupervisedProcess:
             status = await monitor.receive_status()
             if status is None:
                 raise ChildProcessError("its monitor exited")
-            stack.callback(self._forget_monitor)
             self._monitor, self._restart_count = monitor, status.restart_count
             self._desired = self._desired or status.desired
             if self.is_removed or status.identity != self.identity:
@@ -167,9 +166,6 @@ class SupervisedProcess:
                 signal_group(status.pid, signal.SIGKILL)
                 self._last_error = "its monitor was killed"
             return status.has_failed or not status.has_exited
-
-    def _forget_monitor(self) -> None:
-        self._monitor = self._status = None
 
     def _accept_status(self, status: MonitorStatus) -> None:
         self._status = status

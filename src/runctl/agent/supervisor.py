@@ -6,7 +6,7 @@ import logging
 from collections.abc import Iterable
 
 from runctl.agent.monitor_client import MonitorClient
-from runctl.agent.monitor_protocol import ProcessIdentity
+from runctl.agent.monitor_protocol import MonitorStatus, ProcessIdentity
 from runctl.agent.supervised_process import SupervisedProcess, SupervisionContext
 from runctl.model.processes import DesiredRunState
 from runctl.node.signals import Broadcast
@@ -16,33 +16,33 @@ logger = logging.getLogger(__name__)
 ADOPTION_TIMEOUT_S = 5.0
 
 
-async def discover_processes(addresses: Iterable[str]) -> list[ProcessIdentity]:
+async def discover_processes(addresses: Iterable[str]) -> list[MonitorStatus]:
     """Return the processes that the monitors of an earlier agent still run."""
 
-    async def fetch_identity(address: str) -> ProcessIdentity | None:
+    async def fetch_status(address: str) -> MonitorStatus | None:
         with contextlib.suppress(OSError), contextlib.closing(await MonitorClient.connect(address)) as monitor:
             if status := await asyncio.wait_for(monitor.receive_status(), ADOPTION_TIMEOUT_S):
                 logger.info("adopting %s with pid=%d", status.identity.name, status.pid)
-                return status.identity
+                return status
         return None
 
-    return [identity for identity in await asyncio.gather(*map(fetch_identity, addresses)) if identity]
+    return [status for status in await asyncio.gather(*map(fetch_status, addresses)) if status]
 
 
 class Supervisor:
     """Cancelling `tasks` leaves the processes running."""
 
-    def __init__(self, context: SupervisionContext, group: asyncio.TaskGroup, adopted: list[ProcessIdentity]) -> None:
+    def __init__(self, context: SupervisionContext, group: asyncio.TaskGroup, adopted: list[MonitorStatus]) -> None:
         self.processes: dict[str, SupervisedProcess] = {}
         self.tasks: set[asyncio.Task[None]] = set()
         self._context = context
         self._group = group
-        self._declared = {identity.name: identity for identity in adopted}
+        self._declared = {status.identity.name: status.identity for status in adopted}
         self._run_states: dict[str, DesiredRunState] = {}
         self._is_shutting_down = False
         self._process_ended = Broadcast()
-        for identity in adopted:
-            self._start_process(identity, is_running=True)
+        for status in adopted:
+            self._start_process(status.identity, status)
 
     def declare_processes(self, identities: Iterable[ProcessIdentity]) -> None:
         declared = {} if self._is_shutting_down else {identity.name: identity for identity in identities}
@@ -70,19 +70,19 @@ class Supervisor:
                 process.remove()
         for name, identity in self._declared.items():
             if name not in self.processes:
-                self._start_process(identity, is_running=False)
+                self._start_process(identity)
         self._context.report_change()
 
-    def _start_process(self, identity: ProcessIdentity, *, is_running: bool) -> None:
-        process = self.processes[identity.name] = SupervisedProcess(self._context, identity)
+    def _start_process(self, identity: ProcessIdentity, adopted: MonitorStatus | None = None) -> None:
+        process = self.processes[identity.name] = SupervisedProcess(self._context, identity, adopted)
         if desired := self._run_states.get(identity.name):
             process.follow_run_state(desired)
-        task = self._group.create_task(self._run_process(process, is_running))
+        task = self._group.create_task(self._run_process(process))
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
 
-    async def _run_process(self, process: SupervisedProcess, is_running: bool) -> None:
-        await process.run(is_running)
+    async def _run_process(self, process: SupervisedProcess) -> None:
+        await process.run()
         del self.processes[process.identity.name]
         self._process_ended.notify()
         self._reconcile()

@@ -1,5 +1,6 @@
 """Agents keep declared processes running, and end them completely."""
 
+import errno
 import os
 import signal
 import subprocess
@@ -61,8 +62,8 @@ def test_removal_ends_a_tree_that_ignores_sigterm_and_calls_setsid(cluster):
     declare_processes(cluster)
     wait_until(lambda: not is_process_alive(replica.pid) and not is_process_alive(orphan_pid))
     host = cluster.spec.servers_by_name[replica.server].host
-    bind_port = f"import socket; socket.create_server(({host!r}, 7999))"
-    assert cluster.run_command([sys.executable, "-c", bind_port]).returncode == 0
+    connect = f"import socket, sys; sys.exit(socket.socket().connect_ex(({host!r}, 7999)))"
+    assert cluster.run_command([sys.executable, "-c", connect]).returncode == errno.ECONNREFUSED
 
 
 def test_descendants_of_a_killed_process_end_before_its_restart(cluster):
