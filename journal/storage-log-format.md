@@ -42,7 +42,16 @@ on `ENOSPC` hands its blocks to that program. So the reserve is preallocated fil
 Deleting a log file first needs a checkpoint of the fences in it, which needs space; gap records could have used it all
 and made the state permanent. They may therefore not use the last reserve file.
 
+At first, recovered tails ignored `disk_capacity_bytes`. In a soak with 10 MB disks a node then passed its capacity,
+probably through them. They may now use only half of the essential reserve.
+
 There is no compaction. Archiving advances all logs together, and compaction would write every byte twice.
+
+## Epochs
+
+At first only a fence raised a slot's minimum epoch. The audit then found, after a short partition, that an old owner had
+opened a new segment on a node that no fence had reached, and that already held the new owner's data. No chain listed
+that segment, so nothing was lost, but storage had accepted a stale epoch. An admitted append now raises the epoch too.
 
 ## Repair
 

@@ -95,6 +95,20 @@ async def keep_unlisted_segment_until_trimmed(world, operator, segment):
         assert all(start_tick >= segment.end_tick for start_tick, _ in list_held_ranges(world, node, segment))
 
 
+async def lose_partly_archived_open_segment(world, operator, segment):
+    open_segment = read_open_segment(world)
+    trimmed_tick = open_segment.start_tick + 2 * world.spec.grid_ticks
+    world.store.apply_transaction(Transaction({}, {TRIMS.build_key(0, Stream.RAW): TRIMS.encode(trimmed_tick)}))
+    await asyncio.sleep(world.spec.ring_depth_s)
+    for node in [*list_nodes(open_segment), world.read_table(SLOTS)[SLOTS.build_key(0)].owner.node]:
+        world.kill_node(node)
+    await asyncio.sleep(3)
+    update_directives(world, lost_nodes=tuple(list_nodes(open_segment)))
+    await asyncio.sleep(5)
+    losses = [gap for key, gap in world.read_table(LOSSES).items() if key.startswith(LOSSES.build_key(0))]
+    assert [(gap.start_tick, gap.reason) for gap in losses] == [(trimmed_tick, GapReason.STORAGE_LOST)]
+
+
 async def replace_failed_disk(world, operator, segment):
     failed_node = list_nodes(read_open_segment(world))[0]
     world.disks[failed_node].is_sync_failing = True
@@ -119,6 +133,7 @@ async def avoid_slow_disk(world, operator, segment):
         lose_sealed_segment,
         recover_from_replaced_replica,
         keep_unlisted_segment_until_trimmed,
+        lose_partly_archived_open_segment,
         replace_failed_disk,
         avoid_slow_disk,
     ],

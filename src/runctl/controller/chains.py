@@ -6,6 +6,9 @@ from runctl.controller.batching import merge_transactions
 from runctl.controller.context import STORE_PROBE_TIMEOUT_S, ActiveContext
 from runctl.etcd.keys import SEGMENTS, SLOTS, build_segment_key
 from runctl.etcd.store import Transaction
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import MIN_TICK, subtract_ranges
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.leases import ChainChange, ChangeChains, ChangeChainsReply, CheckStore, RecordVersion
 from runctl.transport.connection import Connection
@@ -53,5 +56,20 @@ class ChainService:
         key = SLOTS.build_key(slot)
         puts = {build_segment_key(segment): SEGMENTS.encode(segment) for segment in change.sealed}
         update = Transaction({key: change.revision}, {key: SLOTS.encode(change.record), **puts})
-        insertions = [self._context.losses.build_insertion(slot, *item) for item in change.losses.items() if item[1]]
+        insertions = [
+            self._context.losses.build_insertion(slot, stream, self._remove_archived_ticks(slot, stream, losses))
+            for stream, losses in change.losses.items()
+            if losses
+        ]
         return merge_transactions([update, *insertions])
+
+    def _remove_archived_ticks(self, slot: SlotId, stream: Stream, losses: list[Gap]) -> list[Gap]:
+        """An owner reports a whole segment as `storage_lost`, because it cannot know what the archive holds."""
+        remaining = []
+        for gap in losses:
+            tick_range, archived = (gap.start_tick, gap.end_tick), []
+            if gap.reason is GapReason.STORAGE_LOST:
+                archived = [(MIN_TICK, self._context.get_trimmed_tick(slot, stream))]
+                archived += self._context.list_archived_ranges(slot, stream, tick_range) or []
+            remaining += [Gap(*part, gap.reason) for part in subtract_ranges([tick_range], archived)]
+        return remaining

@@ -1,7 +1,8 @@
 """Requests to a storage node.
 
 A node keeps one durable minimum epoch per slot. A fence or an append raises it, which fences every older segment of
-the slot, unknown segments included (S1). No reply is sent before the state that it reports is synced.
+the slot, unknown segments included (S1).
+No reply is sent before the state that it reports is synced.
 """
 
 from enum import IntEnum, StrEnum

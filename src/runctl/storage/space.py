@@ -75,6 +75,9 @@ class SpaceAccount:
 
     def can_admit(self, priority: Priority, payload_bytes: int) -> bool:
         """`payload_bytes` is the size of the whole commit's chunk data."""
+        limit_bytes = self.disk_capacity_bytes
+        if limit_bytes and payload_bytes > max(0, limit_bytes - self.used_bytes - self.essential_reserve_bytes // 2):
+            return False
         if priority is not Priority.ESSENTIAL:
             return priority >= self.min_priority and payload_bytes <= self.free_bytes
         # The last reserve file is for fences, and for the checkpoint without which no file can be deleted.

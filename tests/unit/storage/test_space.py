@@ -116,3 +116,12 @@ async def test_inventory_forgets_trimmed_segments_except_the_newest():
     inventory = await node.service.get_inventory(GetInventory())
     assert [(item.segment_id, item.end_tick, item.ranges) for item in inventory.segments] == [(segment_id, 4, [])]
     assert inventory.epochs == {SEGMENT_ID.slot: 3}
+
+
+@run_in_loop
+async def test_recovered_tails_stay_within_the_declared_capacity_and_leave_room_for_gaps():
+    node = await start_storage(disk_capacity_bytes=8 * MIB)
+    end_tick = await append_until_full(node, 0, Priority.ESSENTIAL)
+    assert await append_gap(node, end_tick) is AppendResult.SYNCED
+    await node.service.maintain_files()
+    assert node.disk.used_bytes <= 8 * MIB

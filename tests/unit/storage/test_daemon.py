@@ -1,0 +1,68 @@
+"""The daemon on a loopback socket."""
+
+import asyncio
+import random
+import socket
+from contextlib import closing, suppress
+
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import PORT_OFFSETS, ClusterSpec, ServerSpec
+from runctl.node.context import NodeContext
+from runctl.protocol.storage import Append, AppendEntry, AppendResult, Priority
+from runctl.storage.daemon import StorageDaemon
+from runctl.transport.errors import UnreachableError
+from runctl.transport.frames import PREFIX, FrameKind
+from runctl.transport.handshake import build_hello
+from runctl.transport.tcp import TcpNetwork
+from tests.support.memory_disk import MemoryDisk
+from tests.support.storage_node import SEGMENT_ID, build_chunk, run_in_loop
+
+KEY = b"k" * 32
+BOOT_ID = 1
+
+
+def build_context(directory):
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        base_port = probe.getsockname()[1] - PORT_OFFSETS[NodeKind.STORAGE]
+    server = ServerSpec(name="s", site="a", rack="r", host="127.0.0.1", base_port=base_port, roles=(NodeKind.STORAGE,))
+    spec, network = ClusterSpec(name="test", servers=(server,)), TcpNetwork([KEY])
+    return NodeContext(
+        node=spec.nodes_by_name["storage-s"],
+        spec=spec,
+        directory=directory,
+        credentials_directory=directory,
+        incarnation=BOOT_ID,
+        pid=1,
+        network=network,
+        frontend_network=network,
+    )
+
+
+async def connect_when_listening(context):
+    while True:
+        with suppress(UnreachableError):
+            return await context.network.connect(context.node.address)
+        await asyncio.sleep(0.01)
+
+
+async def send_until_disconnected(address, data):
+    reader, writer = await asyncio.open_connection(*address)
+    with closing(writer), suppress(ConnectionError):
+        writer.write(data)
+        await reader.read()
+
+
+@run_in_loop
+async def test_malformed_or_oversized_input_ends_only_its_own_connection(tmp_path):
+    context = build_context(tmp_path)
+    random_bytes = random.Random(1).randbytes(100_000)
+    oversized_prefix = PREFIX.pack(2**32 - 1, 2**32 - 1, Append.type_code, 1, FrameKind.REQUEST)
+    inputs = [random_bytes, build_hello(KEY) + random_bytes, build_hello(KEY) + oversized_prefix]
+    async with asyncio.timeout(30), asyncio.TaskGroup() as group:
+        daemon = group.create_task(StorageDaemon(context, MemoryDisk()).run())
+        with closing(await connect_when_listening(context)) as connection:
+            for tick, data in enumerate(inputs):
+                await send_until_disconnected(context.node.address, data)
+                entry = AppendEntry(SEGMENT_ID, BOOT_ID, 0, 0, Priority.RUN, [build_chunk(tick, tick + 1)])
+                assert (await connection.call(Append([entry]), 10)).results == [AppendResult.SYNCED]
+        daemon.cancel()
