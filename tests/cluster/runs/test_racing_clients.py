@@ -38,7 +38,7 @@ def test_history_of_eight_racing_clients_is_linearizable(start_cluster):
                 wait_for_operations()
                 cluster.restore(target)
                 cluster.wait_until_healthy()
-                wait_for_operations()
+        wait_for_operations()
     history = clients.collect_history()
     assert check_history(history) == []
     counts = Counter((operation.command, operation.result) for operation in history.operations)
