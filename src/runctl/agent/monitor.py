@@ -33,7 +33,7 @@ READ_BYTES = 65536
 # A process that prints faster is blocked by its pipe, so it cannot take the disk from a storage node.
 MAX_OUTPUT_BYTES_PER_S = 4 * 2**20
 MAX_ERROR_BYTES = 400
-KILL_INTERVAL_S = 0.05
+RETRY_INTERVAL_S = 0.05
 # Declared processes yield the CPU to capture.
 DECLARED_NICENESS = 10
 
@@ -42,6 +42,7 @@ class LineSocket:
     def __init__(self, connection: socket.socket) -> None:
         self.socket = connection
         self.partial_line = b""
+        self.unsent = bytearray()
 
     def receive_lines(self) -> list[bytes] | None:
         """Read once, and return the completed lines, or None at the end of the stream."""
@@ -53,11 +54,17 @@ class LineSocket:
         return lines if data else None
 
     def send_line(self, line: bytes) -> None:
-        """Never blocks: a peer that has left a whole socket buffer unread is disconnected."""
-        with contextlib.suppress(OSError):
-            if self.socket.send(line, socket.MSG_DONTWAIT) == len(line):
-                return
-        self.socket.shutdown(socket.SHUT_RDWR)
+        self.unsent += line
+        self.flush_lines()
+
+    def flush_lines(self) -> None:
+        """Never blocks, because the peer may be paused. Call it again while `unsent` is not empty."""
+        try:
+            del self.unsent[: self.socket.send(self.unsent, socket.MSG_DONTWAIT)]
+        except BlockingIOError:
+            pass
+        except ConnectionError:
+            self.unsent.clear()
 
 
 def run_monitor(settings: AgentSettings, listener: socket.socket) -> None:
@@ -117,7 +124,7 @@ class Monitor:
             self._send_status()
             if self._kill_time is not None and time.monotonic() >= self._kill_time:
                 process_tree.kill_descendants()
-                self._kill_time = time.monotonic() + KILL_INTERVAL_S
+                self._kill_time = time.monotonic() + RETRY_INTERVAL_S
             self._handle_events()
         self._read_output()
         # The address must be free before the agent sees the end of the stream.
@@ -140,6 +147,9 @@ class Monitor:
         deadlines = [self._kill_time]
         if self._agent:
             handlers[self._agent.socket.fileno()] = self._receive_commands
+            if self._agent.unsent:
+                self._agent.flush_lines()
+                deadlines.append(now + RETRY_INTERVAL_S)
         else:
             handlers[self._listener.fileno()] = self._accept_agent
         if self._control and self._driver and not self._status.is_terminating:

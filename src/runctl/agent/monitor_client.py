@@ -14,7 +14,8 @@ from runctl.agent.monitor_protocol import (
     is_peer_trusted,
 )
 
-MAX_LINE_BYTES = 2**22
+# A status holds its process's declaration, which can be as large as a configuration file.
+MAX_LINE_BYTES = 2**26
 
 
 class MonitorClient:

@@ -1,6 +1,6 @@
 """Where the etcd members and their supervisors listen."""
 
-from runctl.model.identifiers import Address, NodeKind
+from runctl.model.identifiers import Address, NodeKind, format_url
 from runctl.model.spec import ETCD_PEER_PORT_OFFSET, ETCD_SUPERVISOR_PORT_OFFSET, PORT_OFFSETS, ClusterSpec, ServerSpec
 
 
@@ -26,7 +26,3 @@ def get_client_url(server: ServerSpec) -> str:
 
 def get_peer_url(server: ServerSpec) -> str:
     return format_url(get_peer_address(server))
-
-
-def format_url(address: Address) -> str:
-    return f"https://[{address.host}]:{address.port}" if ":" in address.host else f"https://{address}"

@@ -12,11 +12,11 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 
-from runctl.etcd.addresses import format_url, get_client_address, get_client_url, get_peer_address, get_peer_url
+from runctl.etcd.addresses import get_client_address, get_client_url, get_peer_address, get_peer_url
 from runctl.etcd.binary import read_etcd_version, resolve_etcd_binary
 from runctl.etcd.store import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 from runctl.etcd.wal import WAL_DIRECTORY, read_cluster_id
-from runctl.model.identifiers import Address
+from runctl.model.identifiers import Address, format_url
 from runctl.node.context import NodeContext
 from runctl.node.credentials import CA_BUNDLE_FILE, ETCD_IDENTITY_FILE
 from runctl.node.files import sync_directory

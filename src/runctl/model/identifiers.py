@@ -38,3 +38,7 @@ class Address(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.host}:{self.port}"
+
+
+def format_url(address: Address) -> str:
+    return f"https://[{address.host}]:{address.port}" if ":" in address.host else f"https://{address}"

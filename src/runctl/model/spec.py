@@ -5,7 +5,7 @@ from functools import cached_property
 
 from msgspec import Struct
 
-from runctl.model.identifiers import Address, NodeKind, SlotId, Stream
+from runctl.model.identifiers import Address, NodeKind, SlotId, Stream, format_url
 
 # Offsets from `ServerSpec.base_port`. Readout process N listens at its offset plus N.
 PORT_OFFSETS = {
@@ -153,8 +153,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         return round(2 * dump_bytes * self.replica_count / max(1, len(self.list_nodes(NodeKind.STORAGE))))
 
     def list_api_endpoints(self) -> list[str]:
-        addresses = (node.address for node in self.list_nodes(NodeKind.API))
-        return [f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}" for host, port in addresses]
+        return [format_url(node.address) for node in self.list_nodes(NodeKind.API)]
 
     def list_nodes(self, kind: NodeKind) -> list[NodeSpec]:
         return [node for node in self.nodes_by_name.values() if node.kind is kind]

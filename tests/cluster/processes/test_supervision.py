@@ -104,6 +104,13 @@ def test_a_missing_executable_is_named(cluster):
     assert "did you mean 'typo-0'" in run_cli(cluster, "logs", "typo", expected_code=2).stderr
 
 
+def test_an_environment_larger_than_a_socket_buffer_reaches_the_process(cluster):
+    environment = {f"PART{index}": "x" * 4000 for index in range(100)}
+    declare_processes(cluster, build_shell_process("wide", "echo size=${#PART99}; sleep 1000", environment=environment))
+    wait_for_replicas(cluster, restart_count=0)
+    wait_for_output(cluster, "wide-0", "size=4000")
+
+
 def test_readiness_sets_the_state_and_liveness_restarts(cluster):
     checks = {
         "readiness": {"command": ["test", "-e", "ready"], "interval_s": 0.1},
