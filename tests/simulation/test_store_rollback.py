@@ -8,7 +8,6 @@ from runctl.etcd.keys import LOSSES, SLOTS, TERM
 from runctl.etcd.store import Snapshot
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
-from runctl.protocol.queries import GetHealth
 from runctl.runs.tables import DUMPS, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
@@ -66,10 +65,6 @@ async def play_rollback(world, oracle, faults, _is_tolerated):
     await operator.start_run()
     await asyncio.sleep(0.5)
     await scenario.settle_runs(world, operator)
-    # Repair copies the tail that the fence left on only some replicas.
-    async with asyncio.timeout(scenario.SETTLE_TIMEOUT_S):
-        while any(item.slots for item in (await operator.controller.call(GetHealth())).conditions):
-            await asyncio.sleep(0.1)
     await oracle.check_stored_logs(operator)
     # If no controller remembers that a run has stopped, it is open again, and its idle ticks count as requested late.
     expected_reasons = {GapReason.ALERT_LATE} if are_controllers_restarted else set()

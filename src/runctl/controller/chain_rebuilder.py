@@ -13,12 +13,15 @@ from runctl.log.rebuild import StoredCopy, rebuild_log
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
-from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.identifiers import Epoch, Incarnation, SlotId, Stream
 from runctl.model.segments import Chain, Replica, Segment, SegmentId, SlotRecord
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.protocol.storage import Inventory
 from runctl.runs.coverage import compute_coverage, compute_gaps
 from runctl.runs.tables import CONTROL
+
+# No node has this boot ID, so only the longest of all replicas proves where a segment ends (S5).
+UNKNOWN_BOOT_ID = Incarnation(0)
 
 
 class ChainRebuilder:
@@ -38,7 +41,7 @@ class ChainRebuilder:
             self._seen_losses[parse_log_key(LOSSES, key)].append(loss)
 
     def build_transaction(self, slot: SlotId, epoch: Epoch) -> Transaction:
-        """Leave `slot` unowned in `epoch`, with all that storage holds in sealed segments."""
+        """Leave `slot` unowned in `epoch`, with all that storage holds in its chains."""
         old_record = self._context.slot_records.get(slot)
         chains = dict(old_record.chains) if old_record else {}
         transactions = []
@@ -55,7 +58,16 @@ class ChainRebuilder:
         context, log = self._context, (open_id.slot, open_id.stream)
         trimmed_tick = max([context.get_trimmed_tick(*log), *self._trimmed_ticks[log]])
         start_tick = max(trimmed_tick, old_chain.linked_segment.start_tick if old_chain else MIN_TICK)
-        segments, gaps, end_tick = rebuild_log(self._copies[log], start_tick, self._list_seen_segments(log, start_tick))
+        seen_segments = self._list_seen_segments(log, start_tick)
+        segments, gaps, end_tick = rebuild_log(self._copies[log], start_tick, seen_segments)
+        if len(segments) > len(seen_segments):
+            # The next owner recovers the last segment as in any takeover, which replicates its tail (S2).
+            last = segments.pop()
+            replicas = tuple(Replica(replica.node, UNKNOWN_BOOT_ID) for replica in last.replicas)
+            open_segment = Segment(last.id, replicas, last.start_tick)
+        else:
+            # Nobody writes this segment. Any one of its nodes proves to the next owner that it is empty.
+            open_segment = Segment(open_id, self._select_replicas(), end_tick)
         puts = {build_segment_key(segment): SEGMENTS.encode(segment) for segment in segments}
         if trimmed_tick:
             puts[TRIMS.build_key(*log)] = TRIMS.encode(trimmed_tick)
@@ -64,8 +76,6 @@ class ChainRebuilder:
             *(gap for gap in gaps if gap.reason.is_loss),
             *self._list_late_requests(log, gaps),
         ]
-        # Nobody writes the open segment. Any one node that has not restarted proves to the next owner that it is empty.
-        open_segment = Segment(open_id, self._select_replicas(), end_tick)
         chain = Chain(open_segment, (), tuple(select_skipped([*(old_chain.skipped if old_chain else ()), *gaps])))
         return chain, merge_transactions([Transaction({}, puts), context.losses.build_insertion(*log, losses)])
 

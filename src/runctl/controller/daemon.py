@@ -62,6 +62,7 @@ class Controller(Router):
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._mirror.run())
                 group.create_task(self._clock.run())
+                group.create_task(self.witness.follow_registry())
                 group.create_task(self._observe_heartbeats(datagrams))
                 while True:
                     await self._serve_term(await self._acquire_term())
@@ -152,12 +153,14 @@ class Controller(Router):
         record, membership = self._terms.get(), self._membership
         server = self._node.node.server.name
         directives = self._mirror.get_view(DIRECTIVES).get() or Directives()
+        # The controller that remembers the most should be the one to recover an older store.
+        is_handicapped = server in directives.draining_servers or self.witness.has_missed_transitions()
         return self._node.node.name in membership.members and self._election.decide_campaign(
             membership.clock.time,
             record.term if record else 0,
             self._list_peer_reports(),
             membership.alive_count,
-            membership.timing.failure_timeout_s + (HANDICAP_S if server in directives.draining_servers else 0),
+            membership.timing.failure_timeout_s + (HANDICAP_S if is_handicapped else 0),
         )
 
     def _has_enough_witnesses(self) -> bool:

@@ -23,6 +23,7 @@ from runctl.etcd.keys import (
     STATE_PREFIX,
     Table,
 )
+from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
@@ -84,7 +85,7 @@ class StoreRecovery:
     async def recover_if_older(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
         context = self._context
-        self._evidence = self._marker.get() or self._witness.describe_regression() or self._describe_older_spec()
+        self._evidence = self._marker.get() or self._witness.describe_regression()
         if self._evidence is None and self._witness.has_seen_active_controller:
             return
         context.condition_sources.append(self._list_conditions)
@@ -108,11 +109,6 @@ class StoreRecovery:
         context.condition_sources.remove(self._list_conditions)
         self._witness.has_seen_active_controller = True
 
-    def _describe_older_spec(self) -> str | None:
-        stored, generation = self._context.mirror.get_view(SPEC).get(), self._context.spec.generation
-        is_older = generation > (stored.generation if stored else 0)
-        return f"it lacks generation {generation} of the configuration" if is_older else None
-
     async def _restore_control(self, evidence: str) -> bool:
         """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""
         context, seen = self._context, self._witness.state
@@ -135,18 +131,26 @@ class StoreRecovery:
         if self._marker.get() is None:
             # A node that the older store declares lost may have been readmitted since.
             puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(context.directives, lost_nodes=()))
-        if self._describe_older_spec():
-            changes = ["recovered without its file; apply the file again"]
-            record = ConfigRecord(
-                generation=context.spec.generation, time=time.time(), operator=change.actor, changes=changes
-            )
-            puts |= {
-                SPEC.prefix: SPEC.encode(context.spec),
-                CONFIGS.build_key(record.generation): CONFIGS.encode(record),
-            }
+        puts |= self._build_spec_puts()
         puts[RECOVERY.prefix] = RECOVERY.encode(evidence)
-        transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts)])
+        # Declared processes are placed again, with epochs that derive from this term.
+        deletes = [RESTART.prefix, *context.mirror.get_view(REPLICAS).values]
+        transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])
         return (await context.commit(transaction)).outcome is Outcome.APPLIED
+
+    def _build_spec_puts(self) -> dict[str, bytes]:
+        """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
+        spec, seen_generation = self._context.spec, self._witness.state.marks.spec_generation
+        stored = self._context.mirror.get_view(SPEC).get()
+        if (stored.generation if stored else 0) >= seen_generation:
+            return {}
+        if spec.generation < seen_generation:
+            spec = replace(spec, generation=seen_generation + 1)
+        changes = ["recovered without its file; apply the file again"]
+        record = ConfigRecord(
+            generation=spec.generation, time=time.time(), operator=self._context.node.node.name, changes=changes
+        )
+        return {SPEC.prefix: SPEC.encode(spec), CONFIGS.build_key(spec.generation): CONFIGS.encode(record)}
 
     async def _settle_records(
         self, table: Table[RecordT], records: Iterable[RecordT], control: ControlRecord

@@ -10,16 +10,18 @@ import msgspec
 from msgspec.structs import astuple
 
 from runctl.etcd.format import FORMAT_VERSION, decode_versioned
-from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, TERM, TRIMS, TermRecord
+from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TRIMS, Table, TermRecord
 from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap
-from runctl.model.identifiers import DumpNumber, RunNumber
 from runctl.model.segments import Segment, SlotRecord
+from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Signal
 from runctl.protocol.membership import HighWaterMarks
-from runctl.runs.tables import CONTROL
+from runctl.runs.restoration import RecordT
+from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ MAX_RECORD_COUNT = 500
 MAX_LOSS_COUNT = 10_000
 MAX_SEGMENT_COUNT = 5000
 SAVE_INTERVAL_S = 0.2
+REGISTRY_READ_INTERVAL_S = 0.1
 # Exceeds the number of segments that one owner creates.
 VERSIONS_PER_EPOCH = 2**20
 
@@ -41,8 +44,8 @@ class WitnessState(msgspec.Struct):
     marks: HighWaterMarks = HighWaterMarks()
     control: ControlRecord = ControlRecord()
     # The last version seen of the most recent runs, dumps and loss index entries, oldest first.
-    runs: dict[RunNumber, RunRecord] = {}
-    dumps: dict[DumpNumber, DumpRecord] = {}
+    runs: dict[int, RunRecord] = {}
+    dumps: dict[int, DumpRecord] = {}
     losses: dict[str, Gap] = {}
     # The most recent sealed segments that are not trimmed.
     segments: dict[str, Segment] = {}
@@ -62,12 +65,14 @@ class StoreWitness:
         self._mirror = mirror
         self._chain_version = 0
         self._changed = Signal()
+        self._control_changed = Signal()
         self.state = state
         # Whether this process has seen any controller, itself included, serve a term.
         self.has_seen_active_controller = False
 
     def add_listeners(self) -> None:
         self._mirror.get_view(TERM).listeners.append(self._observe_term)
+        self._mirror.get_view(SPEC).listeners.append(self._observe_spec)
         self._mirror.get_view(CONTROL).listeners.append(self._observe_control)
         self._mirror.get_view(SLOTS).listeners.append(self._observe_slot)
         self._mirror.get_view(LOSSES).listeners.append(self._observe_loss)
@@ -84,15 +89,38 @@ class StoreWitness:
     def describe_regression(self) -> str | None:
         """Name a mark that the mirror is behind. That proves an older store only once the mirror has caught up."""
         marks, control = self.state.marks, self._mirror.get_view(CONTROL).get() or ControlRecord()
+        spec = self._mirror.get_view(SPEC).get()
         for name, seen, stored in (
             ("run number", marks.run_number, control.last_run_number),
             ("dump number", marks.dump_number, control.last_dump_number),
             ("schedule version", marks.schedule_version, control.schedule_version),
             ("chain version", marks.chain_version, self._chain_version),
+            ("configuration generation", marks.spec_generation, spec.generation if spec else 0),
         ):
             if seen > stored:
                 return f"it has {name} {stored}, but the cluster has seen {seen}"
         return None
+
+    def has_missed_transitions(self) -> bool:
+        return self.state.control.schedule_version < self.state.marks.schedule_version
+
+    async def follow_registry(self) -> None:
+        """Read the final form of recent runs and dumps, also of those that ended while this controller was down."""
+        while True:
+            await self._control_changed.wait()
+            try:
+                await self._read_final_records(RUNS, self.state.runs, self.state.control.last_run_number)
+                await self._read_final_records(DUMPS, self.state.dumps, self.state.control.last_dump_number)
+            except StoreUnavailableError:
+                self._control_changed.notify()
+            await asyncio.sleep(REGISTRY_READ_INTERVAL_S)
+
+    async def _read_final_records(self, table: Table[RecordT], records: dict[int, RecordT], last_number: int) -> None:
+        numbers = range(max(0, last_number - MAX_RECORD_COUNT) + 1, last_number + 1)
+        if keys := [table.build_key(item) for item in numbers if not (item in records and records[item].is_settled)]:
+            stored = [table.decode(value) for _, value, _ in (await self._mirror.store.get_keys(keys)).entries if value]
+            _remember_values(records, ((item.number, item) for item in stored if item.is_settled), MAX_RECORD_COUNT)
+            self._changed.notify()
 
     async def save_changes(self, path: Path) -> None:
         while True:
@@ -106,13 +134,17 @@ class StoreWitness:
     def _observe_term(self, _key: str, _old: TermRecord | None, record: TermRecord | None) -> None:
         self.add_marks([HighWaterMarks(term=record.term if record else 0)])
 
+    def _observe_spec(self, _key: str, _old: ClusterSpec | None, spec: ClusterSpec | None) -> None:
+        self.add_marks([HighWaterMarks(spec_generation=spec.generation if spec else 0)])
+
     def _observe_control(self, _key: str, _old: ControlRecord | None, control: ControlRecord | None) -> None:
         state = self.state
         if control is None or control.schedule_version < state.control.schedule_version:
             return
         state.control = control
-        _remember_values(state.runs, control.runs, MAX_RECORD_COUNT)
-        _remember_values(state.dumps, control.dumps, MAX_RECORD_COUNT)
+        self._control_changed.notify()
+        _remember_values(state.runs, control.runs.items(), MAX_RECORD_COUNT)
+        _remember_values(state.dumps, control.dumps.items(), MAX_RECORD_COUNT)
         self.add_marks([HighWaterMarks(0, control.schedule_version, control.last_run_number, control.last_dump_number)])
         self._changed.notify()
 
@@ -122,12 +154,12 @@ class StoreWitness:
 
     def _observe_loss(self, key: str, _old: Gap | None, loss: Gap | None) -> None:
         if loss:
-            _remember_values(self.state.losses, {key: loss}, MAX_LOSS_COUNT)
+            _remember_values(self.state.losses, [(key, loss)], MAX_LOSS_COUNT)
             self._changed.notify()
 
     def _observe_segment(self, key: str, old: Segment | None, segment: Segment | None) -> None:
         if segment:
-            _remember_values(self.state.segments, {key: segment}, MAX_SEGMENT_COUNT)
+            _remember_values(self.state.segments, [(key, segment)], MAX_SEGMENT_COUNT)
         elif old and old.end_tick <= (self._mirror.get_view(TRIMS).get(old.id.slot, old.id.stream) or 0):
             self.state.segments.pop(key, None)
 
@@ -140,7 +172,7 @@ def load_witness_state(path: Path) -> WitnessState:
         return WitnessState()
 
 
-def _remember_values(values: dict[KeyT, ValueT], updates: dict[KeyT, ValueT], max_count: int) -> None:
+def _remember_values(values: dict[KeyT, ValueT], updates: Iterable[tuple[KeyT, ValueT]], max_count: int) -> None:
     values.update(updates)
     while len(values) > max_count:
         del values[next(iter(values))]

@@ -152,7 +152,8 @@ class EtcdStore:
                         yield Snapshot(entries, after_revision)
 
     def get_leader_server(self) -> str | None:
-        return self.monitor.get_leader_server()
+        leader = self.monitor.get_leader()
+        return leader.server if leader else None
 
     def list_voting_servers(self) -> list[str]:
         return sorted(server for server, status in self.monitor.get_statuses().items() if not status.is_learner)
@@ -168,12 +169,12 @@ class EtcdStore:
     ) -> None:
         with suppress(TimeoutError), self.monitor.probe_fast():
             async with asyncio.timeout(timeout_s):
-                while (leader := self.get_leader_server()) is None or leader in excluded_servers:
+                while (leader := self.monitor.get_leader()) is None or leader.server in excluded_servers:
                     statuses = self.monitor.get_statuses()
                     targets = [statuses[name] for name in self.list_voting_servers() if name not in excluded_servers]
                     if leader and targets:
                         target = max(targets, key=lambda status: status.raft_applied_index)
-                        url, request = self.monitor.get_url(leader), {"targetID": target.header.member_id}
+                        url, request = leader.url, {"targetID": target.header.member_id}
                         with suppress(GatewayError):
                             await self.gateway.call(
                                 url, "maintenance/transfer-leadership", request, Response, TRANSFER_TIMEOUT_S

@@ -39,7 +39,10 @@ ELECTION_STALL_TIMEOUT_S = 10.0
 # etcd admits one learner at a time. One whose supervisor is absent for this long is removed.
 ABSENT_LEARNER_TIMEOUT_S = 3.0
 DAMAGED_FAILURE_COUNT = 3
-SHUTDOWN_TIMEOUT_S = 1.0
+TRANSFER_TIMEOUT_S = 1.0
+# A leader whose syncs take longer hands over to a member whose disk is this many times faster.
+SLOW_SYNC_LATENCY_S = 0.04
+SLOW_DISK_RATIO = 5
 NOT_DECLARED_REASON = "the configuration does not give this server the etcd role"
 STORE_ERRORS = (GatewayError, StoreUnavailableError, StoreFormatError)
 
@@ -205,14 +208,18 @@ class MemberSupervisor:
         self._report.state, self._report.reason = state, ""
         self._skipped_servers, self._blocker, self._spec_revision = [], None, 0
         async with self._process.start_etcd(peer_urls, bootstrap_token) as process:
-            tasks = [asyncio.create_task(process.wait()), asyncio.create_task(self._supervise_member())]
+            tasks = [
+                asyncio.create_task(process.wait()),
+                asyncio.create_task(self._supervise_member()),
+                asyncio.create_task(self._monitor_disk()),
+            ]
             try:
                 done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 done.pop().result()
             except asyncio.CancelledError:
                 if self._store.get_leader_server() == self._server.name:
                     with suppress(StoreUnavailableError):
-                        await self._store.transfer_leadership([self._server.name], SHUTDOWN_TIMEOUT_S)
+                        await self._store.transfer_leadership([self._server.name], TRANSFER_TIMEOUT_S)
                 raise
             finally:
                 for task in tasks:
@@ -236,6 +243,25 @@ class MemberSupervisor:
             except STORE_ERRORS as error:
                 logger.debug("will retry: %s", error)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S if self._report.state is MemberState.VOTER else POLL_INTERVAL_S)
+
+    async def _monitor_disk(self) -> None:
+        """etcd keeps a leader whose disk is slow, although every commit then waits for that disk."""
+        previous_latency_s = 0.0
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            latency_s = await asyncio.to_thread(self._process.measure_sync_latency)
+            self._report.sync_latency_s, previous_latency_s = min(latency_s, previous_latency_s), latency_s
+            if (
+                self._report.sync_latency_s > SLOW_SYNC_LATENCY_S
+                and self._store.get_leader_server() == self._server.name
+            ):
+                max_latency_s = self._report.sync_latency_s / SLOW_DISK_RATIO
+                faster_servers = {
+                    item.server for item in await self._fetch_other_reports() if item.sync_latency_s < max_latency_s
+                }
+                if faster_servers:
+                    with suppress(StoreUnavailableError):
+                        await self._store.transfer_leadership(self._get_declared_peer_urls().keys() - faster_servers)
 
     def _is_superseded(self) -> bool:
         if self._report.state is MemberState.VOTER and not self._process.is_data_directory_pinned():

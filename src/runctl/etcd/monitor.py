@@ -40,6 +40,8 @@ class ProbedMember:
     # None if the last probe failed, which it also does when the member has no leader.
     status: StatusResponse | None = None
     is_reachable: bool = False
+    # From the last probe that succeeded.
+    member_id: str = ""
     # When the unanswered probe was sent.
     probe_time: float = math.inf
 
@@ -68,12 +70,10 @@ class MemberMonitor:
         """Return, by server, the status of each member that answers and has a leader."""
         return {member.server: status for member, status in self._list_responsive()}
 
-    def get_url(self, server: str) -> str:
-        return next(member.url for member, _ in self._list_responsive() if member.server == server)
-
-    def get_leader_server(self) -> str | None:
+    def get_leader(self) -> ProbedMember | None:
+        """Return the member that the route's member follows, even if it is silent itself."""
         status = self.get_statuses().get(self.route.server) if self.route else None
-        return self.route.server if self.route and status and status.is_leader else None
+        return next((member for member in self._members.values() if status and member.member_id == status.leader), None)
 
     def is_continuous(self) -> bool:
         """Return False if `discontinuity_count` will increase when a member next answers."""
@@ -143,11 +143,12 @@ class MemberMonitor:
             if not any(other.is_reachable for other in self._members.values()):
                 self._route_time = -math.inf
             return None
-        member.is_reachable = True
+        member.is_reachable, member.member_id = True, status.header.member_id
         return status
 
     def _should_probe_fast(self) -> bool:
-        is_waiting = self._late_request_count > 0 or self.get_leader_server() is None
+        leader = self.get_leader()
+        is_waiting = self._late_request_count > 0 or not (leader and self.route and leader.url == self.route.url)
         return is_waiting and self._loop.time() < self._leader_time + FAST_PROBE_DURATION_S
 
     def _list_responsive(self) -> list[tuple[ProbedMember, StatusResponse]]:

@@ -7,6 +7,7 @@ import platform
 import shutil
 import signal
 import socket
+import time
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ from runctl.node.files import sync_directory
 PID_FILE = "etcd.pid"
 DATA_DIRECTORY = "data"
 PREVIOUS_DATA_DIRECTORY = "data.previous"
+PROBE_FILE = "sync-probe"
 PR_SET_PDEATHSIG = 1
 
 
@@ -67,6 +69,15 @@ class MemberProcess:
         elif self.data_directory.exists():
             shutil.rmtree(self.data_directory)
         sync_directory(self._context.directory)
+
+    def measure_sync_latency(self) -> float:
+        """Return seconds, or 0 if the disk refuses the write, in which case etcd exits by itself."""
+        with suppress(OSError), (self._context.directory / PROBE_FILE).open("wb", buffering=0) as file:
+            file.write(b"probe")
+            start_time = time.monotonic()
+            os.fdatasync(file)
+            return time.monotonic() - start_time
+        return 0.0
 
     def resolve_listen_urls(self) -> tuple[str, str]:
         """Return the client and peer URLs with IP addresses, as etcd requires. Raise OSError if a port is taken."""

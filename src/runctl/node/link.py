@@ -34,7 +34,7 @@ class ControllerLink(Router):
         self._active: Connection | None = None
         self._active_changed = Broadcast()
         self.timing = derive_timing(context.spec)
-        self.marks = HighWaterMarks()
+        self.marks = HighWaterMarks(spec_generation=context.spec.generation)
         # Called after Register on each new connection, to send the state that every controller needs.
         self.on_connect: Callable[[Connection], None] = lambda connection: None
         # Called on each Leadership message, to send the state that only the active controller needs.
@@ -78,11 +78,11 @@ class ControllerLink(Router):
         if connection is not self._active:
             raise RefusedError(f"the sender is not the controller of term={self.marks.term}", NOT_ACTIVE)
         if isinstance(message, ScheduleUpdate):
-            self.marks = HighWaterMarks(
-                self.marks.term,
-                max(self.marks.schedule_version, message.schedule.version),
-                max(self.marks.run_number, message.schedule.last_run_number),
-                max(self.marks.dump_number, message.schedule.last_dump_number),
+            self.marks = replace(
+                self.marks,
+                schedule_version=max(self.marks.schedule_version, message.schedule.version),
+                run_number=max(self.marks.run_number, message.schedule.last_run_number),
+                dump_number=max(self.marks.dump_number, message.schedule.last_dump_number),
             )
         return self._router.dispatch_message(connection, message)
 

@@ -23,6 +23,7 @@ class HighWaterMarks(Struct, frozen=True):
     dump_number: int = 0
     # A sum over all slot records that increases with every grant and segment change. Only controllers know it.
     chain_version: int = 0
+    spec_generation: int = 0
 
 
 class MarksReport(Message):

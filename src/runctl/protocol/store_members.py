@@ -43,6 +43,8 @@ class MemberReport(Message, kw_only=True):
     # The newest list of members that the supervisor knows, and the generation of the spec that it is from.
     spec_generation: int = 0
     member_servers: list[ServerSpec] = []
+    # The shorter of the two latest syncs of a probe file beside the data directory.
+    sync_latency_s: float = 0.0
     # Why the member is waiting.
     reason: str = ""
 

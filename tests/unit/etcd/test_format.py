@@ -1,0 +1,48 @@
+"""Later releases must read these samples, which a `small` cluster wrote with key format version 1."""
+
+import importlib
+import pkgutil
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from runctl.controller.witness import load_witness_state
+from runctl.etcd.backup import decode_backup
+from runctl.etcd.format import FORMAT, FORMAT_VERSION, StoreFormatError
+from runctl.etcd.keys import SLOTS, Table
+from runctl.runs.tables import RUNS
+
+SAMPLE_DIRECTORY = Path(__file__).parent / "samples"
+
+
+def list_tables():
+    packages = map(importlib.import_module, ("runctl.etcd", "runctl.runs", "runctl.controller"))
+    names = [
+        item.name for package in packages for item in pkgutil.iter_modules(package.__path__, f"{package.__name__}.")
+    ]
+    return {
+        value for name in names for value in vars(importlib.import_module(name)).values() if isinstance(value, Table)
+    }
+
+
+def test_every_key_of_version_1_is_readable():
+    backup = decode_backup((SAMPLE_DIRECTORY / "backup_v1.json.gz").read_bytes(), "the sample")
+    tables, records = list_tables(), {}
+    for key, value in backup.values.items():
+        [table] = [table for table in tables if key.startswith(table.prefix)]
+        records[key] = table.decode(value.encode())
+    assert records[FORMAT.build_key()] == 1
+    assert records[RUNS.build_key(1)].is_settled
+    assert records[SLOTS.build_key(0)].epoch == 2
+
+
+def test_witness_file_of_version_1_is_readable():
+    state = load_witness_state(SAMPLE_DIRECTORY / "witness_v1.json")
+    assert (state.marks.run_number, list(state.runs), list(state.dumps)) == (1, [1], [1])
+
+
+def test_newer_witness_file_is_refused(tmp_path):
+    (tmp_path / "witness").write_bytes(msgspec.json.encode({"format_version": FORMAT_VERSION + 1, "marks": []}))
+    with pytest.raises(StoreFormatError, match="upgrade runctl"):
+        load_witness_state(tmp_path / "witness")
