@@ -10,7 +10,8 @@ import pytest
 
 from runctl.model.identifiers import NodeKind
 from runctl.sim.faults import select_servers
-from tests.support.progress import get_present_tick, start_capturing, wait_for_capture
+from runctl.sim.frontend.clock import open_clock
+from tests.support.progress import start_capturing, wait_for_capture
 from tests.support.promises import check_promises, list_owned_slots
 from tests.support.waiting import wait_until
 
@@ -119,8 +120,8 @@ def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase)
         wait_for_capture(cluster)
     dump = cluster.client.send_alert() if phase == "dump" else None
 
-    cluster.inject_fault(case.kind, target, **case.options)
-    assert dump is None or get_present_tick(cluster) < dump.stop_tick
+    fault_time = cluster.inject_fault(case.kind, target, **case.options)
+    assert dump is None or fault_time < open_clock(cluster.frontends_directory).to_monotonic_time(dump.stop_tick)
     if case.kind == "corrupt-disk":
         # A restart makes the daemon read its files again.
         cluster.inject_fault("kill", target)

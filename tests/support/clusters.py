@@ -54,5 +54,6 @@ def pytest_runtest_makereport():
     report = yield
     if report.failed:
         for running_cluster in _running_clusters:
-            report.sections.append(("cluster logs", f"saved in {save_logs(running_cluster)}"))
+            if running_cluster.layout.record_path.exists():
+                report.sections.append(("cluster logs", f"saved in {save_logs(running_cluster)}"))
     return report

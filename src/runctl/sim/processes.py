@@ -36,23 +36,28 @@ class ProcessTable:
         """Return the nearest subreaper of each process for which that is one of `subreaper_pids`."""
         with os.scandir("/proc") as entries:
             keys = [(int(entry.name), entry.inode()) for entry in entries if entry.name.isdigit()]
-        known = self._subreapers
-        self._subreapers = {key: known[key] if key in known else self._find_subreaper(key[0]) for key in keys}
+        roots = {key[0]: self._subreapers[key] for key in keys if key in self._subreapers}
+        self._subreapers = {key: self._find_subreaper(key[0], roots) for key in keys}
         return {pid: root for (pid, _), root in self._subreapers.items() if root and root in subreaper_pids}
 
-    def _find_subreaper(self, pid: int) -> int | None:
-        ancestor_pid = pid
-        while ancestor_pid > 1:
-            try:
-                ancestor_pid = psutil.Process(ancestor_pid).ppid()
-            except psutil.AccessDenied:
-                return None
-            except psutil.NoSuchProcess:
-                # An ancestor that has just exited has passed its children on.
-                return None if ancestor_pid == pid else self._find_subreaper(pid)
-            if ancestor_pid in self._subreaper_pids:
-                return ancestor_pid
-        return None
+    def _find_subreaper(self, pid: int, known_roots: dict[int, int | None]) -> int | None:
+        while pid not in known_roots:
+            parent_pid = _read_parent_pid(pid)
+            if not parent_pid or parent_pid in self._subreaper_pids:
+                known_roots[pid] = parent_pid or None
+            # A parent that has just exited has passed its children on.
+            elif (root := self._find_subreaper(parent_pid, known_roots)) or parent_pid == _read_parent_pid(pid):
+                known_roots[pid] = root
+        return known_roots[pid]
+
+
+def _read_parent_pid(pid: int) -> int:
+    """Return 0 if the process is gone. psutil takes several times as long, which would delay a fault."""
+    try:
+        with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+            return int(file.read(256).rpartition(b")")[2].split()[1])
+    except OSError:
+        return 0
 
 
 def signal_processes(pids: Iterable[int], signal_number: signal.Signals) -> None:

@@ -131,6 +131,9 @@ class Machines:
             processes.append(SimulatedProcess(pid=pid, name=name, kind=kind, server=server, rack=rack))
         return processes
 
+    def refresh_process_table(self) -> None:
+        self._process_table.list_descendants(())
+
     def list_pids(self, selections: Collection[Selection]) -> set[int]:
         init_pids = {machine.init_pid for machine, process_name in selections if not process_name}
         pids = set(self._process_table.list_descendants(init_pids)) if init_pids else set()

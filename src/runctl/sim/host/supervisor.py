@@ -4,7 +4,8 @@ import contextlib
 import os
 import resource
 import socket
-from datetime import UTC, datetime
+import time
+from datetime import datetime
 from functools import partial
 from multiprocessing.connection import Connection, wait
 from multiprocessing.reduction import recv_handle
@@ -23,6 +24,9 @@ from runctl.sim.host.rpc import serve_call, shorten_socket_path
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.processes import SimulatedProcess
 
+# A fault must first look up each process that has started on this machine since the last refresh.
+_REFRESH_INTERVAL_S = 2.0
+
 
 class Supervisor:
     """It has one thread, because it forks. `SimulatedCluster` documents the methods."""
@@ -36,6 +40,7 @@ class Supervisor:
         network = PrivateNetwork() if record.has_private_network else None
         self._machines = Machines(layout, network, record.intercepts_disk_calls)
         self._injector = Injector(self._machines)
+        self._log_lines: list[str] = []
         self._forwarded_addresses: dict[Address, Address] = {}
 
     def serve_requests(self) -> None:
@@ -46,8 +51,17 @@ class Supervisor:
             listener.bind(address)
         listener.listen()
         socket_path.with_suffix(".new").rename(socket_path)
+        refresh_time = 0.0
         while True:
-            if wait([listener], self._injector.end_expired_faults()):
+            expiry_timeout_s = self._injector.end_expired_faults()
+            # Housekeeping may block, so it runs neither during a call nor while a fault is due to end.
+            if expiry_timeout_s is None:
+                print(*self._log_lines, sep="", end="", flush=True)
+                self._log_lines.clear()
+                if time.monotonic() > refresh_time:
+                    self._machines.refresh_process_table()
+                    refresh_time = time.monotonic() + _REFRESH_INTERVAL_S
+            if wait([listener], _REFRESH_INTERVAL_S if expiry_timeout_s is None else expiry_timeout_s):
                 self._connection = Connection(listener.accept()[0].detach())
                 with self._connection, contextlib.suppress(EOFError, ConnectionError):
                     serve_call(self._connection, self)
@@ -66,11 +80,11 @@ class Supervisor:
         return self._machines.describe_processes(self._machines.list_machines())
 
     def inject_fault(self, fault: Fault) -> float:
-        print(datetime.now(UTC).isoformat(), fault.kind, *fault.targets, flush=True)
+        self._log_action(fault.kind, fault.targets)
         return self._injector.inject_fault(fault)
 
     def restore_targets(self, targets: tuple[str, ...]) -> float:
-        print(datetime.now(UTC).isoformat(), "restore", *targets, flush=True)
+        self._log_action("restore", targets)
         return self._injector.restore_targets(targets)
 
     def forward_address(self, destination: Address) -> Address:
@@ -81,3 +95,6 @@ class Supervisor:
                 fork_process(f"runctl sim forwarder {destination}", forwarder, [listener.fileno()])
                 self._forwarded_addresses[destination] = Address(*listener.getsockname())
         return self._forwarded_addresses[destination]
+
+    def _log_action(self, action: str, targets: tuple[str, ...]) -> None:
+        self._log_lines.append(f"{datetime.now()} {action} {' '.join(targets)}\n")
