@@ -17,7 +17,6 @@ from runctl.frontend.clock import DetectorClock
 from runctl.model.directives import Directives
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
-from runctl.model.timing import CAPTURE_KINDS
 from runctl.node.context import NodeContext
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message
@@ -194,8 +193,7 @@ class Controller(Router):
     async def _confirm_campaign(self) -> bool:
         """A standby that is cut off sends no commit, because it would apply, and depose a healthy controller, later."""
         membership = self._membership
-        members = [member for kind in CAPTURE_KINDS for member in membership.list_members(kind)]
-        if 2 * sum(map(membership.is_suspected, members)) < len(members):
+        if membership.hears_majority():
             return True
         try:
             await self._mirror.store.get_keys([TERM.prefix])

@@ -62,7 +62,7 @@ class LeaseReconciler:
             for member in context.membership.list_members(NodeKind.READOUT):
                 if not member.is_alive:
                     self._unchecked_slots |= context.slots_by_node[member.node.name]
-            if self._unchecked_slots and self._is_ready_to_place():
+            if self._unchecked_slots and await self._is_ready_to_place():
                 async with self._placement_lock:
                     await self._commit_grants(self._plan_grants())
             await self._changed.wait(context.timing.flush_interval_s)
@@ -80,8 +80,11 @@ class LeaseReconciler:
         self._unchecked_slots.update(self._context.spec.slots_by_id, self._context.slot_records)
         self._changed.notify()
 
-    def _is_ready_to_place(self) -> bool:
+    async def _is_ready_to_place(self) -> bool:
         context = self._context
+        # The commits of a controller that receives nothing still reach etcd, and would evict healthy owners.
+        if not context.membership.hears_majority() and not await context.probe_store():
+            return False
         return context.mirror.get_view(SPEC).get() is not None and (
             bool(context.slot_records)
             or all(member.is_reachable for member in context.membership.list_members(NodeKind.READOUT))

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from runctl.controller.detector import ObserverClock, Probation, SilenceDetector
 from runctl.model.identifiers import Incarnation, NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec
-from runctl.model.timing import derive_timing
+from runctl.model.timing import CAPTURE_KINDS, derive_timing
 from runctl.protocol.membership import Heartbeat, HighWaterMarks, NodeExit, Register, StorageReport
 from runctl.transport.connection import Connection
 
@@ -78,6 +78,11 @@ class Membership:
     def is_suspected(self, member: Member) -> bool:
         """The servers of a lost rack expire a few milliseconds apart, and none should get another's slots."""
         return self.clock.time - member.heard_time > self.timing.failure_timeout_s / 2
+
+    def hears_majority(self) -> bool:
+        """If this is false, it may be this controller that is cut off."""
+        members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
+        return 2 * sum(map(self.is_suspected, members)) < len(members)
 
     def is_writing(self, member: Member, schedule_version: int, after_time: float) -> bool:
         """Return whether storage has seen `member` keep up with `schedule_version`, recently and after `after_time`."""
