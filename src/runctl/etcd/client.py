@@ -53,7 +53,7 @@ RETRY_DELAY_S = 0.01
 MAX_RETRY_DELAY_S = 0.2
 PAGE_KEY_COUNT = 2000
 # An idle watch is reopened after this long, in case its connection is dead while its member answers probes.
-WATCH_IDLE_TIMEOUT_S = 3.0
+WATCH_IDLE_TIMEOUT_S = 10.0
 TRANSFER_TIMEOUT_S = 1.0
 
 

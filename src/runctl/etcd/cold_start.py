@@ -61,8 +61,8 @@ def decide_start(
 ) -> Decision:
     """Decide for the waiting member `own`.
 
-    `is_stalled` means that the running voters have had ample time and elected nobody. One of them is then not a voter
-    in the Raft configuration, because a membership change was interrupted, and one more member has to start.
+    `is_stalled` means that the running members are no quorum of the Raft configuration, because a membership change
+    was interrupted. One more member then has to start.
     """
     reports = [own, *others]
     quorum = compute_quorum(len(member_servers))

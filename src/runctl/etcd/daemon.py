@@ -18,7 +18,7 @@ from runctl.etcd.format import StoreFormatError
 from runctl.etcd.gateway import GatewayError, Member, RangeResponse, StatusResponse
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
-from runctl.etcd.members import change_membership, fetch_member_reports, find_member, list_members
+from runctl.etcd.members import change_membership, fetch_member_reports, find_member, lacks_running_voters, list_members
 from runctl.etcd.process import MemberProcess, MemberSettings
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
@@ -35,7 +35,7 @@ PROBE_INTERVAL_S = 0.5
 MAINTENANCE_INTERVAL_S = 1.0
 MAX_RESTART_DELAY_S = 5.0
 # The time that the running voters of a cold start get to elect a leader before one more member starts.
-ELECTION_STALL_TIMEOUT_S = 10.0
+ELECTION_STALL_TIMEOUT_S = 5.0
 # etcd admits one learner at a time. One whose supervisor is absent for this long is removed.
 ABSENT_LEARNER_TIMEOUT_S = 3.0
 DAMAGED_FAILURE_COUNT = 3
@@ -168,6 +168,9 @@ class MemberSupervisor:
         running_nonces = [report.nonce for report in others if is_voting(report)]
         has_leader = any(report.has_leader for report in others)
         is_stalled = self._measure_wait((running_nonces, has_leader)) > ELECTION_STALL_TIMEOUT_S
+        is_stalled = is_stalled and await lacks_running_voters(
+            self._store, [peer_urls[report.server] for report in others if is_voting(report)]
+        )
         match decide_start(self._report, others, peer_urls, self._skipped_servers, is_stalled):
             case Wait(reason):
                 await self._wait_with_reason(reason)

@@ -34,6 +34,16 @@ def find_member(members: Iterable[Member], server: ServerSpec) -> Member | None:
     return next((member for member in members if get_peer_url(server) in member.peer_urls), None)
 
 
+async def lacks_running_voters(store: EtcdStore, running_peer_urls: Collection[str]) -> bool:
+    """Return whether the running members are no quorum in the Raft configuration that one of them has.
+
+    Raise GatewayError if one does not answer, because a frozen member may hold the only copy of a write.
+    """
+    views = [await store.gateway.list_peer_members(url, DEFAULT_TIMEOUT_S) for url in running_peer_urls]
+    voter_urls = [{member.peer_urls[0] for member in view if not member.is_learner} for view in views]
+    return any(len(urls.intersection(running_peer_urls)) < compute_quorum(len(urls)) for urls in voter_urls)
+
+
 async def fetch_member_reports(peers: PeerPool, servers: Iterable[ServerSpec]) -> list[MemberReport]:
     """Return the reports of the supervisors on `servers` that answer."""
 

@@ -87,6 +87,37 @@ def test_member_with_bad_disk_forms_no_quorum_with_a_lagging_member(etcd, fault)
         assert await read_value(store, "/key") == b"acknowledged by s2 and s3"
 
 
+def test_member_with_older_disk_does_not_replace_a_frozen_etcd_whose_supervisor_answers(etcd):
+    @run_with_store(etcd)
+    async def check_write_survives(store):
+        etcd.snapshot_disk("s2")
+        await put_value(store, "/key", b"acknowledged")
+        etcd.get_etcd_process("s3").suspend()
+        etcd.kill_members("s2")
+        etcd.roll_back_disk("s2")
+        etcd.start_members("s2")
+        await etcd.wait_for_reports(["s2"], lambda report: "/members did not answer" in report.reason)
+        etcd.get_etcd_process("s3").resume()
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"acknowledged"
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.12, 0.2])
+def test_cold_start_after_a_blackout_in_the_middle_of_a_rejoin(etcd, delay_s):
+    @run_with_store(etcd)
+    async def check_cold_start(store):
+        await put_value(store, "/key", b"acknowledged")
+        etcd.kill_members("s3")
+        etcd.start_members("s3")
+        await etcd.wait_for_reports(["s3"], lambda report: report.state is not MemberState.WAITING)
+        await asyncio.sleep(delay_s)
+        etcd.kill_members(*etcd.servers)
+        etcd.start_members(*etcd.servers)
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"acknowledged"
+        assert sorted(await get_voter_ids(store)) == etcd.servers
+
+
 def test_cold_start_of_five_members_tolerates_an_absent_one_and_an_older_disk(start_etcd):
     etcd = start_etcd(5)
 

@@ -1,0 +1,37 @@
+# Members with empty or older disks
+
+## Problem
+
+Raft assumes that a disk keeps what it acknowledged. Let A lag, B and C acknowledge a write, and B restart from an older
+disk while C is down. A and B then elect a leader without that write, and B cannot know.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Peers remember each member's last index | Misses a snapshot taken after the last contact with A. Rejected on paper. |
+| Wait some seconds for C, then go on | Only delays the loss. Rejected on paper. |
+| `--force-new-cluster` on the longest log | It discards entries past the stored commit index (`etcdserver/raft.go`), which can lag an acknowledged write. Rejected after reading the source. |
+| Always rejoin as a learner; without a quorum, start the majority with the longest logs | Chosen |
+
+A rejoin took 0.15 to 0.36 s from starting etcd to voting, with up to 8 MiB of data, so it is done on every start. The
+last log position is read from the write-ahead log, because etcd reports only its commit index, and only after it has
+voted. A test enumerates every majority, every single older or empty disk and every arrival order, for 3 and 5 members.
+
+## Cost
+
+Three members cannot cold-start with one absent: that state is indistinguishable from the one above. Five members
+tolerate one. `store recover` lets an operator accept the risk, as `declare-lost` does for storage.
+
+If most disks are empty, an empty member does vote, once everybody is present, so that the survivor can be elected.
+Nothing better exists, and the recovery of an older store takes over from there.
+
+## Failures
+
+- A sole surviving disk could not be elected when its own promotion was the last entry: it had not synced the commit
+  index, so it restarted as a learner. A member now commits once after its promotion.
+- A blackout during a rejoin can leave a learner among the longest logs, so one more member has to start. The first
+  version did that after 10 s without a leader. Review showed that this would let an older disk replace a frozen etcd
+  whose supervisor still answers. It now requires every running member to answer, and one of their configurations to show the missing voter.
+- etcd's strict reconfiguration check refuses a learner while any voter is down, so it is off. Supervisors remove only
+  members that are stopped, and `apply` checks changes of the roles.
