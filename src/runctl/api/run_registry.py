@@ -7,7 +7,7 @@ from typing import Generic, TypeVar
 from runctl.api.context import ApiContext
 from runctl.api.control_commands import fetch_present_tick, get_mirrored_control
 from runctl.api.errors import NotFoundError
-from runctl.etcd.keys import LOSSES, Table, parse_log_key
+from runctl.etcd.keys import LOSSES, TERM, Table, parse_log_key
 from runctl.etcd.store import Store
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.protocol.runs import GetLogProgress
@@ -48,8 +48,13 @@ class RunRegistry:
 
     def __init__(self, context: ApiContext) -> None:
         self._context = context
-        self._runs = RecordCache(context.store, RUNS)
-        self._dumps = RecordCache(context.store, DUMPS)
+        self._clear_caches()
+        # The recovery of a restored store rewrites the registry, and it starts a new term.
+        context.mirror.get_view(TERM).listeners.append(lambda *_: self._clear_caches())
+
+    def _clear_caches(self) -> None:
+        self._runs = RecordCache(self._context.store, RUNS)
+        self._dumps = RecordCache(self._context.store, DUMPS)
 
     async def list_runs(self) -> list[RunRecord]:
         control = await read_control(self._context)
