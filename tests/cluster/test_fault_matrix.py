@@ -42,9 +42,8 @@ CASES = [
         ("pause", {}, PROCESS_ROLES),
         ("power-loss", {}, MACHINE_ROLES),
         ("network-partition", {}, MACHINE_ROLES),
-        # These roles send or receive datagrams. For TCP alone, a one-way partition equals a two-way one.
-        ("network-partition", {"direction": "inbound"}, ("readout", "storage", "controller", "rack")),
-        ("network-partition", {"direction": "outbound"}, ("readout", "storage", "controller", "rack")),
+        ("network-partition", {"direction": "inbound"}, ("readout", "storage", "controller", "etcd", "rack")),
+        ("network-partition", {"direction": "outbound"}, ("readout", "storage", "controller", "etcd", "rack")),
         ("packet-loss", {}, MACHINE_ROLES),
         ("clock-step", {}, MACHINE_ROLES),
         ("slow-disk", {}, DISK_ROLES),

@@ -5,11 +5,13 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from ipaddress import IPv4Network
 
 import psutil
 import pytest
 import yaml
 
+from runctl.sim.addresses import assign_addresses
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.processes import find_cluster_pids, is_process_alive
@@ -119,3 +121,18 @@ def test_rack_loss_is_survived_without_network_namespaces(start_cluster):
     cluster.restore("rack/r4")
     cluster.wait_until_healthy()
     check_promises(cluster)
+
+
+def test_slots_and_servers_that_apply_adds_get_simulated_hardware(cluster, tmp_path):
+    config = yaml.safe_load(run_cli(cluster, "get", "config").stdout)
+    frontends = config["modules"][0]["frontends"]
+    frontends += [{"address": frontends[0]["address"], "slots": "24"}, {"address": "10.2.0.9:7300", "slots": "25"}]
+    config["sites"][0]["racks"][0]["servers"].append({"name": "r1-s4", "host": "10.1.1.4", "slot_capacity": 3})
+    config = assign_addresses(config, IPv4Network(cluster.layout.read_record().subnet))
+    (tmp_path / "larger.yaml").write_text(yaml.safe_dump(config))
+    run_cli(cluster, "apply", "-f", tmp_path / "larger.yaml")
+    wait_until(lambda: ("r1-s4", "ready") in {(server.name, server.state) for server in cluster.client.list_servers()})
+    cluster.wait_until_healthy()
+    cluster.client.start_run()
+    wait_for_capture(cluster, slots=range(26))
+    assert check_promises(cluster).log_count == 2 * 26

@@ -34,18 +34,18 @@ def assign_addresses(document: Document, subnet: IPv4Network) -> Document:
     free_hosts = (host for host in map(str, subnet.hosts()) if host not in declared_hosts)
     server_hosts: set[str] = set()
     for server in servers:
-        if server["host"] in server_hosts or not _is_usable(server["host"], subnet):
+        if server["host"] in server_hosts or not is_host_usable(server["host"], subnet):
             server["host"] = next(free_hosts)
         server_hosts.add(server["host"])
     replacements: dict[str, str] = {}
     for frontend, (host, _, port) in zip(frontends, frontend_addresses, strict=True):
         if host not in replacements:
-            replacements[host] = host if _is_usable(host, subnet) and host not in server_hosts else next(free_hosts)
+            replacements[host] = host if is_host_usable(host, subnet) and host not in server_hosts else next(free_hosts)
         frontend["address"] = f"{replacements[host]}:{port}"
     return document
 
 
-def _is_usable(host: str, subnet: IPv4Network) -> bool:
+def is_host_usable(host: str, subnet: IPv4Network) -> bool:
     try:
         address = IPv4Address(host)
     except ValueError:

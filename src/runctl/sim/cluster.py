@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, Unpack
 
 import msgspec
-import yaml
 
 from runctl.api.errors import BadInputError, OutcomeUnknownError, UnavailableError
 from runctl.client.settings import ClientSettings, write_client_settings
@@ -133,22 +132,19 @@ class SimulatedCluster:
 
     def read_config(self) -> Document:
         """Return the configuration behind `spec`, with the addresses in use."""
-        document: Document = yaml.load(self.layout.config_path.read_bytes(), yaml.CSafeLoader)
-        return document
+        return self.layout.read_config()
 
     def apply_config(self, config: Document) -> None:
         """Boot the servers and front-ends that `config` adds, and apply it through the API."""
-        from runctl.node.credentials import CA_BUNDLE_FILE, generate_credentials, read_expert_token
-        from runctl.sim.frontend.settings import prepare_frontends
+        from runctl.node.credentials import CA_BUNDLE_FILE, read_expert_token
+        from runctl.sim.hardware import prepare_hardware
         from runctl.sim.validation import validate_document
 
         config = assign_addresses(config, IPv4Network(self._record.subnet))
-        spec, traffic_settings = validate_document(config)
-        frontend_directories = prepare_frontends(spec, traffic_settings, self.frontends_directory)
-        generate_credentials(self.credentials_directory, spec)
+        spec, _ = validate_document(config)
+        frontend_directories = prepare_hardware(self.layout, spec, config)
         text = format_document(config)
         write_file_atomically(self.layout.config_path, text.encode())
-        write_file_atomically(self.layout.spec_path, msgspec.json.encode(spec))
         self.spec = spec
         settings = ClientSettings(
             endpoints=[f"https://{self.forward_address(node.address)}" for node in spec.list_nodes(NodeKind.API)],

@@ -7,10 +7,12 @@ from functools import lru_cache
 from pathlib import Path
 
 import msgspec
+import yaml
 
 from runctl.api.errors import BadInputError
 from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
+from runctl.sim.documents import Document
 from runctl.sim.errors import SimulationError
 
 
@@ -82,6 +84,10 @@ class ClusterLayout:
             raise BadInputError(
                 f"{self.directory} holds no simulated cluster; pass the --directory that `runctl sim up` was given"
             ) from error
+
+    def read_config(self) -> Document:
+        document: Document = yaml.load(self.config_path.read_bytes(), yaml.CSafeLoader)
+        return document
 
     def read_spec(self) -> ClusterSpec:
         return _decode_spec(self.spec_path.read_bytes())

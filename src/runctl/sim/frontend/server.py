@@ -15,7 +15,7 @@ from runctl.protocol.frontend import ReadRings, RingData, RingRead
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.generator import StreamGenerator
 from runctl.sim.frontend.ledger import Seek, SessionWriter, list_session_files
-from runctl.sim.frontend.settings import FrontendPlan, StreamKey, index_traffic, read_plan
+from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, index_traffic, read_plan
 from runctl.transport.connection import Router
 from runctl.transport.frames import MAX_FRAME_BYTES
 from runctl.transport.tcp import TcpNetwork
@@ -31,8 +31,14 @@ class Rings:
     def __init__(self, plan: FrontendPlan, session: SessionWriter) -> None:
         self._plan = plan
         self._session = session
-        self._generators = {key: StreamGenerator(traffic) for key, traffic in index_traffic([plan]).items()}
+        self._generators: dict[StreamKey, StreamGenerator] = {}
         self._served_ticks: dict[StreamKey, Tick] = {}
+        self.add_streams(plan)
+
+    def add_streams(self, plan: FrontendPlan) -> None:
+        for key, traffic in index_traffic([plan]).items():
+            if key not in self._generators:
+                self._generators[key] = StreamGenerator(traffic)
 
     def read_rings(self, reads: list[RingRead], present_tick: Tick) -> RingData:
         newest_tick = floor_to_grid(present_tick, self._plan.grid_ticks)
@@ -79,7 +85,10 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     rings = Rings(plan, SessionWriter(frontend_directory, start_tick))
     router.add(ReadRings, lambda _, request: rings.read_rings(request.reads, clock.get_present_tick()))
     gc.freeze()
+    plan_time = 0
     while True:
+        if plan_time != (plan_time := (frontend_directory / PLAN_FILE).stat().st_mtime_ns):
+            rings.add_streams(read_plan(frontend_directory))
         rings.read_rings([], clock.get_present_tick())
         await asyncio.sleep(LEDGER_INTERVAL_S)
 

@@ -7,6 +7,7 @@ import socket
 import time
 from datetime import datetime
 from functools import partial
+from ipaddress import IPv4Network
 from multiprocessing.connection import Connection, wait
 from multiprocessing.reduction import recv_handle
 from pathlib import Path
@@ -14,6 +15,7 @@ from pathlib import Path
 from runctl.agent.main import preload_modules
 from runctl.model.identifiers import Address
 from runctl.sim.faults import Fault
+from runctl.sim.hardware import prepare_hardware
 from runctl.sim.host.forking import fork_process
 from runctl.sim.host.forwarder import run_forwarder
 from runctl.sim.host.init import Init
@@ -21,6 +23,7 @@ from runctl.sim.host.injector import Injector
 from runctl.sim.host.machines import Machines
 from runctl.sim.host.network import PrivateNetwork
 from runctl.sim.host.rpc import serve_call, shorten_socket_path
+from runctl.sim.host.spec_watcher import SpecWatcher
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.processes import SimulatedProcess
 
@@ -40,6 +43,7 @@ class Supervisor:
         network = PrivateNetwork() if record.has_private_network else None
         self._machines = Machines(layout, network, record.intercepts_disk_calls)
         self._injector = Injector(self._machines)
+        self._spec_watcher = SpecWatcher(layout, IPv4Network(record.subnet))
         self._log_lines: list[str] = []
         self._forwarded_addresses: dict[Address, Address] = {}
 
@@ -60,6 +64,7 @@ class Supervisor:
                 self._log_lines.clear()
                 if time.monotonic() > refresh_time:
                     self._machines.refresh_process_table()
+                    self._add_declared_hardware()
                     refresh_time = time.monotonic() + _REFRESH_INTERVAL_S
             if wait([listener], _REFRESH_INTERVAL_S if expiry_timeout_s is None else expiry_timeout_s):
                 self._connection = Connection(listener.accept()[0].detach())
@@ -69,6 +74,7 @@ class Supervisor:
     def start_machines(self, frontend_directories: dict[Address, Path]) -> None:
         for machine in self._machines.add_machines(self._machines.layout.read_spec(), frontend_directories):
             machine.call_init(Init.set_program_enabled, True)
+        self._spec_watcher.record_hardware(self._machines.spec)
 
     def get_pid(self) -> int:
         return os.getpid()
@@ -95,6 +101,14 @@ class Supervisor:
                 fork_process(f"runctl sim forwarder {destination}", forwarder, [listener.fileno()])
                 self._forwarded_addresses[destination] = Address(*listener.getsockname())
         return self._forwarded_addresses[destination]
+
+    def _add_declared_hardware(self) -> None:
+        layout = self._machines.layout
+        try:
+            if spec := self._spec_watcher.find_extended_spec(self._machines.spec):
+                self.start_machines(prepare_hardware(layout, spec, layout.read_config()))
+        except ValueError as error:
+            self._log_action("cannot add the applied hardware:", (str(error),))
 
     def _log_action(self, action: str, targets: tuple[str, ...]) -> None:
         self._log_lines.append(f"{datetime.now()} {action} {' '.join(targets)}\n")
