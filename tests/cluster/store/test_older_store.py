@@ -8,7 +8,9 @@ from runctl.etcd.addresses import list_member_servers
 from runctl.model.blocks import LogRange
 from runctl.model.identifiers import NodeKind, Stream
 from tests.support.cli import run_cli, run_cli_json
-from tests.support.run_checks import count_audited_losses, wait_for_dump, wait_for_run, wait_for_tick
+from tests.support.progress import wait_for_capture
+from tests.support.promises import check_promises
+from tests.support.run_checks import wait_for_dump, wait_for_run
 from tests.support.waiting import wait_until
 
 
@@ -22,7 +24,7 @@ def read_epochs(cluster):
 
 def start_run_with_new_epochs(cluster):
     run = cluster.client.start_run()
-    wait_for_tick(cluster, run.start_tick, 0.5)
+    wait_for_capture(cluster)
     run_cli(cluster, "move", "0-2")
     cluster.wait_until_healthy()
     return run.number
@@ -81,7 +83,7 @@ def test_store_goes_back_three_runs_during_a_run_and_a_dump(start_cluster):
     assert runs[-1].number > open_run_number
     check_runs_are_intact(cluster, runs)
     assert "store_older" in [event.kind for event in cluster.client.list_events()]
-    assert count_audited_losses(cluster) == 0
+    check_promises(cluster)
 
 
 def test_lost_store_is_restored_from_a_backup_that_is_three_runs_old(cluster, tmp_path):
@@ -102,7 +104,7 @@ def test_lost_store_is_restored_from_a_backup_that_is_three_runs_old(cluster, tm
     runs += take_runs(cluster, 1)
     assert runs[-1].number > runs[-2].number
     check_runs_are_intact(cluster, runs)
-    assert count_audited_losses(cluster) == 0
+    check_promises(cluster)
 
 
 def test_no_number_is_reused_after_a_blackout_that_rolls_back_the_controllers_too(start_cluster):
@@ -130,7 +132,7 @@ def test_no_number_is_reused_after_a_blackout_that_rolls_back_the_controllers_to
     wait_for_recovery(cluster, epochs)
     cluster.client.stop_run()
     assert cluster.client.read_log(log_range._replace(end_tick=first_block.end_tick))[0].gap_reason is None
-    count_audited_losses(cluster)
+    check_promises(cluster)
 
 
 def test_operator_starts_the_store_without_a_member_that_does_not_return(cluster):
