@@ -6,9 +6,9 @@ import pytest
 
 from runctl.readout.trace import TRACE_DIRECTORY_VARIABLE
 from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.diagnostics import save_logs
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.profiles import build_profile
-from tests.support.diagnostics import save_logs
 
 _running_clusters = []
 

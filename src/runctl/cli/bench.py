@@ -13,7 +13,10 @@ from runctl.cli.output import format_bytes, format_fields, format_table, print_n
 from runctl.cli.sim import OverridesOption
 
 DEFAULT_NOISE_DURATION = "30m"
-_NAME_HELP = "rack-loss, leader-rack-loss, process-kill, row-loss, peer-rack-loss, noise, transitions or throughput."
+DEFAULT_FAULT_COUNT = 100
+_NAME_HELP = (
+    "rack-loss, leader-rack-loss, process-kill, row-loss, peer-rack-loss, noise, chaos, transitions or throughput."
+)
 _TRIAL_COLUMNS = (
     "peak_unsaved_age_s",
     "min_ring_headroom_s",
@@ -33,19 +36,24 @@ def run_bench(
     duration: Annotated[
         str | None, typer.Option(metavar="TIME", help=f"noise: the trial's length. Default: {DEFAULT_NOISE_DURATION}.")
     ] = None,
+    fault_count: Annotated[
+        int | None, typer.Option("--faults", min=1, help=f"chaos: faults per trial. Default: {DEFAULT_FAULT_COUNT}.")
+    ] = None,
     overrides: OverridesOption = None,
     directory: Annotated[
         Path,
         typer.Option(metavar="DIR", envvar="TMPDIR", exists=True, file_okay=False, help="For the clusters' data."),
     ] = Path("/var/tmp"),
 ) -> None:
-    """Run a benchmark on simulated clusters. The exit code is 1 after a loss, a failed audit or a healthy move."""
+    """Run a benchmark on simulated clusters. The exit code is 1 after a loss, a broken promise or a healthy move."""
     from runctl.sim.bench.runner import run_benchmark
     from runctl.sim.documents import parse_override
 
     duration_s = parse_duration(duration or DEFAULT_NOISE_DURATION)
     if duration is not None and (name != "noise" or duration_s <= 0):
         raise BadInputError("--duration must be positive, and applies only to the noise benchmark")
+    if fault_count is not None and name != "chaos":
+        raise BadInputError("--faults applies only to the chaos benchmark")
     result = run_benchmark(
         name,
         profile=profile,
@@ -53,6 +61,7 @@ def run_bench(
         seed=secrets.randbits(32) if seed is None else seed,
         overrides=dict(map(parse_override, overrides or ())),
         duration_s=duration_s,
+        fault_count=fault_count or DEFAULT_FAULT_COUNT,
         parent_directory=directory,
         report_progress=print_notice,
     )
@@ -76,5 +85,7 @@ def _format_result(result: dict[str, Any]) -> str:
         summary[name] = f"{summary[name]} worst, {_format_figure(name, median)} median"
     rows = [{name: _format_figure(name, trial[name]) for name in _TRIAL_COLUMNS} for trial in result["trials"]]
     table = format_table(rows, [(name, itemgetter(name)) for name in _TRIAL_COLUMNS])
-    violations = [violation for trial in result["trials"] for violation in trial["audit_violations"]]
+    violations = [
+        item for trial in result["trials"] for item in (*trial["audit_violations"], *trial.get("violations", ()))
+    ]
     return "\n\n".join([format_fields(conditions), table, format_fields(summary), *violations])

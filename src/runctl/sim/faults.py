@@ -40,6 +40,7 @@ class Direction(StrEnum):
     OUTBOUND = "outbound"
 
 
+HALTING_KINDS = (FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.FRONTEND_DOWN)
 NETWORK_KINDS = (FaultKind.NETWORK_PARTITION, FaultKind.PACKET_LOSS)
 DISK_CALL_KINDS = (FaultKind.SLOW_DISK, FaultKind.FAILING_DISK, FaultKind.FULL_DISK)
 DISK_CONTENT_KINDS = (FaultKind.WIPE_DISK, FaultKind.SNAPSHOT_DISK, FaultKind.ROLLBACK_DISK, FaultKind.CORRUPT_DISK)

@@ -19,6 +19,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import derive_timing
 from runctl.sim.bench import noise, pollers
+from runctl.sim.bench.chaos.trial import run_chaos_trial
 from runctl.sim.bench.failover import (
     FAULT_WINDOW_FRACTION,
     FailurePlanner,
@@ -87,6 +88,7 @@ BENCHMARKS = {
         },
     ),
     "transitions": Benchmark(run_transitions_trial, dump_duration_s=2.0, conditions={"runs_per_trial": RUNS_PER_TRIAL}),
+    "chaos": Benchmark(run_chaos_trial, "small", 1, 3.0),
     "throughput": Benchmark(run_throughput_trial, THROUGHPUT_PROFILE.name, 3, 1.0),
 }
 
@@ -99,6 +101,7 @@ def run_benchmark(
     seed: int,
     overrides: Figures,
     duration_s: float,
+    fault_count: int,
     parent_directory: Path,
     report_progress: Callable[[str], None],
 ) -> Figures:
@@ -126,15 +129,17 @@ def run_benchmark(
             parent_directory=parent_directory,
             generator=generator,
             duration_s=duration_s,
+            fault_count=fault_count,
             report_progress=report_progress,
         )
         report_progress(f"Trial {number} of {trial_count}: booting {conditions['server_count']} servers.")
         start_time = time.monotonic()
         trial = benchmark.run_trial(settings) | {"elapsed_s": time.monotonic() - start_time}
         trials.append(trial)
+        moves = "" if trial["healthy_moves"] is None else f"healthy moves {trial['healthy_moves']}, "
         report_progress(
             f"  peak unsaved age {trial['peak_unsaved_age_s']:.3f} s, lost ticks {trial['lost_ticks']}, "
-            f"healthy moves {trial['healthy_moves']}, audit {'passed' if trial['audit_ok'] else 'FAILED'}"
+            f"{moves}audit {'passed' if trial['audit_ok'] else 'FAILED'}"
         )
     return {"name": name, **summarize_trials(trials), "trials": trials, "conditions": conditions}
 
@@ -142,11 +147,12 @@ def run_benchmark(
 def summarize_trials(trials: list[Figures]) -> Figures:
     """Return the worst trial's value of each figure, its median, and the p99 of the pooled latency samples."""
     lost_ticks = sum(int(trial["lost_ticks"]) for trial in trials)
-    healthy_moves = sum(trial["healthy_moves"] for trial in trials)
+    healthy_moves = None if trials[0]["healthy_moves"] is None else sum(trial["healthy_moves"] for trial in trials)
+    has_violations = any(trial.get("violations") for trial in trials)
     audit_ok = all(trial["audit_ok"] for trial in trials)
     late_faults = sum(trial.get("is_fault_late", False) for trial in trials)
     summary: Figures = {
-        "ok": audit_ok and not lost_ticks and not healthy_moves and not late_faults,
+        "ok": audit_ok and not lost_ticks and not healthy_moves and not late_faults and not has_violations,
         "audit_ok": audit_ok,
         "lost_ticks": str(lost_ticks),
         "healthy_moves": healthy_moves,
@@ -157,6 +163,8 @@ def summarize_trials(trials: list[Figures]) -> Figures:
         values = [trial[key] for trial in trials]
         if key in WORST_SELECTORS:
             summary[key], medians[key] = WORST_SELECTORS[key](values), statistics.median(values)
+        elif key == "fault_count":
+            summary[key] = sum(values)
         elif key.endswith("_samples_s"):
             summary[key.replace("_samples_", "_p99_")] = compute_p99([item for samples in values for item in samples])
     return summary | {"medians": medians}

@@ -10,6 +10,7 @@ from typing import Any
 
 from runctl.api.schemas.slots import SlotInfo
 from runctl.sim.audit.cluster import audit_cluster
+from runctl.sim.audit.report import AuditReport
 from runctl.sim.bench.experiment import Experiment
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
@@ -26,6 +27,8 @@ class TrialSettings:
     generator: random.Random
     # The length of the `noise` trial.
     duration_s: float
+    # The length of a `chaos` trial.
+    fault_count: int
     report_progress: Callable[[str], None]
 
 
@@ -44,14 +47,22 @@ def conclude_trial(
     """Count the changes of owner since `initial_slots`, and audit the cluster."""
     move_counts = {slot: info.epoch - initial_slots[slot].epoch for slot, info in experiment.get_slots().items()}
     load_average = os.getloadavg()[0]
-    audit = audit_cluster(experiment.cluster)
+    return describe_trial(experiment, extremes, pollers, audit_cluster(experiment.cluster)) | {
+        "orphaned_slots": len(orphaned_slots),
+        "orphan_moves": sum(move_counts[slot] for slot in orphaned_slots),
+        "healthy_moves": sum(count for slot, count in move_counts.items() if slot not in orphaned_slots),
+        "load_average": load_average,
+    }
+
+
+def describe_trial(experiment: Experiment, extremes: Extremes, pollers: StatusPollers, audit: AuditReport) -> Figures:
+    """A figure is None unless the benchmark measures it."""
     return {
         "peak_unsaved_age_s": extremes.peak_unsaved_age_s,
         "min_ring_headroom_s": extremes.min_ring_headroom_s,
         "resume_s": None,
-        "orphaned_slots": len(orphaned_slots),
-        "orphan_moves": sum(move_counts[slot] for slot in orphaned_slots),
-        "healthy_moves": sum(count for slot, count in move_counts.items() if slot not in orphaned_slots),
+        "orphaned_slots": None,
+        "healthy_moves": None,
         "lost_ticks": str(audit.lost_ticks),
         "audit_ok": audit.ok,
         "audit_violations": list(map(str, audit.violations)),
@@ -60,6 +71,5 @@ def conclude_trial(
         "status_errors": len(pollers.errors),
         "status_p99_s": compute_p99(pollers.latencies_s),
         "os_process_count": experiment.os_process_count,
-        "load_average": load_average,
         "has_private_network": experiment.cluster.has_private_network,
     }

@@ -10,7 +10,15 @@ from pathlib import Path
 from runctl.api.errors import BadInputError
 from runctl.model.spec import iterate_server_nodes
 from runctl.sim.errors import SimulationError
-from runctl.sim.faults import ALL_SERVERS, DISK_CALL_KINDS, DISK_CONTENT_KINDS, NETWORK_KINDS, Fault, FaultKind
+from runctl.sim.faults import (
+    ALL_SERVERS,
+    DISK_CALL_KINDS,
+    DISK_CONTENT_KINDS,
+    HALTING_KINDS,
+    NETWORK_KINDS,
+    Fault,
+    FaultKind,
+)
 from runctl.sim.host import disk_contents
 from runctl.sim.host.disk import DiskFault
 from runctl.sim.host.firewall import add_drop_rules, delete_drop_rules
@@ -18,8 +26,6 @@ from runctl.sim.host.flows import list_hosts, select_flows
 from runctl.sim.host.init import Init
 from runctl.sim.host.machines import Machines, Selection
 from runctl.sim.processes import is_process_alive, kill_processes, signal_processes
-
-_HALTING_KINDS = (FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.FRONTEND_DOWN)
 
 
 @dataclass(eq=False)
@@ -48,7 +54,7 @@ class Injector:
         if fault.kind in NETWORK_KINDS:
             self._update_firewall(active)
         self._active_faults.append(active)
-        if fault.kind in _HALTING_KINDS:
+        if fault.kind in HALTING_KINDS:
             effect_time = self._halt_processes(active)
         elif fault.kind is FaultKind.PAUSE:
             _, effect_time = self._machines.stop_processes(selections)
@@ -155,7 +161,7 @@ class Injector:
         """Continue and restart `selections`, as far as no active fault prevents it."""
         paused_pids = self._machines.list_pids(self._select_affected(FaultKind.PAUSE, FaultKind.POWER_LOSS))
         signal_processes(self._machines.list_pids(selections) - paused_pids, signal.SIGCONT)
-        for machine, process_name in set(selections) - self._select_affected(*_HALTING_KINDS):
+        for machine, process_name in set(selections) - self._select_affected(*HALTING_KINDS):
             if not process_name:
                 machine.call_init(Init.set_program_enabled, True)
 

@@ -1,0 +1,94 @@
+"""Performs one fault or operator command on a cluster, and reverts it after its duration."""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterator
+
+from runctl.api.errors import CommandRefusedError, NotFoundError, OutcomeUnknownError, UnavailableError
+from runctl.client.client import Client
+from runctl.model.identifiers import NodeKind
+from runctl.model.names import parse_slots
+from runctl.sim.bench.chaos.schedule import Action, OperatorCommand
+from runctl.sim.bench.experiment import wait_until
+from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.errors import SimulationError
+from runctl.sim.faults import FaultKind
+
+
+def perform_action(cluster: SimulatedCluster, action: Action) -> str:
+    """Return when `action` has ended. The result is empty, or says why it had no effect or an unknown one."""
+    try:
+        if isinstance(action.kind, FaultKind):
+            _inject_fault(cluster, action)
+        else:
+            _send_command(cluster.client, action)
+    # NotFoundError: a declared process has exited since it was observed.
+    except (CommandRefusedError, NotFoundError, OutcomeUnknownError, UnavailableError) as error:
+        return str(error)
+    except SimulationError as error:
+        # The target may hold nothing to corrupt.
+        if action.kind is not FaultKind.CORRUPT_DISK:
+            raise
+        return str(error)
+    return ""
+
+
+def _inject_fault(cluster: SimulatedCluster, action: Action) -> None:
+    options = action.options.copy()
+    if action.duration_s:
+        # `restore` would also end the other faults on the target.
+        options["duration_s"] = action.duration_s
+    cluster.inject_fault(action.kind, action.target, **options)
+    time.sleep(action.duration_s)
+    if action.kind is FaultKind.FAILING_DISK:
+        # A failed disk stays out of service until an operator restarts its node (S7).
+        for node in cluster.spec.list_nodes(NodeKind.STORAGE):
+            if node.name in action.impact.unavailable_nodes:
+                cluster.inject_fault(FaultKind.KILL, f"process/{node.name}")
+
+
+def _send_command(client: Client, action: Action) -> None:
+    name = action.target.partition("/")[2]
+    match action.kind:
+        case OperatorCommand.MOVE:
+            client.move_slots(parse_slots(name))
+        case OperatorCommand.REBALANCE:
+            client.rebalance_slots()
+        case OperatorCommand.RESTART_PROCESS:
+            if (pid := client.get_process(name).pid) is None:
+                raise CommandRefusedError(f"process {name} is not running")
+            client.restart_process(name, pid)
+        case OperatorCommand.EXCLUDE:
+            with _revert_on_exit(action, lambda: client.include_slots(parse_slots(name))):
+                client.exclude_slots(parse_slots(name), "chaos benchmark")
+                time.sleep(action.duration_s)
+        case OperatorCommand.DRAIN:
+            with _revert_on_exit(action, lambda: client.undrain_server(name)):
+                client.drain_server(name)
+                time.sleep(action.duration_s)
+        case OperatorCommand.ROLLING_RESTART:
+            deadline = time.monotonic() + action.duration_s
+            with _revert_on_exit(action, client.cancel_rolling_restart):
+                client.start_rolling_restart()
+                wait_until(
+                    lambda: time.monotonic() > deadline or name not in client.get_rolling_restart().remaining_racks,
+                    f"rack {name} has restarted",
+                )
+
+
+@contextlib.contextmanager
+def _revert_on_exit(action: Action, send_inverse: Callable[[], object]) -> Iterator[None]:
+    """`send_inverse` is repeated until it is applied, or refused because there is nothing to revert."""
+
+    def try_revert() -> bool:
+        try:
+            with contextlib.suppress(CommandRefusedError):
+                send_inverse()
+        except OutcomeUnknownError:
+            return False
+        return True
+
+    try:
+        yield
+    finally:
+        wait_until(try_revert, f"`{action}` is reverted")

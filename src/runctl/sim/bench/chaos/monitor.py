@@ -1,0 +1,101 @@
+"""Tracks what is out of service: from the start of an action until the cluster is seen to have recovered from it."""
+
+import contextlib
+import math
+import time
+from dataclasses import dataclass, replace
+
+from runctl.api.errors import UnavailableError
+from runctl.model.identifiers import NodeKind
+from runctl.protocol.leases import CaptureState
+from runctl.protocol.maintenance import DiskState
+from runctl.protocol.processes import ProcessState
+from runctl.protocol.store_members import MemberState
+from runctl.sim.audit.cluster import audit_cluster
+from runctl.sim.audit.report import AuditError, ViolationKind
+from runctl.sim.bench.chaos.schedule import Action
+from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts
+from runctl.sim.cluster import SimulatedCluster
+
+# An observation that starts sooner after the end of an action may not show its effect yet.
+DETECTION_DELAY_S = 0.7
+MAX_OBSERVATION_AGE_S = 2.5
+_USABLE_DISK_STATES = (DiskState.READY, DiskState.FILLING, DiskState.SLOW)
+
+
+@dataclass
+class Execution:
+    """One action and its progress. Times are on the monotonic clock."""
+
+    action: Action
+    start_time: float
+    end_time: float = math.inf
+    # Why the action had no effect, or an unknown one.
+    refusal: str = ""
+    is_repaired: bool = False
+
+
+@dataclass(frozen=True)
+class Observation:
+    start_time: float
+    impact: Impact
+    leader_nodes: list[str]
+    declared_names: list[str]
+
+
+class RecoveryMonitor:
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self._cluster = cluster
+        self._observation: Observation | None = None
+        self.executions: list[Execution] = []
+
+    def get_observation(self) -> Observation | None:
+        """Return the latest observation plus the actions that it cannot reflect, or None if there is no recent one."""
+        observation = self._observation
+        if observation is None or time.monotonic() - observation.start_time > MAX_OBSERVATION_AGE_S:
+            return None
+        min_end_time = observation.start_time - DETECTION_DELAY_S
+        impacts = [item.action.impact for item in self.executions if item.end_time > min_end_time]
+        impacts += [Impact(damaged_nodes=item.action.impact.damaged_nodes) for item in self._list_unrepaired()]
+        return replace(observation, impact=combine_impacts(observation.impact, *impacts))
+
+    def observe_cluster(self) -> None:
+        client, start_time = self._cluster.client, time.monotonic()
+        with contextlib.suppress(UnavailableError):
+            status, processes, disks = client.get_status(), client.list_processes(), client.list_storage()
+            members = client.list_store_members()
+            names = {process.name for process in processes if process.state is not ProcessState.RUNNING}
+            names |= {f"{disk.kind}-{disk.server}" for disk in disks if disk.state not in _USABLE_DISK_STATES}
+            names |= {
+                f"{NodeKind.ETCD}-{member.server}"
+                for member in members
+                if member.state != MemberState.VOTER or not member.has_leader
+            }
+            leaders = {NodeKind.CONTROLLER: status.active_controller, NodeKind.ETCD: status.store_leader}
+            condition_keys = [condition.key for condition in status.conditions]
+            impact = Impact(
+                frozenset(names & self._cluster.spec.nodes_by_name.keys()),
+                affects_frontend=f"slots_{CaptureState.FRONTEND_UNREACHABLE}" in condition_keys,
+            )
+            self._observation = Observation(
+                start_time,
+                impact,
+                [f"{kind}-{server}" for kind, server in leaders.items() if server],
+                [item.name for item in processes if item.kind is NodeKind.DECLARED and item.name not in names],
+            )
+
+    def check_repairs(self) -> bool:
+        """Return whether all damage is repaired. Only the audit can tell: the cluster is unaware of latent damage."""
+        if ended := [item for item in self._list_unrepaired() if item.end_time < time.monotonic() - DETECTION_DELAY_S]:
+            with contextlib.suppress(AuditError):
+                kinds = audit_cluster(self._cluster).violation_counts
+                for execution in ended:
+                    execution.is_repaired = not kinds.keys() & {ViolationKind.UNDER_REPLICATED, ViolationKind.MISSING}
+        return not self._list_unrepaired()
+
+    def _list_unrepaired(self) -> list[Execution]:
+        return [
+            item
+            for item in self.executions
+            if item.action.impact.damaged_nodes and not (item.is_repaired or item.refusal)
+        ]

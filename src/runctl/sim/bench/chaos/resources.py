@@ -1,0 +1,84 @@
+"""Samples the daemons' memory and open files, and finds those that grow."""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import psutil
+
+from runctl.model.identifiers import NodeKind
+from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.processes import SimulatedProcess
+
+# A process is long-lived if it is in this fraction of the samples.
+LONG_LIVED_FRACTION = 0.5
+MIN_SAMPLE_COUNT = 8
+# These cover a standby that becomes active, connection pools that fill, and the buffers of a dump.
+MAX_MEMORY_GROWTH_BYTES = 64 * 2**20
+MAX_OPEN_FILE_GROWTH = 32
+
+
+class Usage(NamedTuple):
+    resident_bytes: int
+    open_file_count: int
+
+
+class Trend(NamedTuple):
+    """The minima over the second and the last quarter of a process's samples. A leak raises them; a burst does not."""
+
+    process: SimulatedProcess
+    initial: Usage
+    final: Usage
+
+    @property
+    def memory_growth_bytes(self) -> int:
+        return self.final.resident_bytes - self.initial.resident_bytes
+
+    @property
+    def open_file_growth(self) -> int:
+        return self.final.open_file_count - self.initial.open_file_count
+
+    @property
+    def is_flat(self) -> bool:
+        return self.memory_growth_bytes <= MAX_MEMORY_GROWTH_BYTES and self.open_file_growth <= MAX_OPEN_FILE_GROWTH
+
+
+class ResourceSampler:
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self._cluster = cluster
+        self.samples: defaultdict[SimulatedProcess, list[Usage]] = defaultdict(list)
+
+    def sample_processes(self) -> None:
+        for entry in self._cluster.list_processes():
+            if entry.kind in list(NodeKind):
+                with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
+                    process = psutil.Process(entry.pid)
+                    usage = Usage(process.memory_info().rss, process.num_fds())
+                    # A process that is exiting has released both.
+                    if all(usage):
+                        self.samples[entry].append(usage)
+
+
+def iterate_trends(samples: Mapping[SimulatedProcess, Sequence[Usage]]) -> Iterator[Trend]:
+    min_count = max(MIN_SAMPLE_COUNT, LONG_LIVED_FRACTION * max(map(len, samples.values()), default=0))
+    for process, usages in samples.items():
+        if len(usages) >= min_count:
+            quarter_size = len(usages) // 4
+            quarters = usages[quarter_size : 2 * quarter_size], usages[-quarter_size:]
+            yield Trend(process, *(Usage(*map(min, zip(*quarter, strict=True))) for quarter in quarters))
+
+
+def summarize_trends(trends: Sequence[Trend]) -> dict[str, dict[str, int]]:
+    """Return the maxima over the long-lived processes of each kind."""
+    return {
+        kind: {
+            "process_count": len(group),
+            "resident_bytes": max(trend.final.resident_bytes for trend in group),
+            "memory_growth_bytes": max(trend.memory_growth_bytes for trend in group),
+            "open_file_count": max(trend.final.open_file_count for trend in group),
+            "open_file_growth": max(trend.open_file_growth for trend in group),
+        }
+        for kind in NodeKind
+        if (group := [trend for trend in trends if trend.process.kind == kind])
+    }

@@ -1,0 +1,229 @@
+"""Draws the next fault or operator command, given what is out of service already. It does no I/O."""
+
+import random
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import StrEnum
+
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
+from runctl.sim.bench.chaos.tolerance import DATA_KINDS, Impact, iterate_exceeded_limits
+from runctl.sim.faults import (
+    DISK_CALL_KINDS,
+    DISK_CONTENT_KINDS,
+    FRONTEND_KIND,
+    HALTING_KINDS,
+    NETWORK_KINDS,
+    Direction,
+    FaultKind,
+    FaultOptions,
+    select_servers,
+)
+
+
+class OperatorCommand(StrEnum):
+    """Run commands and alerts come from the racing clients instead."""
+
+    EXCLUDE = "exclude"
+    MOVE = "move"
+    REBALANCE = "rebalance"
+    DRAIN = "drain"
+    RESTART_PROCESS = "restart-process"
+    # It is cancelled after the first rack.
+    ROLLING_RESTART = "rolling-restart"
+
+
+ActionKind = FaultKind | OperatorCommand
+
+# The shortest faults end before they are detected, or during the failover.
+DURATION_RANGES_S = ((0.1, 0.8), (0.8, 3.0), (0.8, 3.0), (3.0, 6.0))
+# This fraction outlasts the ring, so that a missing failover causes a loss.
+LONG_FAULT_FRACTION = 0.08
+LONG_FAULT_RING_DEPTHS = 1.2
+# Nothing replaces a front-end, so its outage must fit in the headroom of a dump's look-back.
+FRONTEND_HEADROOM_FRACTION = 0.4
+LEADER_TARGET_FRACTION = 0.3
+MAX_DRAW_COUNT = 10
+_DISK_NODE_KINDS = (NodeKind.STORAGE, NodeKind.STORAGE, NodeKind.ETCD, NodeKind.ARCHIVER, NodeKind.AGENT)
+_PROCESS_NODE_KINDS = (*_DISK_NODE_KINDS, NodeKind.READOUT, NodeKind.READOUT, NodeKind.CONTROLLER, NodeKind.API)
+_PEER_ROLES = (FRONTEND_KIND, NodeKind.STORAGE, NodeKind.CONTROLLER, NodeKind.ETCD)
+_REPLACING_KINDS = (FaultKind.WIPE_DISK, FaultKind.ROLLBACK_DISK)
+_RESTARTING_KINDS = (
+    *HALTING_KINDS,
+    *_REPLACING_KINDS,
+    FaultKind.FAILING_DISK,
+    FaultKind.FULL_DISK,
+    OperatorCommand.RESTART_PROCESS,
+    OperatorCommand.ROLLING_RESTART,
+)
+
+
+@dataclass(frozen=True, eq=False)
+class Action:
+    kind: ActionKind
+    # As for `sim fault`, or "slots/N,N,...".
+    target: str
+    impact: Impact = field(default_factory=Impact)
+    duration_s: float = 0.0
+    options: FaultOptions = field(default_factory=lambda: FaultOptions())
+
+    @property
+    def is_fault(self) -> bool:
+        return isinstance(self.kind, FaultKind) and self.kind is not FaultKind.SNAPSHOT_DISK
+
+    def __str__(self) -> str:
+        options = {**self.options, **({"duration_s": self.duration_s} if self.duration_s else {})}
+        return " ".join([self.kind, self.target, *(f"{name}={value}" for name, value in options.items())])
+
+
+class Scheduler:
+    """Kinds come from successive permutations of `kinds`, so even a short trial has all of them."""
+
+    def __init__(self, spec: ClusterSpec, generator: random.Random, kinds: Sequence[ActionKind]) -> None:
+        self._spec = spec
+        self._generator = generator
+        self._kinds = kinds
+        self._pending_kinds: list[ActionKind] = []
+        # No action restarts these, so that a leak in any kind of daemon can accumulate for the whole trial.
+        self.long_lived_nodes = _choose_long_lived_nodes(spec)
+        # The targets whose snapshot is complete. The caller appends to it.
+        self.snapshot_targets: list[str] = []
+
+    def draw_action(self, current: Impact, leader_nodes: Sequence[str], declared_names: Sequence[str]) -> Action | None:
+        """Return None if the design tolerates no pending kind of action in addition to `current`."""
+        if len(set(self._pending_kinds)) <= len(self._kinds) // 4:
+            self._pending_kinds += self._generator.sample(self._kinds, len(self._kinds))
+        for kind in dict.fromkeys(self._pending_kinds):
+            # The scope is fixed first, or else the retries would favor small targets.
+            scope = self._generator.choice(_list_scopes(kind))
+            for _ in range(MAX_DRAW_COUNT):
+                target = self._draw_target(kind, scope, leader_nodes, declared_names)
+                if target and self._is_allowed(action := self._build_action(kind, target), current):
+                    self._pending_kinds.remove(kind)
+                    return action
+        return None
+
+    def _is_allowed(self, action: Action, current: Impact) -> bool:
+        if action.kind in _RESTARTING_KINDS and action.impact.unavailable_nodes & self.long_lived_nodes:
+            return False
+        if action.kind is FaultKind.SNAPSHOT_DISK:
+            return self._is_allowed(self._build_action(FaultKind.ROLLBACK_DISK, action.target), Impact())
+        return not any(iterate_exceeded_limits(self._spec, current, action.impact))
+
+    def _draw_target(
+        self, kind: ActionKind, scope: str, leader_nodes: Sequence[str], declared_names: Sequence[str]
+    ) -> str | None:
+        spec, generator = self._spec, self._generator
+        match scope:
+            case "slots":
+                slots = sorted(set(generator.choices(list(spec.slots_by_id), k=generator.randint(1, 3))))
+                targets = [f"slots/{','.join(map(str, slots))}"]
+            case "all":
+                targets = [scope]
+            case "first-rack":
+                targets = [f"rack/{spec.servers[0].rack}"]
+            case "snapshot":
+                targets = self.snapshot_targets
+            case "module":
+                targets = [f"module/{generator.choice(spec.slots).module}"]
+            case "declared":
+                targets = [f"process/{name}" for name in declared_names]
+            case "site":
+                targets = [f"site/{node.server.site}" for node in spec.list_nodes(NodeKind.ARCHIVER)]
+            case _:
+                is_disk_fault = kind in (*DISK_CALL_KINDS, *DISK_CONTENT_KINDS)
+                node_kinds = _DISK_NODE_KINDS if is_disk_fault else _PROCESS_NODE_KINDS
+                nodes = spec.list_nodes(generator.choice(node_kinds))
+                if generator.random() < LEADER_TARGET_FRACTION:
+                    nodes = [node for name in leader_nodes if (node := spec.nodes_by_name[name]).kind in node_kinds]
+                if kind is FaultKind.CORRUPT_DISK:
+                    nodes = [node for node in nodes if node.kind is not NodeKind.AGENT]
+                names = ({"process": node.name, "server": node.server.name, "rack": node.server.rack} for node in nodes)
+                targets = [f"{scope}/{name[scope]}" for name in names]
+        return generator.choice(targets) if targets else None
+
+    def _build_action(self, kind: ActionKind, target: str) -> Action:
+        spec, generator = self._spec, self._generator
+        nodes = _list_target_nodes(spec, target)
+        keeps_service = kind in (FaultKind.CLOCK_STEP, FaultKind.SNAPSHOT_DISK, FaultKind.CORRUPT_DISK)
+        damages_data = kind in (*_REPLACING_KINDS, FaultKind.CORRUPT_DISK)
+        impact = Impact(
+            frozenset(node.name for node in nodes if not keeps_service),
+            frozenset(node.name for node in nodes if damages_data and node.kind in DATA_KINDS),
+            affects_frontend=target.startswith("module/") and not keeps_service,
+        )
+        duration_s = generator.uniform(*generator.choice(DURATION_RANGES_S))
+        if generator.random() < LONG_FAULT_FRACTION or kind is OperatorCommand.ROLLING_RESTART:
+            duration_s = LONG_FAULT_RING_DEPTHS * spec.ring_depth_s
+        if impact.affects_frontend:
+            duration_s = min(duration_s, FRONTEND_HEADROOM_FRACTION * (spec.ring_depth_s - spec.dump.pretrigger_s))
+        if _is_instantaneous(kind, target):
+            duration_s = 0.0
+        return Action(kind, target, impact, round(duration_s, 2), self._draw_options(kind))
+
+    def _draw_options(self, kind: ActionKind) -> FaultOptions:
+        choose = self._generator.choice
+        match kind:
+            case FaultKind.NETWORK_PARTITION if self._generator.random() < 1 / 3:
+                return {"peers": [f"role/{choose(_PEER_ROLES)}"]}
+            case FaultKind.NETWORK_PARTITION:
+                return {"direction": choose(list(Direction))}
+            case FaultKind.PACKET_LOSS:
+                return {"loss_percent": choose([1, 10, 40])}
+            case FaultKind.CLOCK_STEP:
+                return {"offset_s": choose([-3600, -5, 5, 3600])}
+            case FaultKind.SLOW_DISK:
+                return {"delay_s": choose([0.05, 0.25, 1.0])}
+            case FaultKind.FULL_DISK:
+                return {"free_bytes": choose([0, 100_000])}
+            case _:
+                return {}
+
+
+def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
+    """A scope that is listed twice is twice as likely."""
+    match kind:
+        case FaultKind.KILL | FaultKind.PAUSE:
+            return ("process",) * 5 + ("server", "server", "rack", "rack", "module", "declared")
+        case _ if kind in (FaultKind.POWER_LOSS, FaultKind.CLOCK_STEP, *NETWORK_KINDS):
+            return ("server", "rack") * 4 + ("site", "module")
+        case FaultKind.FRONTEND_DOWN:
+            return ("module",)
+        case FaultKind.ROLLBACK_DISK:
+            return ("snapshot",)
+        case FaultKind.CORRUPT_DISK:
+            return ("process",)
+        case FaultKind():
+            return ("process", "process", "server", "rack")
+        case OperatorCommand.EXCLUDE | OperatorCommand.MOVE:
+            return ("slots",)
+        case OperatorCommand.REBALANCE:
+            return ("all",)
+        case OperatorCommand.DRAIN:
+            return ("server",)
+        case OperatorCommand.RESTART_PROCESS:
+            return ("process", "process", "process", "declared")
+        case OperatorCommand.ROLLING_RESTART:
+            return ("first-rack",)
+
+
+def _is_instantaneous(kind: ActionKind, target: str) -> bool:
+    commands = (OperatorCommand.MOVE, OperatorCommand.REBALANCE, OperatorCommand.RESTART_PROCESS)
+    return kind in (*DISK_CONTENT_KINDS, *commands) or (kind is FaultKind.KILL and target.startswith("process/"))
+
+
+def _list_target_nodes(spec: ClusterSpec, target: str) -> list[NodeSpec]:
+    scope, _, name = target.partition("/")
+    if scope in ("site", "rack", "server"):
+        servers = (spec.servers_by_name[server] for server in select_servers(spec, target))
+        return [node for server in servers for node in iterate_server_nodes(server)]
+    return [spec.nodes_by_name[name]] if scope == "process" and name in spec.nodes_by_name else []
+
+
+def _choose_long_lived_nodes(spec: ClusterSpec) -> set[str]:
+    """Return one node of each kind, from few racks, because those racks can no longer lose power."""
+    nodes = spec.nodes_by_name.values()
+    kind_counts = Counter(rack for rack, _ in {(node.server.rack, node.kind) for node in nodes})
+    ranked = sorted(nodes, key=lambda node: kind_counts[node.server.rack])
+    return set({node.kind: node.name for node in ranked}.values())

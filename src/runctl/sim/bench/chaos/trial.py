@@ -1,0 +1,217 @@
+"""One chaos trial: the schedule runs beside racing clients, and then every promise is checked."""
+
+import os
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
+from datetime import UTC, datetime, timedelta
+
+from runctl.api.errors import ApiError
+from runctl.api.schemas.runs import GapInfo
+from runctl.model.gaps import GapReason
+from runctl.sim.audit.cluster import audit_cluster
+from runctl.sim.audit.report import AuditError
+from runctl.sim.bench.chaos.actions import perform_action
+from runctl.sim.bench.chaos.monitor import Execution, RecoveryMonitor
+from runctl.sim.bench.chaos.resources import ResourceSampler, iterate_trends, summarize_trends
+from runctl.sim.bench.chaos.schedule import ActionKind, OperatorCommand, Scheduler
+from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
+from runctl.sim.bench.pollers import StatusPollers
+from runctl.sim.bench.saves import Extremes
+from runctl.sim.bench.trial import Figures, TrialSettings, describe_trial
+from runctl.sim.diagnostics import save_logs
+from runctl.sim.errors import SimulationError
+from runctl.sim.faults import HALTING_KINDS, NETWORK_KINDS, FaultKind
+from runctl.sim.linearizability.checker import check_history
+from runctl.sim.linearizability.history import Command
+from runctl.sim.linearizability.workload import RacingClients
+from runctl.sim.promises import RESUME_BOUND_S, finish_captures, iterate_capture_violations, iterate_saves, list_losses
+
+MEAN_ACTION_INTERVAL_S = 0.6
+# These are drawn twice as often as the other kinds.
+FREQUENT_KINDS = (FaultKind.KILL, FaultKind.PAUSE, FaultKind.POWER_LOSS, FaultKind.NETWORK_PARTITION)
+RACING_CLIENT_COUNT = 4
+MEAN_COMMAND_INTERVAL_S = 0.25
+# A run is in progress most of the time, and an alert comes about every 20 s.
+COMMAND_WEIGHTS = {
+    Command.START: 6,
+    Command.RESUME: 5,
+    Command.READ: 3,
+    Command.CONFIGURE: 0.5,
+    Command.SCRAP: 0.5,
+    Command.NEXT: 0.2,
+    Command.PAUSE: 0.2,
+    Command.STOP: 0.06,
+    Command.ALERT: 0.07,
+}
+# For the disk space check: the data captured per fault, dumps included, as seconds of a run.
+RUN_DURATION_PER_FAULT_S = 6.0
+MAX_FRONTEND_BOOT_S = 3.0
+MAX_THREAD_COUNT = 64
+MAX_LOG_LINE_COUNT = 20_000
+MAX_LISTED_LOSS_COUNT = 10
+
+
+class ChaosTrial:
+    def __init__(self, experiment: Experiment, settings: TrialSettings) -> None:
+        self._experiment = experiment
+        self._cluster = cluster = experiment.cluster
+        self._settings = settings
+        kinds: list[ActionKind] = [*FaultKind, *FREQUENT_KINDS, *OperatorCommand]
+        kinds = [kind for kind in kinds if cluster.has_private_network or kind not in NETWORK_KINDS]
+        self._scheduler = Scheduler(cluster.spec, settings.generator, kinds)
+        self._monitor = RecoveryMonitor(cluster)
+        self._sampler = ResourceSampler(cluster)
+        self._executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
+        self._futures: list[Future[None]] = []
+        self._stopped = threading.Event()
+        self._load_averages: list[float] = []
+        self._start_time = time.monotonic()
+
+    def run(self) -> Figures:
+        cluster = self._cluster
+        clients = RacingClients(
+            cluster.client,
+            seed=self._settings.generator.getrandbits(32),
+            client_count=RACING_CLIENT_COUNT,
+            mean_interval_s=MEAN_COMMAND_INTERVAL_S,
+            weights=COMMAND_WEIGHTS,
+        )
+        with clients, StatusPollers(cluster.client.settings) as pollers:
+            wait_until(cluster.client.list_runs, "a racing client has started a run")
+            self._run_schedule()
+        schedule_figures = self._describe_schedule()
+        self._settings.report_progress("  Waiting for the repairs, and checking the promises.")
+        cluster.wait_until_healthy()
+        finish_captures(cluster)
+        history = clients.collect_history()
+        # `verify` reads every copy, so it also reveals the damage that no scrub has reached yet.
+        violations = [*check_history(history), *iterate_capture_violations(cluster)]
+        wait_until(self._monitor.check_repairs, "every damaged copy is repaired")
+        audit, losses = audit_cluster(cluster), list_losses(cluster)
+        violations += self._list_unexpected_losses(losses)[:MAX_LISTED_LOSS_COUNT]
+        excused_ticks = audit.lost_ticks_by_reason.get(GapReason.FRONTEND_DOWN, 0)
+        if audit.pending_ticks:
+            violations.append(f"the audit found pending_ticks={audit.pending_ticks}")
+        extremes = Extremes().add_saves(iterate_saves(cluster, losses))
+        if extremes.peak_unsaved_age_s >= RESUME_BOUND_S:
+            violations.append(f"peak_unsaved_age_s={extremes.peak_unsaved_age_s:.1f} exceeds {RESUME_BOUND_S}")
+        trends = list(iterate_trends(self._sampler.samples))
+        violations += [
+            f"{trend.process.name} grew from {trend.initial} to {trend.final}" for trend in trends if not trend.is_flat
+        ]
+        return describe_trial(self._experiment, extremes, pollers, audit) | {
+            **schedule_figures,
+            "violations": violations,
+            "lost_ticks": str(audit.lost_ticks - excused_ticks),
+            "frontend_down_ticks": str(excused_ticks),
+            "verified_ticks": str(audit.verified_ticks),
+            "run_count": len(cluster.client.list_runs()),
+            "dump_count": len(cluster.client.list_dumps()),
+            "client_operation_count": len(history.operations),
+            "resources": summarize_trends(trends),
+        }
+
+    def _run_schedule(self) -> None:
+        with self._executor, ExitStack() as cleanup:
+            cleanup.callback(self._stopped.set)
+            self._start_periodic_task(self._monitor.observe_cluster, min_interval_s=0.2, idle_ratio=0)
+            self._start_periodic_task(self._monitor.check_repairs, min_interval_s=1.0, idle_ratio=3)
+            self._start_periodic_task(self._sampler.sample_processes, min_interval_s=1.0, idle_ratio=10)
+            while len(self._list_faults()) < self._settings.fault_count:
+                wait_until(self._try_start_action, "the cluster has recovered enough for another fault")
+                self._load_averages.append(os.getloadavg()[0])
+                time.sleep(self._settings.generator.expovariate(1 / MEAN_ACTION_INTERVAL_S))
+                if len(self._list_faults()) == self._settings.fault_count:
+                    # The last faults can still be refused.
+                    wait_until(lambda: self._list_faults()[-1].end_time < time.monotonic(), "the last fault ends")
+        self._raise_task_errors()
+
+    def _start_periodic_task(self, function: Callable[[], object], min_interval_s: float, idle_ratio: float) -> None:
+        """After each call, the task is idle for `idle_ratio` times its duration, which bounds the load that it adds."""
+
+        def call_repeatedly() -> None:
+            duration_s = 0.0
+            while not self._stopped.wait(max(min_interval_s, idle_ratio * duration_s)):
+                start_time = time.monotonic()
+                function()
+                duration_s = time.monotonic() - start_time
+
+        self._futures.append(self._executor.submit(call_repeatedly))
+
+    def _raise_task_errors(self) -> None:
+        for future in filter(Future.done, self._futures):
+            future.result()
+
+    def _try_start_action(self) -> bool:
+        self._raise_task_errors()
+        seen = self._monitor.get_observation()
+        action = self._scheduler.draw_action(seen.impact, seen.leader_nodes, seen.declared_names) if seen else None
+        if action:
+            execution = Execution(action, time.monotonic())
+            self._monitor.executions.append(execution)
+            self._settings.report_progress(f"  {self._format_execution(execution)}")
+            self._futures.append(self._executor.submit(self._execute_action, execution))
+        return action is not None
+
+    def _execute_action(self, execution: Execution) -> None:
+        execution.refusal = perform_action(self._cluster, execution.action)
+        execution.end_time = time.monotonic()
+        if execution.action.kind is FaultKind.SNAPSHOT_DISK:
+            self._scheduler.snapshot_targets.append(execution.action.target)
+
+    def _list_faults(self) -> list[Execution]:
+        return [item for item in self._monitor.executions if item.action.is_fault and not item.refusal]
+
+    def _list_unexpected_losses(self, losses: Sequence[GapInfo]) -> list[str]:
+        return [f"unexpected loss: {gap}" for gap in losses if not any(self._iterate_causes(gap))]
+
+    def _iterate_causes(self, gap: GapInfo) -> Iterator[Execution]:
+        """Yield the faults that excuse `gap`: a halted front-end loses its ring and produces nothing."""
+        spec, to_time = self._cluster.spec, self._experiment.clock.to_monotonic_time
+        for fault in self._list_faults():
+            if (
+                gap.reason is GapReason.FRONTEND_DOWN
+                and fault.action.kind in HALTING_KINDS
+                and fault.action.target == f"module/{spec.slots_by_id[gap.slot].module}"
+                and to_time(gap.end_tick) > fault.start_time - spec.ring_depth_s
+                and to_time(gap.start_tick) < fault.end_time + MAX_FRONTEND_BOOT_S
+            ):
+                yield fault
+
+    def _format_execution(self, execution: Execution) -> str:
+        """The time is that of the wall clock, as in the daemons' logs."""
+        start_time = datetime.now(UTC) - timedelta(seconds=time.monotonic() - execution.start_time)
+        refusal = f" (not confirmed: {execution.refusal})" if execution.refusal else ""
+        return f"{start_time.time().isoformat('milliseconds')} {execution.action}{refusal}"
+
+    def _describe_schedule(self) -> Figures:
+        executions, faults = self._monitor.executions, self._list_faults()
+        active_counts = [sum(item.start_time <= new.start_time < item.end_time for item in faults) for new in faults]
+        return {
+            "fault_count": len(faults),
+            "overlapping_fault_count": sum(count > 1 for count in active_counts),
+            "max_concurrent_fault_count": max(active_counts),
+            "action_counts": dict(Counter(str(item.action.kind) for item in executions if not item.refusal)),
+            "actions": list(map(self._format_execution, executions)),
+            "schedule_duration_s": time.monotonic() - self._start_time,
+            "load_average": max(self._load_averages),
+        }
+
+
+def run_chaos_trial(settings: TrialSettings) -> Figures:
+    """After a failure, the output of all processes is kept in a file in `settings.parent_directory`."""
+    run_duration_s = RUN_DURATION_PER_FAULT_S * settings.fault_count
+    with start_experiment(settings.config, settings.parent_directory, run_duration_s=run_duration_s) as experiment:
+        try:
+            figures = ChaosTrial(experiment, settings).run()
+        except (SimulationError, AuditError, ApiError) as error:
+            log_path = save_logs(experiment.cluster, MAX_LOG_LINE_COUNT)
+            raise SimulationError(f"the chaos trial failed: {error}. The logs are in {log_path}") from error
+        if figures["violations"] or not figures["audit_ok"] or int(figures["lost_ticks"]):
+            figures["log_path"] = str(save_logs(experiment.cluster, MAX_LOG_LINE_COUNT))
+            settings.report_progress(f"  The trial failed. The logs are in {figures['log_path']}.")
+        return figures
