@@ -1,5 +1,6 @@
 """What every controller, active or standby, knows about the daemons. It is kept in memory only."""
 
+import logging
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -10,6 +11,8 @@ from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.model.timing import CAPTURE_KINDS, derive_timing
 from runctl.protocol.membership import Heartbeat, HighWaterMarks, NodeExit, Register, StorageReport
 from runctl.transport.connection import Connection
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -129,6 +132,7 @@ class Membership:
         for kind, detector in self._detectors.items():
             for name in detector.expire_nodes(self.clock.time, self.timing.get_failure_timeout(kind)):
                 if (member := self.members.get(name)) and member.is_alive:
+                    logger.warning("%s went silent", name)
                     self._mark_failed(member)
 
     def notify_change(self, member: Member) -> None:
