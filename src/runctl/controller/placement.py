@@ -1,7 +1,7 @@
 """Which readout process gets which slot: pure functions of a snapshot."""
 
 import heapq
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
@@ -81,7 +81,22 @@ def _place_in_order(demands: Sequence[Demand], candidates: Sequence[Candidate]) 
                 heapq.heappush(heap, rank_candidate(index))
         for rank in unsuitable:
             heapq.heappush(heap, rank)
-    return placement
+    return _gather_neighbours(placement, demands)
+
+
+def _gather_neighbours(placement: dict[SlotId, str], demands: Sequence[Demand]) -> dict[SlotId, str]:
+    """Exchange equivalent slots so that a process gets consecutive ones, which usually share one front-end request."""
+    equivalent_slots: defaultdict[object, list[SlotId]] = defaultdict(list)
+    for item in demands:
+        if item.slot in placement:
+            equivalent_slots[item.dump_bytes_per_s, round(item.weight), item.is_isolated, item.excluded_server].append(
+                item.slot
+            )
+    return {
+        slot: node
+        for slots in equivalent_slots.values()
+        for slot, node in zip(sorted(slots), sorted(placement[slot] for slot in slots), strict=True)
+    }
 
 
 def plan_rebalance(candidates: Sequence[Candidate]) -> dict[SlotId, str]:
