@@ -18,7 +18,17 @@ from runctl.model.chunks import Chunk, build_gap_chunk, is_chunk_intact
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Schedule
-from runctl.model.ticks import MIN_TICK, TICKS_PER_SECOND, Tick, TickRange, clip_ranges, floor_to_grid, to_seconds
+from runctl.model.ticks import (
+    MIN_TICK,
+    TICKS_PER_SECOND,
+    Tick,
+    TickRange,
+    ceil_to_grid,
+    clip_ranges,
+    floor_to_grid,
+    to_seconds,
+    to_ticks,
+)
 from runctl.protocol.leases import CaptureState, Lease, SlotProgress, StreamProgress
 from runctl.protocol.storage import Priority
 from runctl.readout.demand import StreamDemand, find_next_range
@@ -30,6 +40,8 @@ logger = logging.getLogger(__name__)
 MAX_QUEUED_BYTES = 64 * 2**20
 # A continuing loss is recorded in steps of this length, because a full disk has little room for gap records.
 LOSS_STEP_TICKS = TICKS_PER_SECOND
+# The length of one read, in flush intervals.
+CATCH_UP_SPEED = 8
 RATE_AVERAGING_S = 1.0
 # A new owner that finds one of these at the end of the log attributes the adjoining loss to it too.
 CONTINUING_REASONS = (GapReason.NO_CAPACITY, GapReason.STORAGE_FULL, GapReason.FRONTEND_DOWN)
@@ -60,6 +72,8 @@ class SlotCapture:
         self.log = SlotLog(lease, services.replicator, services.chain_store, self)
         self.frontend = frontend
         self.request_read: Callable[[], None] = lambda: None
+        # The streams whose latest read left requested data in the ring.
+        self.backlogged_streams: set[Stream] = set()
         self._services = services
         self._epoch = lease.record.epoch
         # Why each stream last fell behind. Ticks that leave the ring before it has caught up are lost for that reason.
@@ -77,9 +91,15 @@ class SlotCapture:
         }
 
     def plan_reads(self) -> Iterator[tuple[Stream, TickRange]]:
+        """A backlog is read in steps, each after the previous one is saved, so storage's queues stay short."""
+        services = self._services
+        flush_ticks = ceil_to_grid(to_ticks(services.replicator.get_timing().flush_interval_s), services.grid_ticks)
         for stream, writer in self.log.writers.items():
             if writer.queued_bytes < MAX_QUEUED_BYTES and (next_range := self._find_next_read(stream, writer)):
-                yield stream, next_range
+                start_tick, end_tick = next_range
+                # The first step of a window is short, because the oldest data of all slots is the most urgent.
+                step_ticks = flush_ticks * (CATCH_UP_SPEED if start_tick == writer.end_tick else 1)
+                yield stream, (start_tick, Tick(min(end_tick, max(start_tick, self.get_oldest_tick()) + step_ticks)))
 
     def append_ring_data(self, stream: Stream, start_tick: Tick, oldest_tick: Tick, chunks: list[Chunk] | None) -> bool:
         """Append the result of a read from `start_tick`, and return whether all of it was appended."""
@@ -136,7 +156,8 @@ class SlotCapture:
         size = sum([len(chunk.data) for chunk in chunks])
         self._statistics[stream].durable_bytes += size
         self._sample_lag(stream, start_tick)
-        if self.log.writers[stream].queued_bytes + size >= MAX_QUEUED_BYTES:
+        writer = self.log.writers[stream]
+        if writer.queued_bytes + size >= MAX_QUEUED_BYTES or (stream in self.backlogged_streams and not writer.queue):
             self.request_read()
         for range_start, range_end in self._demands[stream].requested:
             if start_tick <= range_start < end_tick or start_tick < range_end <= end_tick:

@@ -45,8 +45,11 @@ class FrontendPoller:
         if data:
             for (capture, stream, (start_tick, end_tick)), chunks in zip(planned, data.results, strict=True):
                 is_appended = capture.append_ring_data(stream, start_tick, data.oldest_tick, chunks)
-                if is_appended and chunks and chunks[-1].end_tick < data.newest_tick:
+                capture.backlogged_streams.discard(stream)
+                if is_appended and chunks and chunks[-1].end_tick < min(end_tick, data.newest_tick):
                     self.read_requested.notify()
+                elif end_tick < data.newest_tick:
+                    capture.backlogged_streams.add(stream)
                 elif end_tick > data.newest_tick:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.
                     delay_s = min(delay_s, max(0.0, to_seconds(end_tick - data.present_tick)) + MIN_DELAY_S)
