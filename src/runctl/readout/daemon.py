@@ -14,6 +14,7 @@ from runctl.model.schedule import Schedule, Window
 from runctl.model.ticks import to_ticks
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
+from runctl.node.memory import retain_freed_memory
 from runctl.node.signals import Signal
 from runctl.protocol.leases import Assignment, CaptureState, Lease, RebalanceReplicas, ReportProgress, StorageMap
 from runctl.protocol.membership import ScheduleUpdate, SetAlertWindows
@@ -208,4 +209,5 @@ class Readout:
 
 
 async def run_daemon(context: NodeContext) -> None:
+    retain_freed_memory()
     await Readout(context).run()
