@@ -93,13 +93,15 @@ class SlotCapture:
     def plan_reads(self) -> Iterator[tuple[Stream, TickRange]]:
         """A backlog is read in steps, each after the previous one is saved, so storage's queues stay short."""
         services = self._services
+        oldest_tick = self.get_oldest_tick()
         flush_ticks = ceil_to_grid(to_ticks(services.replicator.get_timing().flush_interval_s), services.grid_ticks)
         for stream, writer in self.log.writers.items():
             if writer.queued_bytes < MAX_QUEUED_BYTES and (next_range := self._find_next_read(stream, writer)):
                 start_tick, end_tick = next_range
                 # The first step of a window is short, because the oldest data of all slots is the most urgent.
-                step_ticks = flush_ticks * (CATCH_UP_SPEED if start_tick == writer.end_tick else 1)
-                yield stream, (start_tick, Tick(min(end_tick, max(start_tick, self.get_oldest_tick()) + step_ticks)))
+                is_first_step = start_tick > max(writer.end_tick, oldest_tick + flush_ticks)
+                step_ticks = flush_ticks * (1 if is_first_step else CATCH_UP_SPEED)
+                yield stream, (start_tick, Tick(min(end_tick, max(start_tick, oldest_tick) + step_ticks)))
 
     def append_ring_data(self, stream: Stream, start_tick: Tick, oldest_tick: Tick, chunks: list[Chunk] | None) -> bool:
         """Append the result of a read from `start_tick`, and return whether all of it was appended."""
