@@ -1,0 +1,43 @@
+from runctl.controller.detector import ObserverClock, Probation, SilenceDetector
+from runctl.controller.election import Election, PeerReport
+from runctl.protocol.membership import ControllerHeartbeat
+
+TIMEOUT_S = 0.35
+
+
+def test_observer_stall_is_not_counted_as_silence():
+    clock, detector = ObserverClock(), SilenceDetector()
+    clock.advance(100.0, 0.02)
+    detector.record_heartbeat("node", clock.time)
+    clock.advance(115.0, 0.02)
+    assert detector.expire_nodes(clock.time, TIMEOUT_S) == []
+    for step in range(40):
+        clock.advance(115.0 + step * 0.01, 0.02)
+    assert detector.expire_nodes(clock.time, TIMEOUT_S) == ["node"]
+
+
+def test_probation_grows_with_repeats_and_is_forgotten():
+    probation = Probation()
+    for now, expected_duration_s in ((0, 3), (5, 9), (10, 27), (1000, 3)):
+        probation.record_failure(now)
+        probation.record_return(now)
+        assert probation.is_active(now + expected_duration_s - 0.1)
+        assert not probation.is_active(now + expected_duration_s)
+
+
+def decide_after_timeout(**peer_fields):
+    election = Election()
+    election.decide_campaign(5.0, 1, [], 100, TIMEOUT_S)
+    peer = PeerReport(ControllerHeartbeat("peer", 1, 1, **{"alive_count": 100, **peer_fields}), 5.4)
+    return election.decide_campaign(5.4, 1, [peer], 100, TIMEOUT_S)
+
+
+def test_standby_campaigns_only_if_no_controller_hears_an_active_one():
+    assert decide_after_timeout()
+    assert not decide_after_timeout(active_term=1)
+    assert not decide_after_timeout(heard_term=1)
+
+
+def test_controller_that_hears_more_daemons_is_preferred():
+    assert decide_after_timeout(active_term=1, alive_count=10)
+    assert not decide_after_timeout(alive_count=400)

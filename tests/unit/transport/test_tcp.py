@@ -1,0 +1,76 @@
+import asyncio
+
+import pytest
+
+from runctl.model.identifiers import Address
+from runctl.protocol.base import Done
+from runctl.protocol.queries import GetHealth, GetSlots
+from runctl.protocol.storage import Presence, SegmentData
+from runctl.transport import handshake
+from runctl.transport.connection import Router
+from runctl.transport.datagrams import decode_datagram, encode_datagram
+from runctl.transport.errors import AuthenticationError, FrameError, RefusedError, UnreachableError
+from runctl.transport.peers import PeerPool
+from runctl.transport.tcp import TcpNetwork
+from tests.support.storage_node import build_chunk, run_in_loop
+
+KEY, OTHER_KEY = b"a" * 32, b"b" * 32
+
+
+async def start_server(handler, keys=(KEY,), port=0):
+    router = Router()
+    router.add(GetHealth, lambda *_: handler())
+    return await TcpNetwork(keys).listen(Address("127.0.0.1", port), router)
+
+
+@pytest.mark.parametrize("size", [0, 100, 3_000_000])
+@run_in_loop
+async def test_chunks_arrive_unchanged(size):
+    reply = SegmentData(Presence.PRESENT, [build_chunk(0, 2, size), build_chunk(2, 3, size)])
+    listener = await start_server(lambda: reply)
+    peers = PeerPool(TcpNetwork([KEY]))
+    assert await asyncio.gather(*(peers.call(listener.address, GetHealth(), 20) for _ in range(3))) == [reply] * 3
+
+
+@run_in_loop
+async def test_other_clusters_key_is_refused_and_a_rotating_key_is_accepted():
+    strict, rotating = await start_server(Done), await start_server(Done, [KEY, OTHER_KEY])
+    peers = PeerPool(TcpNetwork([OTHER_KEY]))
+    with pytest.raises(AuthenticationError, match="another cluster"):
+        await peers.call(strict.address, GetHealth(), 5)
+    assert await peers.call(rotating.address, GetHealth(), 5) == Done()
+
+
+@run_in_loop
+async def test_failed_and_unknown_requests_are_refused():
+    listener = await start_server(lambda: 1 / 0)
+    connection = await TcpNetwork([KEY]).connect(listener.address)
+    with pytest.raises(RefusedError, match="ZeroDivisionError"):
+        await connection.call(GetHealth(), 5)
+    with pytest.raises(RefusedError, match="does not handle GetSlots"):
+        await connection.call(GetSlots(), 5)
+
+
+@run_in_loop
+async def test_pool_redials_a_restarted_server():
+    listener, peers = await start_server(Done), PeerPool(TcpNetwork([KEY]))
+    await peers.call(listener.address, GetHealth(), 5)
+    listener.close()
+    with pytest.raises(UnreachableError):
+        await peers.call(listener.address, GetHealth(), 5)
+    await start_server(Done, port=listener.address.port)
+    assert await peers.call(listener.address, GetHealth(), 5) == Done()
+
+
+def test_highest_common_version_is_negotiated():
+    assert handshake.negotiate_version(handshake.HELLO.pack(handshake.MAGIC, 1, 9, b"", b"")) == 1
+    with pytest.raises(FrameError, match="versions 8 to 9"):
+        handshake.negotiate_version(handshake.HELLO.pack(handshake.MAGIC, 8, 9, b"", b""))
+
+
+def test_datagram_needs_the_key_and_every_byte():
+    datagram = encode_datagram(KEY, GetHealth())
+    assert decode_datagram([OTHER_KEY, KEY], datagram) == GetHealth()
+    assert decode_datagram([OTHER_KEY], datagram) is None
+    for index, byte in enumerate(datagram):
+        assert decode_datagram([KEY], datagram[:index] + bytes([byte ^ 1]) + datagram[index + 1 :]) is None
