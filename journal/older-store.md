@@ -28,8 +28,12 @@ includes faults that exceed the design, a 3 s ring, and controllers that lose th
 | Seal everything | In 1 of 300 seeds with tolerated faults, a tail counted as saved with one copy. The last segment now stays open, so the takeover replicates it. |
 | Controllers remember only the runs that they saw | A controller that had been down lost run records in 2 of 300 seeds. Each now reads the registry, and one that has missed transitions campaigns later. |
 
-With tolerated faults, 300 of 300 seeds pass. With any faults some still fail. Those that were looked at differ from the
-lost history where storage cannot tell a listed segment from an abandoned one, for example in a fragment's epoch.
+Leaving the last segment open had its own bug: the segment can start after its first stored tick, and the takeover
+crashed on the earlier part of the tail. It now clips the tail.
+
+With tolerated faults, 300 of 300 seeds pass. With any faults, no seed of 300 lost a saved fragment, but 7 differ from
+the lost history, because storage cannot tell a listed segment from an abandoned one: in 2 a fragment has another
+owner's epoch, and in 5 a gap record is shorter or gone. In the 4 of those that were examined, data had replaced it.
 
 ## Backups
 

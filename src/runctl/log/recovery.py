@@ -10,11 +10,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
 from runctl.log.replication import Replicator
-from runctl.model.chunks import Chunk, is_chunk_intact
+from runctl.model.chunks import Chunk, clip_chunk, is_chunk_intact
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Epoch
 from runctl.model.segments import Replica, Segment
-from runctl.model.ticks import Tick
+from runctl.model.ticks import MAX_TICK, Tick
 from runctl.protocol.storage import FenceEntry, Presence, ReadSegment
 from runctl.transport.errors import TransportError, UnreachableError
 
@@ -74,7 +74,9 @@ async def _query_replica(replicator: Replicator, segment: Segment, replica: Repl
 
 async def _fence_replica(replicator: Replicator, segment: Segment, replica: Replica, epoch: Epoch) -> SegmentEnd:
     boot_id, result = await replicator.fence_segment(replica.node, FenceEntry(segment.id, epoch))
-    answer = SegmentEnd(max(result.replicated_tick, segment.start_tick), list(result.tail), result.gaps)
+    # In a chain that was rebuilt from storage, a segment can start after the first tick that its writer stored.
+    tail = [part for chunk in result.tail if (part := clip_chunk(chunk, segment.start_tick, MAX_TICK))]
+    answer = SegmentEnd(max(result.replicated_tick, segment.start_tick), tail, result.gaps)
     while answer.end_tick < result.end_tick:
         data = await replicator.call_node(replica.node, ReadSegment(segment.id, answer.end_tick, result.end_tick))
         if data.presence is Presence.ABSENT:
@@ -82,6 +84,6 @@ async def _fence_replica(replicator: Replicator, segment: Segment, replica: Repl
         if data.presence is Presence.UNKNOWN:
             break
         answer.tail.extend(data.chunks)
-    if not all(map(is_chunk_intact, answer.tail)):
+    if not all(map(is_chunk_intact, [*result.tail, *answer.tail[len(tail) :]])):
         raise UnreachableError(f"the tail of segment {segment.id} was damaged on its way from {replica.node}")
     return replace(answer, is_authoritative=boot_id == replica.boot_id and answer.end_tick >= result.end_tick)

@@ -1,11 +1,16 @@
+import asyncio
+from types import SimpleNamespace
+
 from hypothesis import given
 from hypothesis import strategies as st
 
 from runctl.log.rebuild import rebuild_log
+from runctl.log.recovery import recover_segment
+from runctl.model.chunks import build_gap_chunk
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
-from runctl.model.segments import Replica, SegmentId
-from runctl.protocol.storage import SegmentInventory
+from runctl.model.segments import Replica, Segment, SegmentId
+from runctl.protocol.storage import FenceResult, SegmentInventory
 
 
 def build_copy(node, epoch, start_tick, end_tick, gaps=(), ranges=None):
@@ -47,6 +52,16 @@ def test_damaged_data_is_not_hidden_under_a_newer_gap():
     overrun = Gap(0, 10, GapReason.RING_OVERRUN)
     log = rebuild_log([build_copy("a", 1, 0, 6, ranges=[(0, 2)]), build_copy("b", 2, 0, 10, [overrun])], 0)
     assert (describe_segments(log), log.gaps) == ([(1, 0, 6, "a"), (2, 6, 10, "b")], [Gap(6, 10, overrun.reason)])
+
+
+def test_takeover_ignores_the_tail_before_the_start_of_a_rebuilt_segment():
+    async def fence_segment(node, entry):
+        tail = [build_gap_chunk(Gap(0, 10, GapReason.RING_OVERRUN))]
+        return 1, FenceResult(epoch=entry.epoch, end_tick=10, replicated_tick=0, tail=tail)
+
+    segment = Segment(SegmentId(0, Stream.RAW, 1, 0), (Replica("a", 0),), start_tick=6)
+    end = asyncio.run(recover_segment(SimpleNamespace(fence_segment=fence_segment), segment, 2))
+    assert (end.replicated_tick, end.tail) == (6, [build_gap_chunk(Gap(6, 10, GapReason.RING_OVERRUN))])
 
 
 @given(st.lists(st.tuples(st.integers(0, 30), st.integers(0, 10), st.booleans()), max_size=8), st.integers(0, 30))
