@@ -17,6 +17,7 @@ from runctl.archive.source import DataSource
 from runctl.archive.transfers import Transfer
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
+from runctl.node.memory import retain_freed_memory
 from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, PollArchiver, WriteTask
 from runctl.transport.connection import Connection, Router
 from runctl.transport.peers import PeerPool
@@ -103,6 +104,7 @@ async def run_daemon(context: NodeContext) -> None:
     # Threads inherit both priorities, so this precedes the first use of the executor.
     os.nice(_NICE_INCREMENT)
     psutil.Process().ionice(psutil.IOPRIO_CLASS_BE, _IO_PRIORITY_LEVEL)
+    retain_freed_memory()
     repository = FileRepository(context.directory)
     repository.load_copies()
     scrubber = Scrubber(repository)

@@ -1,7 +1,6 @@
 """Answers reads of an archiver's published files."""
 
 import asyncio
-import contextlib
 import os
 
 from runctl.archive.hdf5_reader import Hdf5Reader, UnsupportedFormatError
@@ -10,11 +9,14 @@ from runctl.archive.scrub import Scrubber
 from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import Block, compute_blocks_checksum, find_corrupt_fragment
 from runctl.model.chunks import Blob
+from runctl.model.identifiers import SlotId
 from runctl.protocol.archive import ArchivedBlocks, FileBytes, ReadArchivedBlocks, ReadArchiveFile, ScrubArchiveFile
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
 _MAX_READ_BYTES = 16 * 2**20
+_MAX_IDLE_READERS = 32
+_READER_IDLE_TIMEOUT_S = 1.0
 
 
 class FileServer(Router):
@@ -22,6 +24,8 @@ class FileServer(Router):
         super().__init__()
         self._repository = repository
         self._scrubber = scrubber
+        # By file name and slot. Opening a log costs several times as much as reading one block from it.
+        self._idle_readers: dict[tuple[str, SlotId], tuple[Hdf5Reader, asyncio.TimerHandle]] = {}
         self.add(ReadArchiveFile, self._read_bytes)
         self.add(ReadArchivedBlocks, self._read_blocks)
         self.add(ScrubArchiveFile, self._start_scrub)
@@ -48,11 +52,14 @@ class FileServer(Router):
             raise RefusedError(f"cannot read {request.name}: {error}") from error
 
     async def _read_blocks(self, _: Connection, request: ReadArchivedBlocks) -> ArchivedBlocks:
-        path = self._repository.get_path(self._get_file(request.name).name)
+        file = self._get_file(request.name)
+        key = (file.name, request.range.slot)
+        reader = self._take_idle_reader(key)
 
         def read_block() -> tuple[Block, bool]:
-            with contextlib.closing(Hdf5Reader(path)) as reader:
-                block = reader.read_block(request.range, min(request.max_bytes, _MAX_READ_BYTES))
+            nonlocal reader
+            reader = reader or Hdf5Reader(self._repository.get_path(file.name))
+            block = reader.read_block(request.range, min(request.max_bytes, _MAX_READ_BYTES))
             return block, find_corrupt_fragment(block) is None
 
         try:
@@ -63,7 +70,28 @@ class FileServer(Router):
             # h5py reports damaged metadata with many exception types.
             self._scrubber.start_check(request.name)
             raise RefusedError(f"cannot read {request.name}: {error}") from error
+        finally:
+            if reader:
+                self._keep_idle_reader(key, reader)
         # If the file is intact, the front-end sent the wrong CRC-32C. That is for `verify` to report.
         if not has_valid_checksums and not await self._scrubber.start_check(request.name):
             raise RefusedError(f"this copy of {request.name} is damaged")
         return ArchivedBlocks([block], compute_blocks_checksum([block]))
+
+    def _keep_idle_reader(self, key: tuple[str, SlotId], reader: Hdf5Reader) -> None:
+        self._close_idle_reader(key)
+        if len(self._idle_readers) >= _MAX_IDLE_READERS:
+            self._close_idle_reader(next(iter(self._idle_readers)))
+        timer = asyncio.get_running_loop().call_later(_READER_IDLE_TIMEOUT_S, self._close_idle_reader, key)
+        self._idle_readers[key] = (reader, timer)
+
+    def _take_idle_reader(self, key: tuple[str, SlotId]) -> Hdf5Reader | None:
+        if key not in self._idle_readers:
+            return None
+        reader, timer = self._idle_readers.pop(key)
+        timer.cancel()
+        return reader
+
+    def _close_idle_reader(self, key: tuple[str, SlotId]) -> None:
+        if reader := self._take_idle_reader(key):
+            reader.close()

@@ -10,7 +10,7 @@ from runctl.archive.tables import convert_chunks
 from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, UnreadableRangeError
 from runctl.model.blocks import Block, LogId, LogRange, compute_blocks_checksum
 from runctl.model.ticks import Tick
-from runctl.protocol.archive import LocateArchivedTick, ReadArchivedBlocks
+from runctl.protocol.archive import FileLocation, LocateArchivedTick, ReadArchivedBlocks
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
 from runctl.transport.errors import TransportError
@@ -56,6 +56,7 @@ class SavedLog:
     def __init__(self, source: DataSource, layouts: LogLayoutList, layout: LogLayout) -> None:
         self._source = source
         self._layouts = layouts
+        self._last_location: FileLocation | None = None
         self.layout = layout
 
     def has_available_replica(self, tick: Tick) -> bool:
@@ -92,15 +93,26 @@ class SavedLog:
                 raise storage_error from None
         return convert_chunks(slot, stream, chunks)
 
-    async def _read_archive(self, log_range: LogRange) -> list[Block]:
-        slot, stream, start_tick, _ = log_range
+    async def _locate_file(self, log_range: LogRange) -> FileLocation:
+        slot, stream, start_tick, end_tick = log_range
+        location, self._last_location = self._last_location, None
+        if (
+            location
+            and (extent := location.file.find_extent(slot))
+            and extent.start_tick <= start_tick < extent.end_tick
+        ):
+            return location
         located = await self._source.controller.call(LocateArchivedTick(slot, stream, start_tick), QUERY_TIMEOUT_S)
         if located.location is None:
-            end_tick = min(located.next_stored_tick, self.layout.trimmed_tick, log_range.end_tick)
+            end_tick = min(located.next_stored_tick, self.layout.trimmed_tick, end_tick)
             raise ReleasedRangeError(log_range._replace(end_tick=end_tick))
-        name = located.location.file.name
+        return located.location
+
+    async def _read_archive(self, log_range: LogRange) -> list[Block]:
+        location = await self._locate_file(log_range)
+        name = location.file.name
         failures = []
-        for copy in sorted(located.location.copies, key=lambda copy: not copy.is_reachable):
+        for copy in sorted(location.copies, key=lambda copy: not copy.is_reachable):
             try:
                 connection = await self._source.peers.connect(copy.address, CONNECT_TIMEOUT_S)
                 reply = await connection.call(ReadArchivedBlocks(name, log_range, READ_BYTES), READ_TIMEOUT_S)
@@ -108,6 +120,7 @@ class SavedLog:
                 failures.append(f"{copy.server}: {error}")
                 continue
             if compute_blocks_checksum(reply.blocks) == reply.checksum:
+                self._last_location = None if failures else location
                 return reply.blocks
             failures.append(f"{copy.server}: the reply is corrupt")
         causes = "; ".join(failures) or "no archiver has reported an intact copy"

@@ -82,7 +82,7 @@ class Transfer:
             if not digests:
                 raise self.read_error or UnreadableRangeError(f"the controller knows none of the logs of {task.name}")
             ranges = [ticks for digest in digests for ticks in digest.list_requested_ranges()]
-            ranges = ranges or [(digest.range.start_tick, digest.range.end_tick) for digest in digests]
+            ranges = ranges or [(digests[0].range.end_tick, digests[0].range.end_tick)]
             start_tick, stop_tick = min(start for start, _ in ranges), max(end for _, end in ranges)
             writer.set_attributes(
                 {

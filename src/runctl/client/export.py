@@ -10,11 +10,12 @@ import os
 import secrets
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
 from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.schemas.data import DataSelection, ExportReport, PlannedLog, ReadPlan
+from runctl.archive.disk import sync_and_evict
 from runctl.archive.hdf5_writer import WRITING_SUFFIX, Hdf5Writer
 from runctl.model.blocks import Block, LogRange, build_gap_block, mark_requested
 from runctl.model.gaps import Gap
@@ -22,6 +23,8 @@ from runctl.model.health import format_slots
 from runctl.node.files import sync_directory
 
 _THREAD_COUNT = 4
+# Writeback overlaps the transfer, instead of stalling the disk at the end of each file.
+_SYNC_INTERVAL_S = 0.1
 _TAKEOVER_WAIT_S = 10.0
 _MAX_SLOT_LABEL_LENGTH = 24
 
@@ -87,14 +90,17 @@ class Export:
             )
             try:
                 futures = [executor.submit(self._write_log, writer, log) for log in plan.logs if log.module == module]
-                for future in as_completed(futures):
-                    future.result()
+                unfinished = set(futures)
+                while unfinished:
+                    finished, unfinished = wait(unfinished, _SYNC_INTERVAL_S, FIRST_EXCEPTION)
+                    for future in finished:
+                        future.result()
+                    sync_and_evict(path)
             except BaseException:
                 self._is_cancelled = True
                 executor.shutdown(cancel_futures=True)
                 raise
-        with path.open("rb") as file:
-            os.fsync(file.fileno())
+        sync_and_evict(path)
 
     def _write_log(self, writer: Hdf5Writer, log: PlannedLog) -> None:
         plan = self._plan
