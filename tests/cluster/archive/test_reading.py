@@ -18,7 +18,7 @@ from tests.support.waiting import wait_until
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    return start_module_cluster("small", {"dump.duration_s": 6, "dump.pretrigger_s": 1})
+    return start_module_cluster("small", {"dump.pretrigger_s": 1})
 
 
 @pytest.fixture(scope="module")
@@ -85,6 +85,7 @@ def test_bad_selection_is_refused_and_writes_nothing(cluster, paused_run, tmp_pa
 def test_export_of_a_dump_in_progress_says_that_ticks_are_pending(cluster, tmp_path):
     dump = cluster.client.send_alert(is_drill=True)
     result = run_cli(cluster, "export", "--dump", dump.number, "--output", tmp_path)
+    cluster.client.cancel_drill(dump.number)
     assert "still pending" in result.stderr
     assert all(path.endswith("_pending.hdf5") for path in result.stdout.split())
     logs = read_records(result.stdout.split())

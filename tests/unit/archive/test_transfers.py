@@ -104,10 +104,11 @@ async def test_damage_is_not_copied(tmp_path):
 
 @run_in_loop
 async def test_damaged_payload_is_not_served(tmp_path):
-    repository, server = await serve_published_file(tmp_path)
+    _, server = await serve_published_file(tmp_path / "intact")
     request = ReadArchivedBlocks(NAME, LogRange(0, Stream.RAW, 0, 100), 2**20)
     assert (await server.dispatch_message(None, request)).blocks == [build_block(0, 100)]
+    repository, server = await serve_published_file(tmp_path / "damaged")
     corrupt_payload(repository.get_path(NAME))
-    with pytest.raises(RefusedError, match="damaged"):
+    with pytest.raises(RefusedError, match="is damaged"):
         await server.dispatch_message(None, request)
     assert repository.copies[NAME].state is CopyState.DAMAGED
