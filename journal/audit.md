@@ -33,6 +33,9 @@ An admitted append now raises the slot's epoch.
 Claims are read first (saved ticks, runs, chains), then storage, then the trimmed ticks and the catalogue, then the
 archive, then the ledgers. Data only moves forward through that order, so the audit needs no pause.
 
+The audit of a full `lab` dump (10.5 GB of raw data, two replicas, and the archive copies made so far) took about 25 s
+with 24 workers, on a machine whose load average was 150.
+
 A digest could hold hashes for the merge to check, but replicas cut chunks differently, a seal can fall inside a hashed
 block, and all generation would run on one machine. So each machine compares its own bytes and keeps only extents. The
 merge checks that the traffic parameters that it used are those in the ledgers.

@@ -11,7 +11,7 @@ from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.faults import select_servers
-from runctl.sim.frontend.clock import open_clock
+from tests.support.progress import get_present_tick
 from tests.support.waiting import wait_until
 
 SLOT_COUNT = 600
@@ -80,7 +80,7 @@ def test_rack_loses_power_in_a_dump_and_returns(lab):
     alert = lab.client.send_alert()
     wait_for_raw_tick(lab, alert.accepted_tick + to_ticks(20))
     fault_time = lab.inject_fault("power-loss", rack)
-    wait_for_raw_tick(lab, open_clock(lab.frontends_directory).get_present_tick())
+    wait_for_raw_tick(lab, get_present_tick(lab))
     assert time.monotonic() - fault_time < 10
     wait_for_raw_tick(lab, alert.accepted_tick + to_ticks(50))
     lab.restore(rack)

@@ -16,7 +16,7 @@ Table = NDArray[np.void]
 _TICK_COLUMNS = [("start_tick", "<u8"), ("end_tick", "<u8")]
 FRAGMENT_DTYPE = np.dtype([*_TICK_COLUMNS, ("epoch", "<u8"), ("offset", "<u8"), ("size", "<u4"), ("crc32c", "<u4")])
 GAP_DTYPE = np.dtype([*_TICK_COLUMNS, ("reason", "S16")])
-_CHUNK_INDEX_DTYPE = np.dtype([("end_tick", "<u8"), ("size", "<u4"), ("crc32c", "<u4")])
+CHUNK_INDEX_DTYPE = np.dtype([("end_tick", "<u8"), ("size", "<u4"), ("crc32c", "<u4")])
 
 
 def get_fragment_table(block: Block) -> Table:
@@ -42,7 +42,7 @@ def convert_chunks(slot: SlotId, stream: Stream, chunks: Sequence[Chunk]) -> lis
 
 def _merge_data_chunks(chunks: Sequence[Chunk]) -> tuple[Table, bytes]:
     parts = [(chunk.data.view, chunk.fragment_count * INDEX_ENTRY.size) for chunk in chunks]
-    index = np.frombuffer(b"".join([view[:index_size] for view, index_size in parts]), _CHUNK_INDEX_DTYPE)
+    index = np.frombuffer(b"".join([view[:index_size] for view, index_size in parts]), CHUNK_INDEX_DTYPE)
     table = np.zeros(len(index), FRAGMENT_DTYPE)
     for column in ("end_tick", "size", "crc32c"):
         table[column] = index[column]

@@ -8,7 +8,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 
-from runctl.archive.tables import Table
+from runctl.archive.tables import CHUNK_INDEX_DTYPE, Table
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.chunks import NO_EPOCH, Chunk, is_chunk_intact
 from runctl.model.gaps import GapReason
@@ -21,8 +21,6 @@ from runctl.sim.frontend.generator import CHUNK_BYTES, StreamGenerator
 from runctl.sim.frontend.settings import StreamTraffic
 from runctl.storage.log_format import Commit, EpochRecord, SegmentRecord
 from runctl.storage.offline import read_log_file
-
-INDEX_DTYPE = np.dtype([("end_tick", "<u8"), ("size", "<u4"), ("crc32c", "<u4")])
 
 
 @dataclass
@@ -123,7 +121,7 @@ class FileComparer:
             expected = generator.build_chunk(start_tick, end_tick, CHUNK_BYTES)
             if expected is None or expected.start_tick != start_tick:
                 return False
-            index = np.frombuffer(expected.data.view, INDEX_DTYPE, expected.fragment_count)
+            index = np.frombuffer(expected.data.view, CHUNK_INDEX_DTYPE, expected.fragment_count)
             expected_payload = bytes(expected.data.view[index.nbytes :])
             batch, rows = rows[: len(index)], rows[len(index) :]
             if not (
