@@ -17,19 +17,19 @@ POLL_INTERVAL_S = 0.5
 class StatusPollers:
     """Each client has its own thread and connection. They are spread over the API servers and over the interval."""
 
-    def __init__(self, settings: ClientSettings) -> None:
+    def __init__(self, settings: ClientSettings, client_count: int = CLIENT_COUNT) -> None:
         self.latencies_s: list[float] = []
         self.errors: list[ApiError] = []
         self._settings = settings
         self._stopped = threading.Event()
         self._threads = [
-            threading.Thread(target=self._poll_status, args=(index,), daemon=True) for index in range(CLIENT_COUNT)
+            threading.Thread(target=self._poll_status, args=(index,), daemon=True) for index in range(client_count)
         ]
 
     def __enter__(self) -> Self:
         for thread in self._threads:
             thread.start()
-            time.sleep(POLL_INTERVAL_S / CLIENT_COUNT)
+            time.sleep(POLL_INTERVAL_S / len(self._threads))
         return self
 
     def __exit__(self, exception_type: object, *_: object) -> None:

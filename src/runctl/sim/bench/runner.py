@@ -19,7 +19,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import derive_timing
 from runctl.sim.bench import noise, pollers
-from runctl.sim.bench.chaos.trial import run_chaos_trial
+from runctl.sim.bench.chaos.trial import STATUS_CLIENT_COUNT, run_chaos_trial
 from runctl.sim.bench.failover import (
     FAULT_WINDOW_FRACTION,
     FailurePlanner,
@@ -88,7 +88,7 @@ BENCHMARKS = {
         },
     ),
     "transitions": Benchmark(run_transitions_trial, dump_duration_s=2.0, conditions={"runs_per_trial": RUNS_PER_TRIAL}),
-    "chaos": Benchmark(run_chaos_trial, "small", 1, 3.0),
+    "chaos": Benchmark(run_chaos_trial, "small", 1, 3.0, {"status_client_count": STATUS_CLIENT_COUNT}),
     "throughput": Benchmark(run_throughput_trial, THROUGHPUT_PROFILE.name, 3, 1.0),
 }
 
@@ -115,6 +115,7 @@ def run_benchmark(
         "trial_count": trial_count,
         "overrides": overrides,
         **({"duration_s": duration_s} if name == "noise" else {}),
+        "status_client_count": pollers.CLIENT_COUNT,
         **benchmark.conditions,
         **_describe_cluster(validate_document(build_config(seed))[0]),
         **_describe_machine(parent_directory),
@@ -192,7 +193,6 @@ def _describe_cluster(spec: ClusterSpec) -> Figures:
         "ring_depth_s": spec.ring_depth_s,
         "dump_pretrigger_s": spec.dump.pretrigger_s,
         "dump_duration_s": spec.dump.duration_s,
-        "status_client_count": pollers.CLIENT_COUNT,
         "status_poll_interval_s": pollers.POLL_INTERVAL_S,
         "timing": msgspec.to_builtins(derive_timing(spec)),
     }

@@ -19,7 +19,7 @@ from runctl.sim.cluster import SimulatedCluster
 
 # An observation that starts sooner after the end of an action may not show its effect yet.
 DETECTION_DELAY_S = 0.7
-MAX_OBSERVATION_AGE_S = 2.5
+MAX_OBSERVATION_AGE_S = 1.5
 _USABLE_DISK_STATES = (DiskState.READY, DiskState.FILLING, DiskState.SLOW)
 
 
@@ -38,6 +38,7 @@ class Execution:
 @dataclass(frozen=True)
 class Observation:
     start_time: float
+    end_time: float
     impact: Impact
     leader_nodes: list[str]
     declared_names: list[str]
@@ -52,7 +53,7 @@ class RecoveryMonitor:
     def get_observation(self) -> Observation | None:
         """Return the latest observation plus the actions that it cannot reflect, or None if there is no recent one."""
         observation = self._observation
-        if observation is None or time.monotonic() - observation.start_time > MAX_OBSERVATION_AGE_S:
+        if observation is None or time.monotonic() - observation.end_time > MAX_OBSERVATION_AGE_S:
             return None
         min_end_time = observation.start_time - DETECTION_DELAY_S
         impacts = [item.action.impact for item in self.executions if item.end_time > min_end_time]
@@ -79,6 +80,7 @@ class RecoveryMonitor:
             )
             self._observation = Observation(
                 start_time,
+                time.monotonic(),
                 impact,
                 [f"{kind}-{server}" for kind, server in leaders.items() if server],
                 [item.name for item in processes if item.kind is NodeKind.DECLARED and item.name not in names],

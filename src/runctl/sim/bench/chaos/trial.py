@@ -1,6 +1,7 @@
 """One chaos trial: the schedule runs beside racing clients, and then every promise is checked."""
 
 import os
+import tempfile
 import threading
 import time
 from collections import Counter
@@ -33,6 +34,8 @@ from runctl.sim.promises import RESUME_BOUND_S, finish_captures, iterate_capture
 MEAN_ACTION_INTERVAL_S = 0.6
 # These are drawn twice as often as the other kinds.
 FREQUENT_KINDS = (FaultKind.KILL, FaultKind.PAUSE, FaultKind.POWER_LOSS, FaultKind.NETWORK_PARTITION)
+# The clients share the interpreter lock with the schedule, so many more would lower the rate of faults.
+STATUS_CLIENT_COUNT = 3
 RACING_CLIENT_COUNT = 4
 MEAN_COMMAND_INTERVAL_S = 0.25
 # A run is in progress most of the time, and an alert comes about every 20 s.
@@ -68,7 +71,8 @@ class ChaosTrial:
         self._executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
         self._futures: list[Future[None]] = []
         self._stopped = threading.Event()
-        self._load_averages: list[float] = []
+        self._max_load_average = 0.0
+        self._max_sync_latency_s = 0.0
         self._start_time = time.monotonic()
 
     def run(self) -> Figures:
@@ -80,7 +84,7 @@ class ChaosTrial:
             mean_interval_s=MEAN_COMMAND_INTERVAL_S,
             weights=COMMAND_WEIGHTS,
         )
-        with clients, StatusPollers(cluster.client.settings) as pollers:
+        with clients, StatusPollers(cluster.client.settings, STATUS_CLIENT_COUNT) as pollers:
             wait_until(cluster.client.list_runs, "a racing client has started a run")
             self._run_schedule()
         schedule_figures = self._describe_schedule()
@@ -121,9 +125,9 @@ class ChaosTrial:
             self._start_periodic_task(self._monitor.observe_cluster, min_interval_s=0.2, idle_ratio=0)
             self._start_periodic_task(self._monitor.check_repairs, min_interval_s=1.0, idle_ratio=3)
             self._start_periodic_task(self._sampler.sample_processes, min_interval_s=1.0, idle_ratio=10)
+            self._start_periodic_task(self._probe_machine, min_interval_s=0.25, idle_ratio=0)
             while len(self._list_faults()) < self._settings.fault_count:
                 wait_until(self._try_start_action, "the cluster has recovered enough for another fault")
-                self._load_averages.append(os.getloadavg()[0])
                 time.sleep(self._settings.generator.expovariate(1 / MEAN_ACTION_INTERVAL_S))
                 if len(self._list_faults()) == self._settings.fault_count:
                     # The last faults can still be refused.
@@ -141,6 +145,15 @@ class ChaosTrial:
                 duration_s = time.monotonic() - start_time
 
         self._futures.append(self._executor.submit(call_repeatedly))
+
+    def _probe_machine(self) -> None:
+        """All servers share the machine's cores and disk, so a stall of those is a fault beyond the schedule."""
+        with tempfile.TemporaryFile(buffering=0, dir=self._cluster.directory) as file:
+            start_time = time.monotonic()
+            file.write(b"probe")
+            os.fdatasync(file)
+            self._max_sync_latency_s = max(self._max_sync_latency_s, time.monotonic() - start_time)
+        self._max_load_average = max(self._max_load_average, os.getloadavg()[0])
 
     def _raise_task_errors(self) -> None:
         for future in filter(Future.done, self._futures):
@@ -198,7 +211,8 @@ class ChaosTrial:
             "action_counts": dict(Counter(str(item.action.kind) for item in executions if not item.refusal)),
             "actions": list(map(self._format_execution, executions)),
             "schedule_duration_s": time.monotonic() - self._start_time,
-            "load_average": max(self._load_averages),
+            "load_average": self._max_load_average,
+            "machine_sync_latency_s": self._max_sync_latency_s,
         }
 
 
