@@ -1,7 +1,5 @@
 """Tells each readout process its leases and the state of the storage nodes."""
 
-from statistics import median_low
-
 from runctl.controller.context import ActiveContext
 from runctl.controller.membership import Member
 from runctl.etcd.keys import DIRECTIVES
@@ -21,8 +19,7 @@ def build_storage_map(context: ActiveContext) -> StorageMap:
     directives = context.directives
     members = context.membership.list_members(NodeKind.STORAGE)
     # Writers leave only a disk that is much slower than the others, because they gain nothing when all are busy.
-    latencies = [member.storage_report.sync_latency_s for member in members if member.storage_report]
-    typical_latency_s = median_low([latency_s for latency_s in latencies if latency_s] or [0.0])
+    typical_latency_s = context.membership.compute_typical_sync_latency()
     slow_latency_s = max(context.timing.flush_interval_s, SLOW_DISK_FACTOR * typical_latency_s)
     nodes = []
     for member in members:

@@ -15,6 +15,8 @@ CRASH_MEMORY_S = 60.0
 MAX_LAG_BACKOFF = 32
 # The unsaved age, as a fraction of the ring, beyond which a slot that is capturing counts as falling behind.
 MAX_LAG_FRACTION = 0.3
+# A takeover syncs a fence, a spool, a tail, a chain change and new data, and each can wait for a sync in progress.
+TAKEOVER_SYNC_COUNT = 10
 
 
 class Cause(Enum):
@@ -99,10 +101,11 @@ class EvictionPolicy:
         storage_members = context.membership.list_members(NodeKind.STORAGE)
         storage_racks = {member.node.server.rack for member in storage_members if member.is_serving_storage}
         can_save = len(storage_racks) >= context.spec.replica_count and context.is_store_reachable
+        sync_latency_s = context.membership.compute_typical_sync_latency()
         self._lagging_slots = set()
         for slot, record in context.slot_records.items():
             history = self._get_history(slot)
-            if not can_save or not self._is_owner_at_fault(record):
+            if not can_save or not self._is_owner_at_fault(record, sync_latency_s):
                 history.healthy_time = now
                 if now - history.grant_time > context.spec.ring_depth_s:
                     history.lag_backoff = 1
@@ -111,7 +114,7 @@ class EvictionPolicy:
                 self._lagging_slots.add(slot)
         return self._lagging_slots
 
-    def _is_owner_at_fault(self, record: SlotRecord) -> bool:
+    def _is_owner_at_fault(self, record: SlotRecord, sync_latency_s: float) -> bool:
         context, slot = self._context, record.slot
         spec = context.spec.slots_by_id.get(slot)
         if record.owner is None or record.is_gap_only or spec is None:
@@ -129,6 +132,13 @@ class EvictionPolicy:
         is_version_stuck = self._clock.time - version_time > context.timing.progress_interval_s
         if context.schedule and version != context.schedule.version and is_version_stuck:
             return True
+        # While most disks are slow, another owner would be no faster, and would have to repeat the takeover.
+        if (
+            sync_latency_s > context.timing.flush_interval_s
+            and report.unsaved_age_s < TAKEOVER_SYNC_COUNT * sync_latency_s
+            and report.state is not CaptureState.FRONTEND_UNREACHABLE
+        ):
+            return False
         match report.state:
             case CaptureState.CAPTURING:
                 return report.unsaved_age_s > MAX_LAG_FRACTION * context.spec.ring_depth_s

@@ -4,6 +4,7 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from runctl.controller.detector import ObserverClock, Probation, SilenceDetector
 from runctl.model.identifiers import Incarnation, NodeKind
@@ -86,6 +87,11 @@ class Membership:
         """If this is false, it may be this controller that is cut off."""
         members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
+
+    def compute_typical_sync_latency(self) -> float:
+        """Return the median over the storage nodes that have synced recently."""
+        reports = [member.storage_report for member in self.list_members(NodeKind.STORAGE)]
+        return median_low([report.sync_latency_s for report in reports if report and report.sync_latency_s] or [0.0])
 
     def is_writing(self, member: Member, schedule_version: int, after_time: float) -> bool:
         """Return whether storage has seen `member` keep up with `schedule_version`, recently and after `after_time`."""

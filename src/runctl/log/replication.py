@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, Protocol
 
+from runctl.log.append_timeout import AppendTimeout
 from runctl.log.replicas import ReplicaSelector
 from runctl.log.writer import MAX_ENTRY_BYTES, SegmentWriter
 from runctl.model.identifiers import Address, Incarnation
@@ -52,6 +53,7 @@ class Replicator:
         self._is_flush_scheduled = False
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._fence_batches: dict[str, tuple[Fence, asyncio.Task[FenceReply | None]]] = {}
+        self._append_timeout = AppendTimeout()
         self.get_timing = get_timing
         self.selector = ReplicaSelector()
         self.writers: dict[SegmentWriter, WriterObserver] = {}
@@ -65,6 +67,7 @@ class Replicator:
 
     def refresh_nodes(self) -> None:
         """Call this periodically. It keeps the selected nodes connected, so that a dump starts without dialling."""
+        self._append_timeout.update_estimate(self._loop.time())
         self.selector.expire_suspicions(self._loop.time())
         for replica in self.selector.selection or ():
             self._get_connection(replica.node)
@@ -138,14 +141,22 @@ class Replicator:
                     self._send_append(name, connection, batch)
 
     def _send_append(self, name: str, connection: Connection, batch: list[Delivery]) -> None:
-        timer = self._loop.call_later(self.get_timing().append_timeout_s, self._suspect_node, name)
+        timeout_s = max(self.get_timing().append_timeout_s, self._append_timeout.estimate_s)
+        timer = self._loop.call_later(timeout_s, self._suspect_node, name)
         call = connection.call(Append([delivery.entry for delivery in batch], self.writer_status), CALL_TIMEOUT_S)
-        call.add_done_callback(partial(self._handle_reply, name, batch, timer))
+        call.add_done_callback(partial(self._handle_reply, name, batch, self._loop.time(), timer))
 
     def _handle_reply(
-        self, name: str, batch: list[Delivery], timer: asyncio.TimerHandle, call: asyncio.Future[AppendReply]
+        self,
+        name: str,
+        batch: list[Delivery],
+        send_time: float,
+        timer: asyncio.TimerHandle,
+        call: asyncio.Future[AppendReply],
     ) -> None:
         timer.cancel()
+        if not call.exception():
+            self._append_timeout.record_reply(name, send_time, self._loop.time())
         results: list[AppendResult] | list[None] = [None] * len(batch) if call.exception() else call.result().results
         for (writer, replica, entry), result in zip(batch, results, strict=True):
             observer = self.writers.get(writer)
