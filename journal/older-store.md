@@ -34,6 +34,7 @@ crashed on the earlier part of the tail. It now clips the tail.
 With tolerated faults, 300 of 300 seeds pass. With any faults, no seed of 300 lost a saved fragment, but 7 differ from
 the lost history, because storage cannot tell a listed segment from an abandoned one: in 2 a fragment has another
 owner's epoch, and in 5 a gap record is shorter or gone. In the 4 of those that were examined, data had replaced it.
+In one more, a rebuilt segment lacked ticks on one replica when the scenario ended, which is left to repair.
 
 ## Backups
 

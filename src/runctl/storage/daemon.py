@@ -68,8 +68,14 @@ class StorageDaemon:
         router.add(ReadSegment, lambda _, request: service.read_segment(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
         router.add(CopySegment, lambda _, request: copier.copy_segment(request))
-        router.add(ReportProgress, lambda _, report: self._link.call(report, RELAY_TIMEOUT_S))
+        router.add(ReportProgress, lambda _, report: self._relay_progress(report))
         return router
+
+    async def _relay_progress(self, report: ReportProgress) -> None:
+        try:
+            await self._link.call(report, RELAY_TIMEOUT_S)
+        except UnreachableError as error:
+            raise RefusedError(str(error), "unavailable") from error
 
     def build_report(self) -> StorageReport:
         service, space = self.service, self.service.log.space
