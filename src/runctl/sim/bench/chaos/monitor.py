@@ -3,10 +3,15 @@
 import contextlib
 import math
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, replace
+from datetime import UTC, datetime, timedelta
 
 from runctl.api.errors import UnavailableError
+from runctl.api.schemas.runs import GapInfo
+from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.maintenance import DiskState
 from runctl.protocol.processes import ProcessState
@@ -16,10 +21,12 @@ from runctl.sim.audit.report import AuditError, ViolationKind
 from runctl.sim.bench.chaos.schedule import Action
 from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts
 from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.faults import HALTING_KINDS
 
 # An observation that starts sooner after the end of an action may not show its effect yet.
 DETECTION_DELAY_S = 0.7
 MAX_OBSERVATION_AGE_S = 1.5
+MAX_FRONTEND_BOOT_S = 5.0
 _USABLE_DISK_STATES = (DiskState.READY, DiskState.FILLING, DiskState.SLOW)
 
 
@@ -33,6 +40,22 @@ class Execution:
     # Why the action had no effect, or an unknown one.
     refusal: str = ""
     is_repaired: bool = False
+
+    def explains_loss(self, gap: GapInfo, spec: ClusterSpec, to_monotonic_time: Callable[[int], float]) -> bool:
+        """A halted front-end loses its ring, and produces nothing until it has booted."""
+        return (
+            gap.reason is GapReason.FRONTEND_DOWN
+            and self.action.kind in HALTING_KINDS
+            and self.action.target == f"module/{spec.slots_by_id[gap.slot].module}"
+            and to_monotonic_time(gap.start_tick) > self.start_time - spec.ring_depth_s
+            and to_monotonic_time(gap.end_tick) < self.end_time + MAX_FRONTEND_BOOT_S
+        )
+
+    def __str__(self) -> str:
+        """The time is that of the wall clock, as in the daemons' logs."""
+        start_time = datetime.now(UTC) - timedelta(seconds=time.monotonic() - self.start_time)
+        refusal = f" (not confirmed: {self.refusal})" if self.refusal else ""
+        return f"{start_time.time().isoformat('milliseconds')} {self.action}{refusal}"
 
 
 @dataclass(frozen=True)

@@ -137,7 +137,7 @@ class Scheduler:
                 nodes = spec.list_nodes(generator.choice(node_kinds))
                 if generator.random() < LEADER_TARGET_FRACTION:
                     nodes = [node for name in leader_nodes if (node := spec.nodes_by_name[name]).kind in node_kinds]
-                if kind is FaultKind.CORRUPT_DISK:
+                if kind in (FaultKind.CORRUPT_DISK, OperatorCommand.RESTART_PROCESS):
                     nodes = [node for node in nodes if node.kind is not NodeKind.AGENT]
                 names = ({"process": node.name, "server": node.server.name, "rack": node.server.rack} for node in nodes)
                 targets = [f"{scope}/{name[scope]}" for name in names]

@@ -1,14 +1,14 @@
 """One chaos trial: the schedule runs beside racing clients, and then every promise is checked."""
 
+import math
 import os
 import tempfile
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
-from datetime import UTC, datetime, timedelta
 
 from runctl.api.errors import ApiError
 from runctl.api.schemas.runs import GapInfo
@@ -25,7 +25,7 @@ from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.trial import Figures, TrialSettings, describe_trial
 from runctl.sim.diagnostics import save_logs
 from runctl.sim.errors import SimulationError
-from runctl.sim.faults import HALTING_KINDS, NETWORK_KINDS, FaultKind
+from runctl.sim.faults import NETWORK_KINDS, FaultKind
 from runctl.sim.linearizability.checker import check_history
 from runctl.sim.linearizability.history import Command
 from runctl.sim.linearizability.workload import RacingClients
@@ -52,7 +52,6 @@ COMMAND_WEIGHTS = {
 }
 # For the disk space check: the data captured per fault, dumps included, as seconds of a run.
 RUN_DURATION_PER_FAULT_S = 6.0
-MAX_FRONTEND_BOOT_S = 3.0
 MAX_THREAD_COUNT = 64
 MAX_LOG_LINE_COUNT = 20_000
 MAX_LISTED_LOSS_COUNT = 10
@@ -130,8 +129,8 @@ class ChaosTrial:
                 wait_until(self._try_start_action, "the cluster has recovered enough for another fault")
                 time.sleep(self._settings.generator.expovariate(1 / MEAN_ACTION_INTERVAL_S))
                 if len(self._list_faults()) == self._settings.fault_count:
-                    # The last faults can still be refused.
-                    wait_until(lambda: self._list_faults()[-1].end_time < time.monotonic(), "the last fault ends")
+                    # A fault in progress can still be refused.
+                    wait_until(lambda: all(item.end_time < math.inf for item in self._list_faults()), "the faults end")
         self._raise_task_errors()
 
     def _start_periodic_task(self, function: Callable[[], object], min_interval_s: float, idle_ratio: float) -> None:
@@ -166,7 +165,7 @@ class ChaosTrial:
         if action:
             execution = Execution(action, time.monotonic())
             self._monitor.executions.append(execution)
-            self._settings.report_progress(f"  {self._format_execution(execution)}")
+            self._settings.report_progress(f"  {execution}")
             self._futures.append(self._executor.submit(self._execute_action, execution))
         return action is not None
 
@@ -180,26 +179,9 @@ class ChaosTrial:
         return [item for item in self._monitor.executions if item.action.is_fault and not item.refusal]
 
     def _list_unexpected_losses(self, losses: Sequence[GapInfo]) -> list[str]:
-        return [f"unexpected loss: {gap}" for gap in losses if not any(self._iterate_causes(gap))]
-
-    def _iterate_causes(self, gap: GapInfo) -> Iterator[Execution]:
-        """Yield the faults that excuse `gap`: a halted front-end loses its ring and produces nothing."""
-        spec, to_time = self._cluster.spec, self._experiment.clock.to_monotonic_time
-        for fault in self._list_faults():
-            if (
-                gap.reason is GapReason.FRONTEND_DOWN
-                and fault.action.kind in HALTING_KINDS
-                and fault.action.target == f"module/{spec.slots_by_id[gap.slot].module}"
-                and to_time(gap.end_tick) > fault.start_time - spec.ring_depth_s
-                and to_time(gap.start_tick) < fault.end_time + MAX_FRONTEND_BOOT_S
-            ):
-                yield fault
-
-    def _format_execution(self, execution: Execution) -> str:
-        """The time is that of the wall clock, as in the daemons' logs."""
-        start_time = datetime.now(UTC) - timedelta(seconds=time.monotonic() - execution.start_time)
-        refusal = f" (not confirmed: {execution.refusal})" if execution.refusal else ""
-        return f"{start_time.time().isoformat('milliseconds')} {execution.action}{refusal}"
+        faults, spec, to_time = self._list_faults(), self._cluster.spec, self._experiment.clock.to_monotonic_time
+        unexpected = (gap for gap in losses if not any(fault.explains_loss(gap, spec, to_time) for fault in faults))
+        return [f"unexpected loss: {gap}" for gap in unexpected]
 
     def _describe_schedule(self) -> Figures:
         executions, faults = self._monitor.executions, self._list_faults()
@@ -209,7 +191,7 @@ class ChaosTrial:
             "overlapping_fault_count": sum(count > 1 for count in active_counts),
             "max_concurrent_fault_count": max(active_counts),
             "action_counts": dict(Counter(str(item.action.kind) for item in executions if not item.refusal)),
-            "actions": list(map(self._format_execution, executions)),
+            "actions": list(map(str, executions)),
             "schedule_duration_s": time.monotonic() - self._start_time,
             "load_average": self._max_load_average,
             "machine_sync_latency_s": self._max_sync_latency_s,

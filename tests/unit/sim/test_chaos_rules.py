@@ -1,0 +1,103 @@
+import random
+from collections import deque
+
+import pytest
+
+from runctl.api.schemas.runs import GapInfo
+from runctl.model.ticks import to_seconds, to_ticks
+from runctl.sim.bench.chaos.monitor import Execution
+from runctl.sim.bench.chaos.resources import Usage, iterate_trends
+from runctl.sim.bench.chaos.schedule import Action, OperatorCommand, Scheduler
+from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts, iterate_exceeded_limits
+from runctl.sim.faults import FaultKind, build_fault
+from runctl.sim.processes import SimulatedProcess
+from runctl.sim.profiles import build_profile
+from runctl.sim.validation import validate_document
+
+SPECS = {name: validate_document(build_profile(name))[0] for name in ("small", "lab")}
+KINDS = [*FaultKind, *OperatorCommand]
+RACK_READOUTS = "readout-r1-s1-0 readout-r1-s2-0 readout-r1-s3-0"
+
+
+@pytest.mark.parametrize(
+    ("profile", "field", "current", "added", "expected"),
+    [
+        ("small", "unavailable_nodes", "etcd-r1-s3", "etcd-r1-s3", []),
+        ("small", "unavailable_nodes", "etcd-r1-s3", "etcd-r2-s3", ["etcd availability"]),
+        ("lab", "unavailable_nodes", "etcd-r1-s3", "etcd-r2-s3", []),
+        (
+            "lab",
+            "unavailable_nodes",
+            "controller-r1-s1 controller-r2-s1",
+            "controller-r3-s1",
+            ["controller availability"],
+        ),
+        ("small", "unavailable_nodes", RACK_READOUTS, "readout-r2-s1-0", []),
+        ("small", "unavailable_nodes", RACK_READOUTS, "readout-r2-s1-0 readout-r3-s1-0", ["readout availability"]),
+        ("small", "damaged_nodes", "storage-r1-s1", "storage-r1-s2 archiver-surface-s1", []),
+        ("small", "damaged_nodes", "storage-r1-s1", "storage-r2-s1", ["storage copies"]),
+        ("small", "damaged_nodes", "archiver-surface-s1", "archiver-surface-s2", ["archiver copies"]),
+    ],
+)
+def test_tolerance_limits(profile, field, current, added, expected):
+    impacts = (Impact(**{field: frozenset(names.split())}) for names in (current, added))
+    assert list(iterate_exceeded_limits(SPECS[profile], *impacts)) == expected
+
+
+def draw_actions(spec, seed):
+    """Each action's impact lasts for the next five draws."""
+    scheduler = Scheduler(spec, random.Random(seed), KINDS)
+    impacts = deque(maxlen=5)
+    for _ in range(100):
+        current = combine_impacts(*impacts)
+        action = scheduler.draw_action(current, ["controller-r1-s1", "etcd-r2-s3"], ["trigger-0"])
+        impacts.append(action.impact if action else Impact())
+        if action:
+            assert list(iterate_exceeded_limits(spec, current, action.impact)) == []
+            if action.kind is FaultKind.SNAPSHOT_DISK:
+                scheduler.snapshot_targets.append(action.target)
+            yield action
+
+
+@pytest.mark.parametrize("profile", SPECS)
+def test_schedule_is_reproducible_and_has_every_kind(profile):
+    actions = list(draw_actions(SPECS[profile], seed=1))
+    assert list(map(str, actions)) == list(map(str, draw_actions(SPECS[profile], seed=1)))
+    assert {action.kind for action in actions} == set(KINDS)
+    for action in actions:
+        if action.is_fault:
+            build_fault(action.kind, [action.target], action.options)
+
+
+@pytest.mark.parametrize(
+    ("kind", "slot", "reason", "start_s", "end_s", "expected"),
+    [
+        (FaultKind.FRONTEND_DOWN, 0, "frontend_down", 95, 102.5, True),
+        (FaultKind.FRONTEND_DOWN, 0, "ring_overrun", 100, 102, False),
+        (FaultKind.FRONTEND_DOWN, 23, "frontend_down", 100, 102, False),
+        (FaultKind.FRONTEND_DOWN, 0, "frontend_down", 85, 102, False),
+        (FaultKind.FRONTEND_DOWN, 0, "frontend_down", 100, 120, False),
+        (FaultKind.PAUSE, 0, "frontend_down", 100, 102, False),
+    ],
+)
+def test_only_a_halted_frontend_explains_a_loss(kind, slot, reason, start_s, end_s, expected):
+    execution = Execution(Action(kind, "module/m1"), start_time=100, end_time=102)
+    ticks = {"start_tick": to_ticks(start_s), "end_tick": to_ticks(end_s)}
+    gap = GapInfo(slot=slot, stream="raw", reason=reason, is_open=False, **ticks)
+    assert execution.explains_loss(gap, SPECS["small"], to_seconds) == expected
+
+
+@pytest.mark.parametrize(
+    ("get_usage", "is_flat"),
+    [
+        (lambda index: Usage(10**8 + index * 2**21, 20), False),
+        (lambda index: Usage(10**8, 20 + index), False),
+        (lambda index: Usage(10**9, 500) if index % 10 > 6 else Usage(10**8, 20), True),
+        (lambda index: Usage(10**7 * min(index, 20), 20), True),
+    ],
+    ids=["memory-leak", "file-leak", "bursts", "warm-up"],
+)
+def test_trend_detects_only_leaks(get_usage, is_flat):
+    process = SimulatedProcess(pid=1, name="storage-r1-s1", kind="storage", server="r1-s1", rack="r1")
+    [trend] = iterate_trends({process: list(map(get_usage, range(100)))})
+    assert trend.is_flat == is_flat
