@@ -50,6 +50,8 @@ def _inject_fault(cluster: SimulatedCluster, action: Action) -> None:
 def _send_command(client: Client, action: Action) -> None:
     name = action.target.partition("/")[2]
     match action.kind:
+        case OperatorCommand.ALERT:
+            client.send_alert()
         case OperatorCommand.MOVE:
             client.move_slots(parse_slots(name))
         case OperatorCommand.REBALANCE:

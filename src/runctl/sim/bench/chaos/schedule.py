@@ -23,8 +23,9 @@ from runctl.sim.faults import (
 
 
 class OperatorCommand(StrEnum):
-    """Run commands and alerts come from the racing clients instead."""
+    """Run commands, and further alerts, come from the racing clients."""
 
+    ALERT = "alert"
     EXCLUDE = "exclude"
     MOVE = "move"
     REBALANCE = "rebalance"
@@ -198,7 +199,7 @@ def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
             return ("process", "process", "server", "rack")
         case OperatorCommand.EXCLUDE | OperatorCommand.MOVE:
             return ("slots",)
-        case OperatorCommand.REBALANCE:
+        case OperatorCommand.ALERT | OperatorCommand.REBALANCE:
             return ("all",)
         case OperatorCommand.DRAIN:
             return ("server",)
@@ -209,7 +210,7 @@ def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
 
 
 def _is_instantaneous(kind: ActionKind, target: str) -> bool:
-    commands = (OperatorCommand.MOVE, OperatorCommand.REBALANCE, OperatorCommand.RESTART_PROCESS)
+    commands = (OperatorCommand.ALERT, OperatorCommand.MOVE, OperatorCommand.REBALANCE, OperatorCommand.RESTART_PROCESS)
     return kind in (*DISK_CONTENT_KINDS, *commands) or (kind is FaultKind.KILL and target.startswith("process/"))
 
 

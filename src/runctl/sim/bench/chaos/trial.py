@@ -38,7 +38,7 @@ FREQUENT_KINDS = (FaultKind.KILL, FaultKind.PAUSE, FaultKind.POWER_LOSS, FaultKi
 STATUS_CLIENT_COUNT = 3
 RACING_CLIENT_COUNT = 4
 MEAN_COMMAND_INTERVAL_S = 0.25
-# A run is in progress most of the time, and an alert comes about every 20 s.
+# A run is in progress most of the time.
 COMMAND_WEIGHTS = {
     Command.START: 6,
     Command.RESUME: 5,
@@ -51,7 +51,7 @@ COMMAND_WEIGHTS = {
     Command.ALERT: 0.07,
 }
 # For the disk space check: the data captured per fault, dumps included, as seconds of a run.
-RUN_DURATION_PER_FAULT_S = 6.0
+RUN_DURATION_PER_FAULT_S = 8.0
 MAX_THREAD_COUNT = 64
 MAX_LOG_LINE_COUNT = 20_000
 MAX_LISTED_LOSS_COUNT = 10
