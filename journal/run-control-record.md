@@ -40,6 +40,10 @@ CPU milliseconds for the computation alone, three runs each, on a shared and hea
 A run record has 492 and 753 bytes. The tracker is a stack of unsaved logs, and a progress report tests only its top,
 so the figure above is for the whole stop and not for each report.
 
+`runctl bench transitions --profile lab --trials 4`, at a load average above 100 on those 32 cores, lost nothing and gave
+p99 times of 2.9 s for a start, 3.2 s for a stop and 0.38 s from an alert to the first acknowledgement on all slots. All
+three miss their targets (0.25, 0.5 and 0.25 s). The trial does not show how much of that was the load.
+
 Listing every gap of 10,000 runs on 600 slots would take 6 million rows, so `get gaps` defaults to the latest 20,000.
 Every view still reads the whole loss index from etcd. That has not been measured with a large index.
 
