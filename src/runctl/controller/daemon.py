@@ -156,7 +156,7 @@ class Controller(Router):
         is_handicapped = server in directives.draining_servers or self.witness.has_missed_transitions()
         return self._node.node.name in membership.members and self._election.decide_campaign(
             membership.clock.time,
-            record.term if record else 0,
+            record,
             self._list_peer_reports(),
             membership.alive_count,
             membership.timing.failure_timeout_s + (HANDICAP_S if is_handicapped else 0),

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from runctl.etcd.keys import TermRecord
 from runctl.protocol.membership import ControllerHeartbeat
 
 # A controller that has just started must first hear the daemons, or it would take them all for dead.
@@ -10,6 +11,8 @@ WARM_UP_S = 1.0
 # Extra wait of a controller that hears few daemons, or that was itself replaced recently.
 HANDICAP_S = 1.5
 DEPOSITION_MEMORY_S = 5.0
+# The winner of a term has this long to learn of it and become active, provided that it sends heartbeats.
+ACTIVATION_TIMEOUT_S = 1.5
 # A controller that hears less than this fraction of what another hears is partly cut off.
 MIN_VISIBILITY_RATIO = 0.75
 
@@ -24,7 +27,7 @@ class Election:
 
     def __init__(self) -> None:
         self._term = 0
-        self._confirmed_time = 0.0
+        self._term_time = self._confirmed_time = 0.0
         self._deposed_time = float("-inf")
         self.heard_term = 0
 
@@ -32,16 +35,19 @@ class Election:
         self._deposed_time = self._confirmed_time = now
 
     def decide_campaign(
-        self, now: float, stored_term: int, peers: Sequence[PeerReport], alive_count: int, timeout_s: float
+        self, now: float, stored: TermRecord | None, peers: Sequence[PeerReport], alive_count: int, timeout_s: float
     ) -> bool:
+        stored_term = stored.term if stored else 0
         if stored_term != self._term:
-            self._term, self._confirmed_time = stored_term, now
+            self._term, self._term_time, self._confirmed_time = stored_term, now, now
         self.heard_term = 0
         is_partly_cut_off = alive_count <= 1
         for heartbeat, heard_time in peers:
             if now - heard_time > timeout_s / 2:
                 continue
             is_partly_cut_off |= alive_count < MIN_VISIBILITY_RATIO * heartbeat.alive_count
+            if stored and heartbeat.incarnation == stored.incarnation and now - self._term_time < ACTIVATION_TIMEOUT_S:
+                self._confirmed_time = max(self._confirmed_time, heard_time)
             if heartbeat.active_term >= max(1, stored_term):
                 # Hearing the successor shows that the two are not in a duel.
                 self._deposed_time = float("-inf")

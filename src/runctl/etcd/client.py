@@ -55,6 +55,9 @@ PAGE_KEY_COUNT = 2000
 # An idle watch is reopened after this long, in case its connection is dead while its member answers probes.
 WATCH_IDLE_TIMEOUT_S = 10.0
 TRANSFER_TIMEOUT_S = 1.0
+# A write in either branch sends a transaction through the Raft log. The read path of etcd 3.4 avoids the log, but can
+# hang for 5 s after an election and return stale data after a pause (journal/failover-latency.md).
+UNREACHED_WRITE = {"request_delete_range": {"key": RECEIPT_PREFIX.encode()}}
 
 
 class EtcdStore:
@@ -65,13 +68,17 @@ class EtcdStore:
         self._is_format_checked = False
 
     async def get_keys(self, keys: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
-        # The format key also makes a read of no keys linearizable: etcd answers an empty transaction locally.
         all_keys = [FORMAT.build_key(), *keys]
         entries: list[Entry] = []
         revision, page_size = 0, PAGE_KEY_COUNT
         while page := all_keys[len(entries) : len(entries) + page_size]:
             try:
-                response = await self.call("kv/txn", {"success": build_reads(page, revision)}, TxnResponse, timeout_s)
+                response = await self.call(
+                    "kv/txn",
+                    {"success": build_reads(page, revision), "failure": [UNREACHED_WRITE]},
+                    TxnResponse,
+                    timeout_s,
+                )
             except ResponseTooLargeError:
                 page_size = _reduce_page_size(len(page))
                 continue
@@ -92,10 +99,11 @@ class EtcdStore:
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> Snapshot:
         """`timeout_s` applies to each page."""
-        await self._check_format(timeout_s)
+        revision = (await self.get_keys([], timeout_s)).revision
         # etcd loads the whole range for each descending page, so an unlimited listing is reversed here instead.
         is_reversed = descending and not limit
         request: JsonObject = {"key": start_key.encode(), "range_end": end_key.encode()}
+        request |= {"revision": revision, "serializable": True}
         if descending and limit:
             request["sort_order"] = "DESCEND"
         entries: list[Entry] = []
@@ -108,7 +116,6 @@ class EtcdStore:
                 page_size = _reduce_page_size(request["limit"])
                 continue
             entries += map(parse_entry, response.kvs)
-            revision = request.setdefault("revision", response.header.revision)
             if not response.more or len(entries) == limit:
                 return Snapshot(entries[::-1] if is_reversed else entries, revision)
             last_key = response.kvs[-1].key

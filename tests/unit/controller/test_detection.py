@@ -1,8 +1,10 @@
 from runctl.controller.detector import ObserverClock, Probation, SilenceDetector
 from runctl.controller.election import Election, PeerReport
+from runctl.etcd.keys import TermRecord
 from runctl.protocol.membership import ControllerHeartbeat
 
 TIMEOUT_S = 0.35
+TERM = TermRecord(1, "winner", 7)
 
 
 def test_observer_stall_is_not_counted_as_silence():
@@ -27,15 +29,21 @@ def test_probation_grows_with_repeats_and_is_forgotten():
 
 def decide_after_timeout(**peer_fields):
     election = Election()
-    election.decide_campaign(5.0, 1, [], 100, TIMEOUT_S)
-    peer = PeerReport(ControllerHeartbeat("peer", 1, 1, **{"alive_count": 100, **peer_fields}), 5.4)
-    return election.decide_campaign(5.4, 1, [peer], 100, TIMEOUT_S)
+    election.decide_campaign(5.0, TERM, [], 100, TIMEOUT_S)
+    peer = PeerReport(
+        ControllerHeartbeat("peer", sequence=1, **{"incarnation": 1, "alive_count": 100, **peer_fields}), 5.4
+    )
+    return election.decide_campaign(5.4, TERM, [peer], 100, TIMEOUT_S)
 
 
 def test_standby_campaigns_only_if_no_controller_hears_an_active_one():
     assert decide_after_timeout()
     assert not decide_after_timeout(active_term=1)
     assert not decide_after_timeout(heard_term=1)
+
+
+def test_live_winner_is_given_time_to_become_active():
+    assert not decide_after_timeout(incarnation=TERM.incarnation)
 
 
 def test_controller_that_hears_more_daemons_is_preferred():
