@@ -62,6 +62,7 @@ class CapacitySnapshot:
             server = member.node.server
             slot_capacity = compute_slot_capacity(member.node)
             if member.is_reachable and slot_capacity and server.name not in draining_servers:
+                is_suspected = context.membership.is_suspected(member) or context.membership.has_lagged(server.name)
                 candidates.append(
                     Candidate(
                         member.node.name,
@@ -69,8 +70,9 @@ class CapacitySnapshot:
                         server.rack,
                         slot_capacity,
                         (server.bandwidth_bytes_per_s or float("inf")) / server.readout_process_count,
-                        context.membership.is_on_probation(server.name) or context.membership.is_suspected(member),
+                        context.membership.is_on_probation(server.name) or is_suspected,
                         [self.build_demand(slot) for slot in list_captured_slots(context, member)],
+                        is_suspected,
                     )
                 )
         return candidates

@@ -106,7 +106,7 @@ class LeaseReconciler:
             return grants
         lagging_servers = {slot: self._find_server(slot) for slot, cause in causes.items() if cause is Cause.LAGGING}
         for server in filter(None, lagging_servers.values()):
-            context.membership.start_probation(server)
+            context.membership.record_lag(server)
         snapshot = CapacitySnapshot(context, self._policy.list_isolated_slots())
         candidates = snapshot.list_candidates()
         placement = place_slots([snapshot.build_demand(slot, lagging_servers.get(slot)) for slot in causes], candidates)

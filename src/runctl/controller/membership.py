@@ -49,6 +49,7 @@ class Membership:
         self.probations: defaultdict[str, Probation] = defaultdict(Probation)
         # Called when a member registers, returns, fails or restarts, or its disk changes state.
         self.change_listeners: list[Callable[[Member], None]] = []
+        self._lag_times: dict[str, float] = {}
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
         self._members_by_connection: dict[Connection, Member] = {}
         # For each writer, when a storage node last admitted its appends, and the schedule version that it followed.
@@ -74,7 +75,12 @@ class Membership:
     def is_on_probation(self, server: str) -> bool:
         return self.probations[server].is_active(self.clock.time)
 
-    def start_probation(self, server: str) -> None:
+    def has_lagged(self, server: str) -> bool:
+        """Return whether `server` has recently lost a slot for not keeping up, which its heartbeats do not show."""
+        return self.clock.time - self._lag_times.get(server, float("-inf")) < self.spec.ring_depth_s
+
+    def record_lag(self, server: str) -> None:
+        self._lag_times[server] = self.clock.time
         if not self.is_on_probation(server):
             self.probations[server].record_failure(self.clock.time)
             self.probations[server].record_return(self.clock.time)

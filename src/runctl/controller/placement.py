@@ -29,6 +29,8 @@ class Candidate:
     bandwidth_bytes_per_s: float = float("inf")
     is_on_probation: bool = False
     demands: list[Demand] = field(default_factory=list)
+    # It is probably failing now, unlike a process on probation, which has failed and returned.
+    is_suspected: bool = False
 
     def compute_load(self, extra_weight: float = 0.0) -> float:
         return (sum([demand.weight for demand in self.demands]) + extra_weight) / self.slot_capacity
@@ -62,10 +64,11 @@ def _place_in_order(demands: Sequence[Demand], candidates: Sequence[Candidate]) 
         rack_sizes[candidate.rack] += 1
         rack_positions.append(rack_sizes[candidate.rack])
 
-    def rank_candidate(index: int) -> tuple[bool, bool, float, int, int]:
+    def rank_candidate(index: int) -> tuple[bool, tuple[bool, bool], float, int, int]:
         candidate = candidates[index]
         has_isolated_slot = any(demand.is_isolated for demand in candidate.demands)
-        return has_isolated_slot, candidate.is_on_probation, candidate.compute_load(), rack_positions[index], index
+        risk = candidate.is_suspected, candidate.is_on_probation
+        return has_isolated_slot, risk, candidate.compute_load(), rack_positions[index], index
 
     heap = sorted(map(rank_candidate, range(len(candidates))))
     placement = {}

@@ -41,6 +41,11 @@ def test_server_on_probation_is_used_only_when_the_others_are_full():
     assert Counter(place_slots([Demand(slot) for slot in range(3)], candidates).values()) == {"a": 1, "b": 2}
 
 
+def test_suspected_server_is_used_only_after_those_on_probation():
+    suspected = build_candidate("a", is_on_probation=True, is_suspected=True)
+    assert place_slots([Demand(0)], [suspected, build_candidate("b", slots=[1], is_on_probation=True)]) == {0: "b"}
+
+
 def test_isolated_slot_needs_an_empty_process():
     busy, empty = build_candidate("a", slots=[1]), build_candidate("b", is_on_probation=True)
     assert place_slots([Demand(0, is_isolated=True)], [busy]) == {}
