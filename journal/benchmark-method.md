@@ -31,3 +31,11 @@ cluster makes trials independent, and its connections are cold, which is the wor
 Searching for the highest rate that holds would take many dumps. One dump that offers more than the path can carry, from
 a ring deep enough to lose nothing, gives the drain rate directly. It is an upper bound for a steady rate: a slot at
 exactly that rate could never catch up after a failover.
+
+## The demo on two cores
+
+Pinned to two cores of a machine with a load average between 95 and 240, one demo lost data. With one of three etcd
+members down, the others repeatedly had no reachable quorum for 35 s, the controller's term rose from 5 to 10, and the
+paused owner was replaced only after the ring had wrapped. The gap records were correct. CPU starvation is the likely
+cause, but was not proven. Two later runs at a load average of 75 to 127 lost nothing, in 51 s and 39 s, and used about
+1.6 cores: a quarter of that in etcd and a sixth in the controllers.
