@@ -32,6 +32,13 @@ processes running, 5.5 s after the start.
 | forked follower | 264 | 2.9 MB | 0 |
 | readout | 110 | 8.3 MB | 2.3% |
 
+On `large`, at a load average of about 80, all 3,019 supervised processes were running at the first sample, under a minute after the
+start. An agent took 11.3 MB, a monitor 2.6 MB and a follower 3.1 MB, about 40 GB for the cluster, and the 1,080 agents
+together took 1.3 to 2.3 cores. The cluster did not become healthy in 85 s, because the controllers deposed each other
+every few seconds. In an earlier trial at twice the load nothing was placed at all, and a profile showed half of the controllers'
+time in sending, much of it in greeting every daemon in one callback. A controller now sends heartbeats during the
+greeting. The load differed between the two trials, so the gain of that change alone is not known.
+
 The fork server preloads only readout and storage. Preloading every kind was tried, alternately, on `small`, at load averages
 of 150 to 220:
 

@@ -37,6 +37,7 @@ logger = logging.getLogger(__name__)
 STORE_PROBE_INTERVAL_S = 0.25
 # Longer than an etcd election.
 STORE_PROBE_TIMEOUT_S = 1.0
+GREETINGS_PER_HEARTBEAT = 64
 SCHEDULE_RECEIVERS = (NodeKind.READOUT, NodeKind.AGENT)
 
 
@@ -76,6 +77,7 @@ class ActiveContext:
         # Each sends a connected member its full desired state: at the start of the term, when the member registers,
         # and when the spec changes.
         self.greeting_listeners: list[Callable[[Member], None]] = []
+        self.send_heartbeat: Callable[[], None] = lambda: None
         self._term_revision = mirror.get_view(TERM).get_revision()
         self._has_seen_higher_term = False
         self.slots.listeners.append(self._index_slot_record)
@@ -136,8 +138,11 @@ class ActiveContext:
                 member.connection.send(message)
 
     def greet_members(self) -> None:
-        for member in self.membership.members.values():
+        for index, member in enumerate(self.membership.members.values(), start=1):
             self.greet_member(member)
+            # Greeting thousands of members can outlast the failure timeout, and each successor would do the same.
+            if index % GREETINGS_PER_HEARTBEAT == 0:
+                self.send_heartbeat()
 
     def greet_member(self, member: Member) -> None:
         self._has_seen_higher_term |= member.marks.term > self.term

@@ -41,6 +41,7 @@ class Controller(Router):
         self._election = Election()
         self._checked = Broadcast()
         self._served_term = 0
+        self._heartbeat_sequences = itertools.count()
         self._reconcilers: asyncio.Task[None] | None = None
         self._mirror.on_rollback = self._abandon_term
         self.witness = StoreWitness(self._mirror, witness_state or WitnessState())
@@ -117,15 +118,15 @@ class Controller(Router):
             membership.expire_silent_members()
             self.witness.has_seen_active_controller |= self._election.heard_term > 0
             if check_index % CHECKS_PER_HEARTBEAT == 0:
-                self._send_heartbeat(check_index)
+                self._send_heartbeat()
             self._checked.notify()
             await asyncio.sleep(interval_s / CHECKS_PER_HEARTBEAT)
 
-    def _send_heartbeat(self, sequence: int) -> None:
+    def _send_heartbeat(self) -> None:
         heartbeat = ControllerHeartbeat(
             self._node.node.name,
             self._node.incarnation,
-            sequence,
+            next(self._heartbeat_sequences),
             active_term=self.active.term if self.active and self.active.is_claiming_term() else 0,
             heard_term=0 if self.active else self._election.heard_term,
             alive_count=self._membership.alive_count,
@@ -209,6 +210,7 @@ class Controller(Router):
 
         def activate() -> None:
             self.active = context
+            context.send_heartbeat = self._send_heartbeat
             context.greet_members()
 
         def is_replaced() -> bool:
