@@ -29,6 +29,11 @@ async def check_control_lock(
     return {entry.key: entry.revision for entry in entries}
 
 
+async def check_all_control_locks(context: ApiContext, principal: Principal) -> dict[str, int]:
+    """For a command on a server or a process, which may work for any partition."""
+    return await check_control_lock(context, principal, [partition.name for partition in context.spec.partitions])
+
+
 def build_lock_refusal(partition_name: str, lock: LockRecord) -> CommandRefusedError:
     return CommandRefusedError(
         f"{lock.holder} has held the control lock of partition {partition_name} since "

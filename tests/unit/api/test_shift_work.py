@@ -1,5 +1,6 @@
 """The control lock, the logbook and the event log."""
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
@@ -10,6 +11,7 @@ from runctl.api.schemas.tokens import Role
 from runctl.etcd.keys import EVENTS, build_event_key
 from runctl.etcd.store import Transaction
 from runctl.model.events import Event
+from runctl.protocol.maintenance import CheckDrain
 from runctl.protocol.queries import MoveSlots, SlotMove, SlotMoveList
 
 
@@ -34,6 +36,28 @@ def test_lock_refuses_other_operators_until_a_logged_takeover(api):
         day.move_slots([1])
     assert night.release_lock().holder is None
     assert day.move_slots([1]).moves
+
+
+@pytest.mark.parametrize("method_name", ["drain_server", "undrain_server", "declare_lost"])
+def test_lock_refuses_maintenance_commands_of_other_operators(api, method_name):
+    api.create_user("day-shift", Role.OPERATOR).acquire_lock()
+    revision = api.store.revision
+    with pytest.raises(CommandRefusedError, match="day-shift has held"):
+        getattr(api.client, method_name)("s2")
+    assert api.store.revision == revision
+
+
+def test_drain_loses_a_race_with_the_acquisition_of_the_lock(api):
+    holder = api.create_user("day-shift", Role.OPERATOR)
+
+    async def acquire_lock_during_check(*_):
+        await asyncio.to_thread(holder.acquire_lock)
+
+    api.router.add(CheckDrain, acquire_lock_during_check)
+    with pytest.raises(CommandRefusedError, match="day-shift has held"):
+        api.client.drain_server("s2")
+    holder.drain_server("s2")
+    assert [event.actor for event in holder.list_events(kind="drain_requested")] == ["day-shift"]
 
 
 def test_exactly_one_of_racing_operators_gets_the_lock(api):

@@ -10,7 +10,7 @@ from runctl.api.auth import Expert, Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import ApiContext, Context
 from runctl.api.errors import CommandRefusedError, UnavailableError
-from runctl.api.locks import check_control_lock
+from runctl.api.locks import check_all_control_locks
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
     ProcessInfo,
@@ -87,7 +87,7 @@ async def restart_process(
     status = await _fetch_status(context, name)
     if (control := context.mirror.get_view(CONTROL).get()) and control.is_dump_in_progress:
         raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
-    await check_control_lock(context, principal, [partition.name for partition in context.spec.partitions])
+    await check_all_control_locks(context, principal)
     if status.pid == request.pid:
         await context.record_event(principal.name, "process_restarted", f"restarted process {name}")
         await context.controller.call(RestartProcess(name, request.pid))
@@ -113,7 +113,7 @@ async def start_rolling_restart(
         old, revision = await context.read_record(RESTART)
         if old and old.state == "running":
             raise CommandRefusedError(f"{old.operator} has started a rolling restart; see `runctl restart status`")
-        compares = await check_control_lock(context, principal, [item.name for item in context.spec.partitions])
+        compares = await check_all_control_locks(context, principal)
         racks = tuple(dict.fromkeys(server.rack for server in context.spec.servers))
         new = RestartRecord(
             operator=principal.name, start_time=time.time(), rack_count=len(racks), remaining_racks=racks

@@ -1,5 +1,7 @@
 """Disks, drains and lost storage servers. Each command changes the Directives record, and the controller follows."""
 
+from collections.abc import Mapping
+
 from fastapi import APIRouter
 from msgspec.structs import asdict, replace
 
@@ -7,6 +9,7 @@ from runctl.api.auth import Expert, Operator, Viewer
 from runctl.api.commands import Decision, ResponseT, commit_command
 from runctl.api.context import ApiContext, Context
 from runctl.api.errors import UnavailableError
+from runctl.api.locks import check_all_control_locks
 from runctl.api.schemas.storage import DiskInfo, DrainInfo, LossDeclaration, ServerRequest
 from runctl.api.targets import resolve_server
 from runctl.etcd.keys import DIRECTIVES
@@ -31,11 +34,16 @@ async def _check_with_controller(context: ApiContext, check: Request[ReplyT]) ->
 
 
 def _build_decision(
-    response: ResponseT, message: str, request: ServerRequest, directives: Directives, revision: int
+    response: ResponseT,
+    message: str,
+    request: ServerRequest,
+    directives: Directives,
+    revision: int,
+    lock_compares: Mapping[str, int],
 ) -> Decision[ResponseT]:
     key = DIRECTIVES.build_key()
     message += f": {request.reason}" if request.reason else ""
-    return Decision(response, message, {key: revision}, {key: DIRECTIVES.encode(directives)})
+    return Decision(response, message, {**lock_compares, key: revision}, {key: DIRECTIVES.encode(directives)})
 
 
 @router.get("/storage")
@@ -58,6 +66,7 @@ async def drain_server(context: Context, principal: Operator, request: ServerReq
     server = resolve_server(context.spec, request.server).name
 
     async def decide_drain() -> Decision[DrainInfo]:
+        lock_compares = await check_all_control_locks(context, principal)
         old, revision = await _read_directives(context)
         other_servers = [*old.draining_servers, *old.pending_drains]
         response = DrainInfo(
@@ -67,7 +76,7 @@ async def drain_server(context: Context, principal: Operator, request: ServerReq
             return Decision(response)
         await _check_with_controller(context, CheckDrain(server, other_servers))
         new = replace(old, pending_drains=(*old.pending_drains, server))
-        return _build_decision(response, f"requested a drain of server {server}", request, new, revision)
+        return _build_decision(response, f"requested a drain of server {server}", request, new, revision, lock_compares)
 
     return await commit_command(context, principal, "drain_requested", request, DrainInfo, decide_drain)
 
@@ -78,6 +87,7 @@ async def undrain_server(context: Context, principal: Operator, request: ServerR
     server = resolve_server(context.spec, request.server).name
 
     async def decide_undrain() -> Decision[DrainInfo]:
+        lock_compares = await check_all_control_locks(context, principal)
         old, revision = await _read_directives(context)
         new = replace(
             old,
@@ -87,7 +97,7 @@ async def undrain_server(context: Context, principal: Operator, request: ServerR
         response = DrainInfo(server=server, state=DrainState.IN_SERVICE)
         if new == old:
             return Decision(response)
-        return _build_decision(response, f"returned server {server} to service", request, new, revision)
+        return _build_decision(response, f"returned server {server} to service", request, new, revision, lock_compares)
 
     return await commit_command(context, principal, "undrained", request, DrainInfo, decide_undrain)
 
@@ -97,12 +107,13 @@ async def declare_lost(context: Context, principal: Expert, request: ServerReque
     """Declare that a storage server's data will not return. Ticks with no other copy become `storage_lost` gaps."""
 
     async def decide_declaration() -> Decision[LossDeclaration]:
+        lock_compares = await check_all_control_locks(context, principal)
         old, revision = await _read_directives(context)
         estimate = await _check_with_controller(context, CheckDeclareLost(request.server))
         new = replace(old, lost_nodes=tuple(sorted({*old.lost_nodes, estimate.node})))
         response = LossDeclaration(server=request.server, affected_slots=list(estimate.slots))
         return _build_decision(
-            response, f"declared the storage of server {request.server} lost", request, new, revision
+            response, f"declared the storage of server {request.server} lost", request, new, revision, lock_compares
         )
 
     return await commit_command(context, principal, "declared_lost", request, LossDeclaration, decide_declaration)
