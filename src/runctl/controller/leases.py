@@ -163,7 +163,8 @@ class LeaseReconciler:
             raise RefusedError(f"server {target!r} is not in the configuration")
         async with self._placement_lock:
             snapshot = CapacitySnapshot(self._context)
-            sources = {slot: self._find_server(slot) for slot in request.slots}
+            finished_moves = self._find_finished_moves(request)
+            sources = {slot: self._find_server(slot) for slot in request.slots if slot not in finished_moves}
             demands = [snapshot.build_demand(*item) for item in sources.items() if target is None or item[1] != target]
             candidates = [candidate for candidate in snapshot.list_candidates() if target in (None, candidate.server)]
             candidates = [candidate for candidate in candidates if candidate.server not in request.excluded_servers]
@@ -171,7 +172,23 @@ class LeaseReconciler:
             if unplaced := [demand.slot for demand in demands if demand.slot not in placement]:
                 subject = f"server {target} is down, is draining or has no" if target else "no other server has"
                 raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
-            return await self._commit_moves(placement, request.operator)
+            new_moves = (await self._commit_moves(placement, request.operator)).moves
+            return SlotMoveList(sorted([*finished_moves.values(), *new_moves], key=lambda move: move.slot))
+
+    def _find_finished_moves(self, request: MoveSlots) -> dict[SlotId, SlotMove]:
+        """A grant compares the revision of the record that is read here, so each origin is moved at most once."""
+        moves = {}
+        for origin in request.origins:
+            record, server = self._context.slot_records.get(origin.slot), self._find_server(origin.slot)
+            if record is None or record.epoch <= origin.epoch:
+                continue
+            if server is None or server == origin.server or request.target_server not in (None, server):
+                raise RefusedError(
+                    f"a failover or another command gave slot {origin.slot} a new lease (epoch {record.epoch}, server "
+                    f"{server}) after this request's first attempt; to move it again, use a new request ID"
+                )
+            moves[origin.slot] = SlotMove(origin.slot, origin.server, server, record.epoch)
+        return moves
 
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
         self._context.broadcast(NodeKind.READOUT, RebalanceReplicas())

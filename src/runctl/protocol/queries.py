@@ -119,12 +119,20 @@ class SlotMoveList(Message):
     moves: list[SlotMove]
 
 
+class SlotOrigin(Struct):
+    slot: SlotId
+    server: str | None
+    epoch: Epoch
+
+
 class MoveSlots(Request[SlotMoveList]):
     slots: list[SlotId]
     # None lets placement choose another server.
     target_server: str | None
     operator: str
     excluded_servers: list[str] = []
+    # The leases at the request's first attempt. A slot that has a later epoch is not moved again.
+    origins: list[SlotOrigin] = []
 
 
 class RebalanceSlots(Request[SlotMoveList]):

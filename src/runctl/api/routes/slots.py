@@ -12,19 +12,24 @@ from runctl.api.context import ApiContext, Context
 from runctl.api.errors import UnavailableError
 from runctl.api.history import HistoryRange, read_history
 from runctl.api.locks import check_control_lock
-from runctl.api.schemas.base import CommandRequest
+from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription, ServerInfo, SlotDescription, SlotInfo
 from runctl.api.schemas.tokens import Principal
 from runctl.api.targets import check_slots_exist, resolve_server
-from runctl.etcd.keys import EVENTS
-from runctl.model.identifiers import SlotId
+from runctl.etcd.keys import EVENTS, SLOTS
+from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import MIN_TICK
-from runctl.protocol.queries import GetServers, GetSlots, MoveSlots, RebalanceSlots, SlotStatus
+from runctl.protocol.queries import GetServers, GetSlots, MoveSlots, RebalanceSlots, SlotOrigin, SlotStatus
 
 router = APIRouter()
 
 _MOVE_TIMEOUT_S = 30.0
 _DESCRIBED_EVENTS = HistoryRange(limit=100)
+
+
+class _StoredOrigins(ResponseModel):
+    # The server and the epoch of each slot.
+    leases: dict[SlotId, tuple[str | None, Epoch]]
 
 
 def _build_slot_info(status: SlotStatus) -> SlotInfo:
@@ -84,29 +89,52 @@ async def move_slots(context: Context, principal: Operator, request: MoveRequest
     """Hand slots over to another server, with no gap."""
     check_slots_exist(context.spec, request.slots)
     target = None if request.target_server is None else resolve_server(context.spec, request.target_server).name
-    message = MoveSlots(sorted(set(request.slots)), target, principal.name)
-    return await _request_moves(context, principal, request, message, request.slots)
+
+    async def decide_moves() -> Decision[MoveResult]:
+        await _check_slot_locks(context, principal, request.slots)
+        origins = await _record_origins(context, principal, request)
+        message = MoveSlots(sorted(set(request.slots)), target, principal.name, origins=origins)
+        return Decision(MoveResult.model_validate(await context.controller.call(message, _MOVE_TIMEOUT_S)))
+
+    return await commit_command(context, principal, "move", request, MoveResult, decide_moves)
 
 
 @router.post("/slots/rebalance")
 async def rebalance_slots(context: Context, principal: Operator, request: CommandRequest) -> MoveResult:
     """Spread the slots evenly over the usable servers, with no gap."""
-    return await _request_moves(context, principal, request, RebalanceSlots(principal.name), context.spec.slots_by_id)
-
-
-async def _request_moves(
-    context: ApiContext,
-    principal: Principal,
-    request: CommandRequest,
-    message: MoveSlots | RebalanceSlots,
-    slots: Iterable[SlotId],
-) -> MoveResult:
-    """The controller commits the moves. A retry before the result is stored may move a slot again, losing nothing."""
-    modules = {context.spec.slots_by_id[slot].module for slot in slots}
-    partition_names = [partition.name for partition in context.spec.partitions if modules & set(partition.modules)]
 
     async def decide_moves() -> Decision[MoveResult]:
-        await check_control_lock(context, principal, partition_names)
-        return Decision(MoveResult.model_validate(await context.controller.call(message, _MOVE_TIMEOUT_S)))
+        # A retry is harmless, because a balanced placement yields no moves.
+        await _check_slot_locks(context, principal, context.spec.slots_by_id)
+        moves = await context.controller.call(RebalanceSlots(principal.name), _MOVE_TIMEOUT_S)
+        return Decision(MoveResult.model_validate(moves))
 
-    return await commit_command(context, principal, type(message).__name__, request, MoveResult, decide_moves)
+    return await commit_command(context, principal, "rebalance", request, MoveResult, decide_moves)
+
+
+async def _check_slot_locks(context: ApiContext, principal: Principal, slots: Iterable[SlotId]) -> None:
+    modules = {context.spec.slots_by_id[slot].module for slot in slots}
+    partition_names = [partition.name for partition in context.spec.partitions if modules & set(partition.modules)]
+    await check_control_lock(context, principal, partition_names)
+
+
+async def _record_origins(context: ApiContext, principal: Principal, request: MoveRequest) -> list[SlotOrigin]:
+    """Return the slots' leases as they were at the first attempt of `request`.
+
+    The controller commits the moves before the API stores the result. A retry in between sends the same origins, from
+    which the controller sees that the slots have already moved.
+    """
+    slot_keys = {SLOTS.build_key(slot) for slot in request.slots}
+
+    async def decide_origins() -> Decision[_StoredOrigins]:
+        origins = _StoredOrigins(leases=dict.fromkeys(request.slots, (None, Epoch(0))))
+        for entry in (await context.store.get_range(SLOTS.prefix, SLOTS.prefix_end)).entries:
+            if entry.value and entry.key in slot_keys:
+                record = SLOTS.decode(entry.value)
+                node = context.spec.nodes_by_name.get(record.owner.node) if record.owner else None
+                origins.leases[record.slot] = node.server.name if node else None, record.epoch
+        return Decision(origins)
+
+    origin_request = request.model_copy(update={"request_id": f"origins/{request.request_id}"})
+    stored = await commit_command(context, principal, "move_origins", origin_request, _StoredOrigins, decide_origins)
+    return [SlotOrigin(slot, *lease) for slot, lease in stored.leases.items()]
