@@ -7,6 +7,8 @@ import os
 import socket
 import ssl
 import stat
+import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import httpx
@@ -16,10 +18,12 @@ from runctl.api.schemas.tokens import Role
 from runctl.client.settings import load_client_settings
 from runctl.etcd.addresses import get_client_address, get_peer_address, list_member_servers
 from runctl.model.identifiers import Address, NodeKind
-from runctl.node.credentials import CA_BUNDLE_FILE, KEY_FILES, KEY_SIZE
+from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, KEY_FILES, KEY_SIZE
 from runctl.sim.forwarded_network import ForwardedNetwork
 from runctl.transport.errors import AuthenticationError
+from tests.support import send_heartbeats
 from tests.support.cli import run_cli
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -27,15 +31,16 @@ def cluster(start_module_cluster):
     return start_module_cluster()
 
 
-def list_listeners(pid):
-    """Yield the TCP addresses on which the kernel says that `pid` listens."""
+def list_listeners(pid, protocol="tcp"):
+    """Yield the addresses on which the kernel says that `pid` listens. For UDP, these are the unconnected sockets."""
+    listening_state = {"tcp": "0A", "udp": "07"}[protocol]
     targets = set()
     for path in Path(f"/proc/{pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
             targets.add(os.readlink(path))
-    for table_path in Path(f"/proc/{pid}/net").glob("tcp*"):
+    for table_path in Path(f"/proc/{pid}/net").glob(f"{protocol}*"):
         for fields in map(str.split, table_path.read_text().splitlines()[1:]):
-            if fields[3] == "0A" and f"socket:[{fields[9]}]" in targets:
+            if fields[3] == listening_state and f"socket:[{fields[9]}]" in targets:
                 host, port = fields[1].split(":")
                 yield Address(socket.inet_ntoa(bytes.fromhex(host)[::-1]), int(port, 16))
 
@@ -59,6 +64,35 @@ def test_every_tcp_listener_refuses_a_peer_without_credentials(cluster):
     for address in addresses - etcd_addresses - api_addresses:
         with pytest.raises(AuthenticationError):
             asyncio.run(network.connect(address))
+    cluster.wait_until_healthy()
+
+
+def test_every_udp_listener_ignores_heartbeats_without_the_cluster_key(cluster):
+    processes = [process for process in cluster.list_processes() if process.kind != "simulator"]
+    addresses = {address for process in processes for address in list_listeners(process.pid, "udp")}
+    assert addresses == {node.address for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)}
+    node = cluster.spec.list_nodes(NodeKind.ARCHIVER)[-1]
+
+    def get_server_state():
+        return cluster.client.describe_server(node.server.name).state
+
+    def collect_states_during_heartbeats(key_file):
+        arguments = [cluster.credentials_directory / key_file, node.name, *map(str, addresses)]
+        command = [sys.executable, "-P", send_heartbeats.__file__, *arguments]
+        states = set()
+        with ThreadPoolExecutor(1) as executor:
+            sender = executor.submit(cluster.run_command, command, check=True, capture_output=True)
+            while not wait([sender], 0.1).done:
+                states.add(get_server_state())
+        assert int(sender.result().stdout) == 0
+        return states | {get_server_state()}
+
+    cluster.inject_fault("power-loss", f"server/{node.server.name}")
+    wait_until(lambda: get_server_state() == "down")
+    assert collect_states_during_heartbeats(FRONTEND_KEY_FILE) == {"down"}
+    # The same datagrams with the cluster key are accepted, so the first result is due to authentication.
+    assert "ready" in collect_states_during_heartbeats(CLUSTER_KEY_FILE)
+    cluster.restore(f"server/{node.server.name}")
     cluster.wait_until_healthy()
 
 
