@@ -34,7 +34,7 @@ def test_demo_on_two_cores_loses_nothing_and_rejects_stale_writes(tmp_path):
         assert report["ok"]
         assert cluster.client.get_status().stale_write_count >= report["rejected_stale_writes"] > 0
         assert 0.25 < report["peak_unsaved_age_s"] < 10
-        assert report["console_url"] in cluster.client.settings.endpoints
+        assert report["console_url"] in cluster.client.settings.list_console_urls()
 
 
 def test_interrupted_demo_leaves_no_process_and_no_data(tmp_path):

@@ -9,6 +9,7 @@ from fastapi.security import HTTPBearer
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
+from runctl.api import console_files
 from runctl.api.context import ApiContext
 from runctl.api.errors import ApiError, BadInputError, NotFoundError, TooLargeError, describe_validation_errors
 from runctl.api.middleware import RequestGuard, build_error_response
@@ -17,7 +18,7 @@ from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, ErrorBody
 from runctl.api.token_registry import TokenRegistry
 
 # First path segments that need no token. Only static files that hold no cluster data belong here.
-PUBLIC_ROOTS: frozenset[str] = frozenset()
+PUBLIC_ROOTS = frozenset({"", "console"})
 
 _ROUTE_MODULES = load_route_modules()
 
@@ -49,6 +50,7 @@ def create_app(context: ApiContext) -> FastAPI:
         app.include_router(module.router, prefix=API_PREFIX, tags=[module.__name__.rpartition(".")[2]])
     # Prometheus scrapes this path by default.
     app.include_router(metrics.router, include_in_schema=False)
+    app.include_router(console_files.router)
     app.add_middleware(RequestGuard, tokens=context.get_service(TokenRegistry), public_roots=PUBLIC_ROOTS)
     # Any origin is safe: there are no cookies, so a page can use only a token that it was given.
     app.add_middleware(

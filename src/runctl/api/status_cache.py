@@ -7,13 +7,14 @@ which bounds the load on the controller. While a source is down, requests do not
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import NamedTuple
 
 from msgspec.structs import asdict
 
 from runctl.api.context import ApiContext
-from runctl.api.schemas.status import ClusterStatus, PartitionStatus
+from runctl.api.schemas.status import ClusterStatus, PartitionStatus, StatusSample
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import ControlRecord
@@ -28,6 +29,9 @@ from runctl.transport.errors import TransportError
 PROBE_INTERVAL_S = 0.25
 # Longer than an election of etcd's leader and of a controller.
 SOURCE_TIMEOUT_S = 1.5
+# Samples come from health reports that are fetched anyway, so they add no load to the controller.
+MIN_SAMPLE_INTERVAL_S = 0.5
+MAX_SAMPLE_COUNT = 600
 
 
 class StatusSnapshot(NamedTuple):
@@ -73,6 +77,15 @@ class StatusCache:
         self._is_controller_available = True
         self._snapshot: StatusSnapshot | None = None
         self._snapshot_inputs: tuple[object, ...] = ()
+        # Each is the loop time, bytes_per_s and min_ring_headroom_s.
+        self._samples: deque[tuple[float, float, float]] = deque(maxlen=MAX_SAMPLE_COUNT)
+
+    def list_samples(self) -> list[StatusSample]:
+        now = asyncio.get_running_loop().time()
+        return [
+            StatusSample(age_s=now - sample_time, bytes_per_s=bytes_per_s, min_ring_headroom_s=headroom_s)
+            for sample_time, bytes_per_s, headroom_s in self._samples
+        ]
 
     async def get_snapshot(self) -> StatusSnapshot:
         await self._refresh_sources()
@@ -124,6 +137,8 @@ class StatusCache:
             self._health = None
         self._is_controller_available = self._health is not None
         self._health_time = asyncio.get_running_loop().time()
+        if self._health and (not self._samples or self._health_time - self._samples[-1][0] >= MIN_SAMPLE_INTERVAL_S):
+            self._samples.append((self._health_time, self._health.bytes_per_s, self._health.min_ring_headroom_s))
 
     def _describe_outage(self) -> Condition | None:
         if self._is_store_available and self._health:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from runctl.cli.console import format_console_instructions
 from runctl.cli.output import format_bytes, format_fields, print_notice, print_result
 
 if TYPE_CHECKING:
@@ -47,8 +48,6 @@ def _format_report(report: "DemoReport") -> str:
         "Peak unsaved age": f"{report.peak_unsaved_age_s:.2f} s",
         "Least ring headroom": f"{report.min_ring_headroom_s:.2f} s",
     }
-    if report.console_url:
-        fields["Console"] = f"{report.console_url} (the token is in {report.client_config})"
     directory = shlex.quote(str(report.directory or Path(tempfile.gettempdir(), "runctl-lab")))
     activation_path = Path(sys.prefix, "bin", "activate")
     needs_activation = activation_path.exists() and not shutil.which("runctl")
@@ -64,4 +63,7 @@ def _format_report(report: "DemoReport") -> str:
         f"runctl sim down --directory {directory}",
     ]
     lines = ["", format_fields(fields), *report.audit_violations, "", "Try next:"]
-    return "\n".join(lines + [f"  {command}" for command in commands])
+    lines += [f"  {command}" for command in commands]
+    if report.console_url:
+        lines += ["", format_console_instructions(report.console_url)]
+    return "\n".join(lines)

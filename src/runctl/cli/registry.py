@@ -70,6 +70,7 @@ COMMANDS = {
     "store restore": "store:restore_store",
     "store recover": "store:recover_store",
     # Shift work
+    "console": "console:show_console",
     "get alarms": "alarms:list_alarms",
     "alarm acknowledge": "alarms:acknowledge_alarm",
     "alarm shelve": "alarms:shelve_alarm",

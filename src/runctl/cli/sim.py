@@ -48,6 +48,7 @@ def start_cluster(
     no_wait: Annotated[bool, typer.Option("--no-wait", help="Return once the configuration is applied.")] = False,
 ) -> None:
     """Boot a simulated cluster, wait until it is healthy, and write DIR/client.yaml."""
+    from runctl.cli.console import format_console_instructions
     from runctl.sim.cluster import SimulatedCluster
 
     if (profile is None) == (file is None):
@@ -60,10 +61,12 @@ def start_cluster(
         report_progress=print_notice,
     )
     cluster.detach()
+    console_url = cluster.client.settings.list_console_urls()[0]
     result = {
         "directory": cluster.directory,
         "client_config": cluster.client_config_path,
         "endpoints": cluster.client.settings.endpoints,
+        "console_url": console_url,
         "has_private_network": cluster.has_private_network,
     }
     print_result(
@@ -71,7 +74,8 @@ def start_cluster(
         f"The cluster is up, with {len(cluster.spec.servers)} servers and {len(cluster.spec.slots)} slots. Next:\n"
         f"  export RUNCTL_CONFIG={shlex.quote(str(cluster.client_config_path))}\n"
         "  runctl status\n"
-        f"  runctl sim down --directory {shlex.quote(str(cluster.directory))}",
+        f"  runctl sim down --directory {shlex.quote(str(cluster.directory))}\n\n"
+        + format_console_instructions(console_url),
     )
 
 

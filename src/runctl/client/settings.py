@@ -4,6 +4,7 @@ import os
 import tempfile
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import msgspec
 import yaml
@@ -24,6 +25,15 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     def __repr__(self) -> str:
         return f"ClientSettings(endpoints={self.endpoints})"
+
+    def list_console_urls(self) -> list[str]:
+        """Return the console's URL on each endpoint. The cluster does not know forwarded ports, so a URL lists them."""
+        ports = ",".join(str(urlsplit(url).port or 443) for url in self.endpoints if is_loopback_url(url))
+        return [url.rstrip("/") + (f"/?ports={ports}" if is_loopback_url(url) else "/") for url in self.endpoints]
+
+
+def is_loopback_url(url: str) -> bool:
+    return urlsplit(url).hostname in ("127.0.0.1", "localhost")
 
 
 def load_client_settings(path: Path | str | None = None) -> ClientSettings:

@@ -86,7 +86,7 @@ def run_demo(profile: str, parent_directory: Path, report_progress: ProgressRepo
             audited_bytes=audit.compared_bytes,
             directory=cluster.directory if keep else None,
             client_config=cluster.client_config_path if keep else None,
-            console_url=experiment.client.settings.endpoints[0] if keep else None,
+            console_url=experiment.client.settings.list_console_urls()[0] if keep else None,
         )
 
 

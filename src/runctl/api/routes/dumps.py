@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 from datetime import UTC, datetime
+from typing import Annotated
 
-from fastapi import APIRouter, Request
+from fastapi import APIRouter, Query, Request
 from msgspec.structs import asdict
 
 from runctl.api.alert_dispatch import AlertDispatcher
@@ -138,9 +139,10 @@ async def cancel_drill(context: Context, principal: Operator, request: CancelDri
 
 
 @router.get("/dumps")
-async def list_dumps(context: Context, _: Viewer) -> list[DumpInfo]:
-    """List the dumps with their progress, oldest first."""
+async def list_dumps(context: Context, _: Viewer, limit: Annotated[int | None, Query(ge=1)] = None) -> list[DumpInfo]:
+    """List all dumps, or the latest `limit`, with their progress, oldest first."""
     records = await context.get_service(RunRegistry).list_dumps()
+    records = records[-limit:] if limit else records
     snapshot = await read_snapshot(context, records)
     return [build_dump_info(dump, list(snapshot.iterate_missing(dump)), snapshot.present_tick) for dump in records]
 

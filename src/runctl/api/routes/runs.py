@@ -92,6 +92,7 @@ async def list_gaps(
     slots: str | None = None,
     start_tick: QueryTick | None = None,
     end_tick: QueryTick = MAX_TICK,
+    losses_only: bool = False,
 ) -> list[GapInfo]:
     """List the ranges without saved data of one run or dump, or else of all detector time.
 
@@ -120,7 +121,7 @@ async def list_gaps(
             is_open=gap.end_tick == snapshot.present_tick,
         )
         for slot, stream, unclipped in rows
-        if slot_ids is None or slot in slot_ids
+        if (slot_ids is None or slot in slot_ids) and (unclipped.reason.is_loss or not losses_only)
         for gap in clip_gaps([unclipped], start_tick or MIN_TICK, end_tick)
     ]
 

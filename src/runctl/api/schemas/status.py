@@ -57,3 +57,17 @@ class ClusterStatus(ResponseModel):
     min_ring_headroom_s: float | None = None
     stale_write_count: int | None = None
     unacknowledged_alarm_count: int
+
+
+class StatusSample(ResponseModel):
+    """`age_s` is the time from the sample to the response, so it does not depend on any wall clock."""
+
+    age_s: float
+    bytes_per_s: float
+    min_ring_headroom_s: float
+
+
+class ConsoleSettings(ResponseModel):
+    endpoints: list[str]
+    ring_depth_s: float
+    slot_count: int

@@ -1,0 +1,92 @@
+"""What the console shows while parts of a real cluster fail."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from runctl.api.schemas.tokens import Role
+from runctl.model.identifiers import NodeKind
+from tests.support.browser import click_button, confirm_command, requires_chromium, select_tab, submit_token
+
+pytestmark = requires_chromium
+
+
+@pytest.fixture(autouse=True)
+def start_run(cluster, page):
+    submit_token(page, cluster.client.create_token("night-shift", Role.OPERATOR).token)
+    expect(page.get_by_role("status")).to_contain_text("Healthy, not recording")
+    confirm_command(page, "Start run")
+    expect(page.get_by_role("status")).to_contain_text("Data is safe")
+
+
+def test_crew_takes_a_run_through_a_rack_failure(cluster, page):
+    rack, alarms = page.locator("[data-rack=r1]"), page.locator(".alarm")
+    expect(rack.locator(".slot.normal")).not_to_have_count(0)
+
+    cluster.inject_fault("power-loss", "rack/r1")
+
+    expect(rack).to_contain_text("DOWN")
+    expect(rack.locator("[data-slot]")).to_have_count(0)
+    expect(page.locator(".rack .slot.normal")).to_have_count(len(cluster.spec.slots))
+    expect(page.get_by_role("status")).to_contain_text("Recording, but at risk")
+    expect(page.locator("#summary")).to_contain_text("check the power and network of rack r1")
+    expect(page.locator("#timeline")).to_contain_text("from r1-s")
+    expect(alarms).to_contain_text(["Rack r1 is down"])
+    expect(alarms).to_have_count(1)
+    click_button(alarms, "Acknowledge")
+    expect(alarms).to_contain_text("Acknowledged by night-shift")
+
+    cluster.restore("rack/r1")
+
+    expect(rack).to_contain_text("3/3 up")
+    expect(page.get_by_role("status")).to_contain_text("Data is safe")
+    expect(page.locator("#alarms")).to_contain_text("No alarms.")
+    confirm_command(page, "Stop run")
+    expect(select_tab(page, "Runs")).to_contain_text("stopped")
+    expect(page.get_by_role("status")).to_contain_text("Healthy, not recording")
+    (run,) = cluster.client.list_runs()
+    assert (run.operator, run.stopped_by, run.lost_ticks) == ("night-shift", "night-shift", 0)
+    assert [alarm.key for alarm in cluster.client.list_alarm_history()] == ["rack_down/r1"]
+
+
+def test_console_fails_over_and_is_stale_without_any_api_server(cluster, page):
+    first_node, *other_nodes = cluster.spec.list_nodes(NodeKind.API)
+    other_targets = [f"process/{node.name}" for node in other_nodes]
+    header = page.locator("#header")
+    expect(header).to_contain_text(f"from {first_node.server.name}")
+
+    cluster.inject_fault("power-loss", f"server/{first_node.server.name}")
+
+    expect(header).to_contain_text(re.compile("|".join(f"from {node.server.name}" for node in other_nodes)))
+    expect(header).to_contain_text("2 of 3 API servers")
+    confirm_command(page, "Next run")
+    expect(page.get_by_role("status")).to_contain_text("run 2 running")
+
+    cluster.inject_fault("pause", *other_targets)
+
+    expect(page.get_by_role("status")).to_have_text("STALE: state unknown")
+    expect(page).to_have_title(re.compile("^STALE"))
+    expect(page.locator("#map")).to_contain_text("Stale for")
+    expect(page.get_by_role("button", name="Stop run")).to_be_disabled()
+
+    cluster.restore(*other_targets)
+
+    expect(page.get_by_role("status")).to_contain_text("run 2 running")
+    expect(page.locator(".stale-warning")).to_have_count(0)
+
+
+def test_lost_data_stays_visible_after_health_recovers(cluster, page):
+    target = f"module/{cluster.spec.slots[0].module}"
+
+    cluster.inject_fault("frontend-down", target)
+
+    expect(page.get_by_role("status")).to_contain_text("Capture is degraded")
+    expect(page.locator("#summary")).to_contain_text("check the front-end")
+    expect(page.locator("[data-slot='0']")).to_have_class("slot critical")
+
+    cluster.restore(target)
+
+    expect(page.get_by_role("status")).to_contain_text("Recovered, with a loss")
+    expect(page.locator("#summary")).to_contain_text("Run 1 has lost")
+    expect(page.locator("#timeline")).to_contain_text("(frontend down) in slots 0")

@@ -1,0 +1,138 @@
+"""Roles, commands and users' text in the console. The tests share one cluster, and each leaves it idle."""
+
+import re
+
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import Error, expect
+
+from runctl.api.schemas.tokens import Role
+from runctl.client.client import Client
+from runctl.sim.profiles import build_profile
+from tests.support.browser import click_button, confirm_command, requires_chromium, select_tab, submit_token
+from tests.support.cli import run_cli
+
+pytestmark = requires_chromium
+
+HOSTILE_TEXT = "</td>\"'><img src=/injected onerror=window.injected=1><script>window.injected=1</script> &amp; Größe"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    config = build_profile("small", {"dump.duration_s": 8})
+    config["processes"] = [{"name": "printer", "command": ["sh", "-c", 'echo "$0"; exec sleep 3600', HOSTILE_TEXT]}]
+    return start_module_cluster(config)
+
+
+def sign_in_user(page, cluster, name, role=Role.OPERATOR):
+    submit_token(page, cluster.client.create_token(name, role).token)
+
+
+def test_sign_in_follows_the_role_and_ends_with_a_revocation(cluster, page):
+    submit_token(page, "wrong")
+    expect(page.get_by_role("alert")).to_contain_text("Sign-in failed")
+    sign_in_user(page, cluster, "alert-source", Role.ALERT)
+    expect(page.get_by_role("alert")).to_contain_text("requires 'viewer'")
+
+    sign_in_user(page, cluster, "guest", Role.VIEWER)
+    expect(page.locator("#header")).to_contain_text("guest")
+    page.reload()
+    expect(page.locator("#run-control")).to_contain_text("Control lock is free")
+    expect(page.locator(".controls button")).to_have_count(0)
+    expect(select_tab(page, "Storage").locator("tbody tr")).to_have_count(len(cluster.client.list_storage()))
+    page.locator("[data-slot='3']").click()
+    expect(page.get_by_role("dialog", name="Slot 3")).to_contain_text("got a new lease because")
+
+    cluster.client.revoke_token("guest")
+
+    expect(page.get_by_role("alert")).to_contain_text("Signed out")
+    assert page.evaluate("sessionStorage.length + localStorage.length") == 0
+
+
+def test_run_commands_need_confirmation_and_the_control_lock(cluster, page):
+    client, dialog = cluster.client, page.get_by_role("dialog")
+    with Client(replace(client.settings, token=client.create_token("day-shift", Role.OPERATOR).token)) as day_shift:
+        day_shift.acquire_lock()
+        number = day_shift.start_run().number
+    sign_in_user(page, cluster, "night-shift")
+    expect(page.locator("#run-control")).to_contain_text("held by day-shift")
+    expect(page.get_by_role("button", name="Stop run")).to_be_disabled()
+
+    confirm_command(page, "Take over", {"Reason": "end of shift"})
+    click_button(page, "Stop run")
+    click_button(dialog, "Cancel")
+    confirm_command(page, "Pause")
+    expect(page.get_by_role("status")).to_contain_text(f"run {number} paused")
+    confirm_command(page, "Resume")
+    click_button(page, "Release lock")
+    expect(page.locator("#run-control")).to_contain_text("Control lock is free")
+
+    click_button(page, "Stop run")
+    run_cli(cluster, "run", "next")
+    click_button(dialog, "Stop run")
+    expect(dialog).to_contain_text("Nothing changed")
+    assert client.list_runs()[-1].state == "running"
+    assert client.stop_run().number == number + 1
+
+
+def test_retry_after_lost_responses_applies_the_command_once(cluster, page):
+    number = cluster.client.start_run().number
+    sign_in_user(page, cluster, "retrying-operator")
+    expect(page.locator("#header")).to_contain_text("3 of 3 API servers")
+    dialog = page.get_by_role("dialog")
+    status_codes = []
+
+    def drop_response(route):
+        status_codes.append(route.fetch().status)
+        route.abort()
+
+    page.route("**/runs/next*", drop_response)
+    click_button(page, "Next run")
+    click_button(dialog, "Next run")
+    expect(dialog).to_contain_text("The outcome is unknown")
+    page.unroute("**/runs/next*")
+    click_button(dialog, "Retry")
+
+    expect(dialog).to_have_count(0)
+    assert status_codes == [200] * 3
+    assert cluster.client.stop_run().number == number + 1
+
+
+def test_drill_shows_its_progress_and_is_plotted(cluster, page):
+    sign_in_user(page, cluster, "drill-operator")
+    confirm_command(page, "Start drill")
+    expect(page.get_by_role("progressbar")).to_have_attribute("value", re.compile(r"^0\.[0-9]"))
+    expect(page.locator("#dumps .badge")).to_have_text(["drill", "complete"])
+    # After a reload, the peak can only come from the API server's samples.
+    page.reload()
+    expect(page.locator("#plots")).to_contain_text(re.compile(r"highest sample [0-9.]+ MB/s"))
+    for name in ("Data rate", "Ring headroom"):
+        expect(page.get_by_role("img", name=name).locator(".line")).to_have_attribute("d", re.compile(r"^M[0-9. ML]+$"))
+
+
+def test_text_of_users_stays_text(cluster, page):
+    cluster.client.create_token("snews", Role.ALERT)
+    run_cli(cluster, "mute", "snews", "--reason", HOSTILE_TEXT)
+    sign_in_user(page, cluster, "author")
+    confirm_command(page, "Start run", {"Comment": HOSTILE_TEXT})
+    confirm_command(page, "Shelve", {"Reason": f"shelved {HOSTILE_TEXT}"})
+    expect(page.locator("#alarms")).to_contain_text(f"shelved {HOSTILE_TEXT}")
+    assert [alarm.state for alarm in cluster.client.list_alarms()] == ["shelved"]
+    click_button(page, "Unshelve")
+    expect(page.locator("#alarms")).to_contain_text("Not acknowledged")
+    select_tab(page, "Logbook")
+    confirm_command(page, "Add note", {"Note": HOSTILE_TEXT + "x" * 3000})
+    (process,) = (process for process in cluster.client.list_processes() if process.kind == "declared")
+    select_tab(page, "Process logs").get_by_label("Process").select_option(process.name)
+
+    for panel in ("#summary", "#run-control", "#alarms"):
+        expect(page.locator(panel)).to_contain_text(HOSTILE_TEXT)
+    for tab in ("Process logs", "Runs", "Events", "Logbook"):
+        expect(select_tab(page, tab)).to_contain_text(HOSTILE_TEXT)
+    expect(page.locator("body img, body script")).to_have_count(0)
+    assert page.evaluate("window.injected") is None
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    with pytest.raises(Error, match="TrustedHTML"):
+        page.evaluate("document.body.innerHTML = '<b>markup</b>'")
+    run_cli(cluster, "unmute", "snews")
+    cluster.client.stop_run()

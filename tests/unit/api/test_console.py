@@ -1,0 +1,34 @@
+"""Serving the console's files, and telling a user where it is."""
+
+import pytest
+
+from runctl.client.settings import ClientSettings
+
+
+def test_only_the_files_of_the_console_are_public(api):
+    http = api.create_http_client(None)
+    policy = http.get("/").raise_for_status().headers["Content-Security-Policy"]
+    assert "default-src 'none'" in policy and "unsafe" not in policy
+    settings = api.create_http_client(api.expert_token).get("/api/v1/console/settings").json()
+    assert settings["endpoints"] == policy.split()[-1:] == ["https://s1.invalid:7402"]
+    assert http.get("/console/panels/map.js").headers["Content-Type"] == "text/javascript; charset=utf-8"
+    for path in ("/console/", "/console/..%2Fapp.py", "/console/%2E%2E/api/v1/status", "//api/v1/status"):
+        assert http.get(api.endpoint + path).status_code == 404, path
+
+
+@pytest.mark.parametrize(
+    ("endpoints", "expected_url"),
+    [
+        (["https://127.0.0.1:4001", "https://127.0.0.1:4002/"], "https://127.0.0.1:4001/?ports=4001,4002"),
+        (["https://s1.invalid:7402/", "https://s2.invalid:7402"], "https://s1.invalid:7402/"),
+    ],
+)
+def test_console_url_lists_only_forwarded_ports(endpoints, expected_url):
+    assert ClientSettings(endpoints=endpoints, token="t", ca_certificate="c").list_console_urls()[0] == expected_url
+
+
+def test_console_command_prints_the_address_and_the_ca_but_no_token(api, run_command):
+    output = run_command("console").stdout
+    assert api.endpoint in output and "runctl token create" in output
+    assert api.expert_token not in output + run_command("console", "--json").stdout
+    assert run_command("console", "--ca-certificate").stdout == api.ca_path.read_text()
