@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from runctl.controller.context import ActiveContext
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.alarms import RACK_KEY_PREFIX, Alarm, advance_alarm, group_conditions
+from runctl.model.alarms import CONSEQUENCE_KEYS, RACK_KEY_PREFIX, Alarm, advance_alarm, group_conditions
 from runctl.model.health import Condition
 from runctl.node.webhook import post_alarm
 
@@ -17,6 +17,8 @@ POLL_INTERVAL_S = 0.5
 # A condition must be present, or absent, in this many consecutive polls. An ordinary handover is shorter.
 RAISE_POLL_COUNT = 3
 CLEAR_POLL_COUNT = 3
+# After a rack returns, the consequences of its failure have this many polls to end before they become alarms.
+RACK_RECOVERY_POLL_COUNT = 20
 # A cause that contains a changing figure is rewritten only once in this many polls.
 TEXT_UPDATE_POLL_COUNT = 10
 # While a new cluster boots for the first time, its conditions are not alarms.
@@ -30,6 +32,7 @@ class AlarmReconciler:
         self._alarms = context.mirror.get_view(ALARMS)
         # For each key, the number of consecutive polls in which the record differed from the condition.
         self._mismatch_counts: dict[str, int] = {}
+        self._polls_since_rack_failure = RACK_RECOVERY_POLL_COUNT
 
     async def run(self) -> None:
         await self._wait_for_first_boot()
@@ -48,6 +51,10 @@ class AlarmReconciler:
 
     async def _reconcile_alarms(self) -> None:
         conditions = {item.key: item for item in group_conditions(self._context.list_conditions())}
+        is_rack_down = any(key.startswith(RACK_KEY_PREFIX) for key in conditions)
+        self._polls_since_rack_failure = 0 if is_rack_down else self._polls_since_rack_failure + 1
+        if self._polls_since_rack_failure < RACK_RECOVERY_POLL_COUNT:
+            conditions = {key: item for key, item in conditions.items() if key not in CONSEQUENCE_KEYS}
         keys = sorted(conditions.keys() | {alarm.condition.key for alarm in self._alarms.values.values()})
         self._mismatch_counts = {key: self._mismatch_counts.get(key, 0) + 1 for key in keys}
         if self._context.is_store_reachable:

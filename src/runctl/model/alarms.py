@@ -15,7 +15,7 @@ from runctl.model.health import Condition, Health, compute_health
 # An unacknowledged alarm leaves the list this long after it cleared. It stays in the history.
 CLEARED_RETENTION_S = 86400.0
 RACK_KEY_PREFIX = "rack_down/"
-CONSEQUENCE_KEYS = ("no_spare_capacity", "slots_recovering", "storage_copy_missing")
+CONSEQUENCE_KEYS = ("no_spare_capacity", "slots_recovering", "storage_copy_missing", "store_members_missing")
 
 
 class AlarmState(StrEnum):

@@ -96,6 +96,18 @@ def test_alarm_is_raised_acknowledged_cleared_and_kept_in_the_history(api, webho
     assert (past.raised_time, past.acknowledged_by, past.state) == (alarm.raised_time, "admin", "cleared")
 
 
+def test_etcd_member_of_a_lost_rack_raises_an_alarm_only_if_it_does_not_rejoin(api, monkeypatch):
+    monkeypatch.setattr(alarms, "RACK_RECOVERY_POLL_COUNT", 150)
+    member = Condition(key="store_members_missing", health=Health.AT_RISK, cause="s1 does not vote", remedy="none")
+    api.conditions = [CONDITION, member]
+    with run_alarm_reconciler(api):
+        wait_until(api.client.list_alarms)
+        api.conditions = [member]
+        (rack_alarm,) = wait_until(api.client.list_alarm_history)
+        wait_until(lambda: list_states(api) == ["cleared", "active"])
+        assert api.client.list_alarms()[1].raised_time - rack_alarm.cleared_time > 100 * alarms.POLL_INTERVAL_S
+
+
 def test_next_controller_delivers_what_the_webhook_rejected(api, webhook, caplog):
     webhook.status = 500
     api.conditions = [CONDITION]
