@@ -66,6 +66,16 @@ class LeaseReconciler:
                 async with self._placement_lock:
                     await self._commit_grants(self._plan_grants())
             await self._changed.wait(context.timing.flush_interval_s)
+            await self._wait_for_related_failures()
+
+    async def _wait_for_related_failures(self) -> None:
+        """The owners in a lost rack expire a heartbeat interval apart, and one transaction is quicker than several."""
+        membership = self._context.membership
+        timeout_s, interval_s = membership.timing.failure_timeout_s, membership.timing.heartbeat_interval_s
+        heard_limit = membership.clock.time - timeout_s + 1.5 * interval_s
+        members = membership.list_members(NodeKind.READOUT)
+        while self._unchecked_slots and any(item.is_alive and item.heard_time < heard_limit for item in members):
+            await self._changed.wait(interval_s)
 
     def _check_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
