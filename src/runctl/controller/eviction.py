@@ -62,8 +62,8 @@ class EvictionPolicy:
             return Cause.REMOVED
         if member.has_exited or member.incarnation not in (record.owner.incarnation, None):
             return Cause.EXITED
-        # Storage relays a dead writer's last appends a little after its last heartbeat.
-        relay_delay_s = context.timing.failure_timeout_s / 3
+        # Busy storage relays a dead writer's last appends late, so only the most recent flush counts as evidence.
+        relay_delay_s = context.timing.failure_timeout_s - 1.5 * context.timing.flush_interval_s
         if not member.is_alive and not self._is_writing(member, member.heard_time + relay_delay_s):
             return Cause.SILENT
         if member.node.server.name in context.directives.draining_servers:
