@@ -4,8 +4,9 @@ from collections.abc import Container
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.membership import Member
-from runctl.controller.placement import Candidate, Demand
+from runctl.controller.placement import Candidate, Demand, find_unabsorbable_rack
 from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.segments import SlotRecord
 from runctl.model.spec import NodeSpec
 
 # The weight that the mean rate adds to a slot's fixed weight of 1.
@@ -76,3 +77,27 @@ class CapacitySnapshot:
                     )
                 )
         return candidates
+
+
+class SpareCapacityCheck:
+    """Repeats the trial placement behind every health query only when its inputs have changed."""
+
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._inputs: tuple[object, ...] = ()
+        self._shortage: tuple[str, list[SlotId]] | None = None
+        context.slots.listeners.append(self._invalidate_on_grant)
+
+    def find_shortage(self) -> tuple[str, list[SlotId]] | None:
+        context = self._context
+        readouts = [
+            item.is_reachable and item.incarnation for item in context.membership.list_members(NodeKind.READOUT)
+        ]
+        inputs = (context.spec, context.directives, readouts)
+        if inputs != self._inputs:
+            self._inputs, self._shortage = inputs, find_unabsorbable_rack(CapacitySnapshot(context).list_candidates())
+        return self._shortage
+
+    def _invalidate_on_grant(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
+        if not (old and new and old.epoch == new.epoch):
+            self._inputs = ()

@@ -3,9 +3,8 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from runctl.controller.capacity import CapacitySnapshot
+from runctl.controller.capacity import SpareCapacityCheck
 from runctl.controller.context import ActiveContext
-from runctl.controller.placement import find_unabsorbable_rack
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import SlotSpec
@@ -56,7 +55,7 @@ def list_live_servers(context: ActiveContext) -> set[str]:
     return {member.node.server.name for member in context.membership.members.values() if member.is_alive}
 
 
-def list_cluster_conditions(context: ActiveContext) -> Iterator[Condition]:
+def list_cluster_conditions(context: ActiveContext, spare_capacity: SpareCapacityCheck) -> Iterator[Condition]:
     live_servers = list_live_servers(context)
     if not context.is_store_reachable:
         yield Condition(
@@ -67,7 +66,7 @@ def list_cluster_conditions(context: ActiveContext) -> Iterator[Condition]:
         )
     yield from _list_slot_conditions(context)
     yield from _list_server_conditions(context, live_servers)
-    if shortages := list(_list_redundancy_shortages(context, live_servers)):
+    if shortages := list(_list_redundancy_shortages(context, live_servers, spare_capacity)):
         cause = "; ".join(shortages)
         remedy = "restore or undrain servers, or add capacity in another rack"
         yield Condition(key="no_spare_capacity", health=Health.AT_RISK, cause=cause, remedy=remedy)
@@ -113,9 +112,11 @@ def _list_server_conditions(context: ActiveContext, live_servers: set[str]) -> I
         yield Condition(key=f"rack_down/{rack}", health=Health.HEALTHY, cause=cause, remedy=remedy)
 
 
-def _list_redundancy_shortages(context: ActiveContext, live_servers: set[str]) -> Iterator[str]:
+def _list_redundancy_shortages(
+    context: ActiveContext, live_servers: set[str], spare_capacity: SpareCapacityCheck
+) -> Iterator[str]:
     spec, membership = context.spec, context.membership
-    if shortage := find_unabsorbable_rack(CapacitySnapshot(context).list_candidates()):
+    if shortage := spare_capacity.find_shortage():
         yield f"losing rack {shortage[0]} would leave no capacity for slots {format_slots(shortage[1])}"
     storage_racks = {
         member.node.server.rack for member in membership.list_members(NodeKind.STORAGE) if member.is_serving_storage

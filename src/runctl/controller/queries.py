@@ -4,7 +4,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from runctl.controller.capacity import list_captured_slots
+from runctl.controller.capacity import SpareCapacityCheck, list_captured_slots
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
 from runctl.controller.storage_health import list_disk_conditions, list_disks
@@ -30,7 +30,7 @@ from runctl.protocol.queries import (
 
 
 def add_query_handlers(context: ActiveContext) -> None:
-    context.condition_sources.append(partial(list_cluster_conditions, context))
+    context.condition_sources.append(partial(list_cluster_conditions, context, SpareCapacityCheck(context)))
     context.condition_sources.append(partial(list_disk_conditions, context))
     context.router.add(GetDisks, lambda *_: list_disks(context))
     context.router.add(GetHealth, lambda *_: build_health_report(context))
