@@ -57,7 +57,8 @@ class AssembledLog:
 
     def _add_segments(self, segments: list[Segment]) -> None:
         for previous, segment in pairwise(segments):
-            if previous.end_tick > segment.start_tick or previous.id.epoch > segment.id.epoch:
+            is_epoch_reversed = previous.id.epoch > segment.id.epoch and not self._is_bridge(previous, segment)
+            if previous.end_tick > segment.start_tick or is_epoch_reversed:
                 cause = f"segment {segment.id} cannot follow {previous.id}, which has end_tick={previous.end_tick}"
                 self.add_violation(ViolationKind.BROKEN_CHAIN, (segment.start_tick, segment.end_tick), cause)
         for segment in segments:
@@ -73,6 +74,11 @@ class AssembledLog:
             self._add_copies(copies, tick_range, self._state.spec.replica_count, f"segment {segment.id}")
             self._check_declared_losses(copies, *tick_range)
             self.end_tick = max(self.end_tick, end_tick)
+
+    def _is_bridge(self, segment: Segment, spool: Segment) -> bool:
+        """A later owner links an inherited spool through a segment of copied tails and gap records only (S6)."""
+        extents = [extent for copy in self._inventory.segments[segment.id].values() for extent in copy]
+        return all(extent.gap_reason or extent.epoch < spool.id.epoch for extent in extents)
 
     def _add_copies(self, copies: dict[str, list[Extent]], bounds: TickRange, copy_count: int, location: str) -> None:
         for expected_range in subtract_ranges([bounds], self._declared_lost):

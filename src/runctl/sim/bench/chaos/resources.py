@@ -8,13 +8,14 @@ from typing import NamedTuple
 import psutil
 
 from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.processes import SimulatedProcess
 
 # A process is long-lived if it is in this fraction of the samples.
 LONG_LIVED_FRACTION = 0.5
 MIN_SAMPLE_COUNT = 8
-# These cover a standby that becomes active, connection pools that fill, and the buffers of a dump.
+# These cover, for example, a standby that becomes active. `is_flat` adds what depends on the cluster's size.
 MAX_MEMORY_GROWTH_BYTES = 64 * 2**20
 MAX_OPEN_FILE_GROWTH = 32
 
@@ -39,9 +40,13 @@ class Trend(NamedTuple):
     def open_file_growth(self) -> int:
         return self.final.open_file_count - self.initial.open_file_count
 
-    @property
-    def is_flat(self) -> bool:
-        return self.memory_growth_bytes <= MAX_MEMORY_GROWTH_BYTES and self.open_file_growth <= MAX_OPEN_FILE_GROWTH
+    def is_flat(self, spec: ClusterSpec) -> bool:
+        """A daemon keeps one connection to each peer, and the allocator keeps the buffers of the largest backlog."""
+        ring_bytes = spec.ring_depth_s * sum(slot.dump_bytes_per_s for slot in spec.slots)
+        backlog_bytes = ring_bytes * spec.replica_count / len(spec.list_nodes(NodeKind.STORAGE))
+        max_growth_bytes = MAX_MEMORY_GROWTH_BYTES + backlog_bytes
+        max_file_growth = MAX_OPEN_FILE_GROWTH + len(spec.servers)
+        return self.memory_growth_bytes <= max_growth_bytes and self.open_file_growth <= max_file_growth
 
 
 class ResourceSampler:

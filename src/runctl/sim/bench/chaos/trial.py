@@ -104,7 +104,9 @@ class ChaosTrial:
             violations.append(f"peak_unsaved_age_s={extremes.peak_unsaved_age_s:.1f} exceeds {RESUME_BOUND_S}")
         trends = list(iterate_trends(self._sampler.samples))
         violations += [
-            f"{trend.process.name} grew from {trend.initial} to {trend.final}" for trend in trends if not trend.is_flat
+            f"{trend.process.name} grew from {trend.initial} to {trend.final}"
+            for trend in trends
+            if not trend.is_flat(cluster.spec)
         ]
         return describe_trial(self._experiment, extremes, pollers, audit) | {
             **schedule_figures,
