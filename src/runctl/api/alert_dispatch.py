@@ -59,7 +59,11 @@ class AlertDispatcher:
         context = self._context
         with contextlib.suppress(StoreUnavailableError):
             return await commit_alert(
-                context.mirror, context.get_service(StoreGuard).commit_verified, context.spec, alert
+                context.mirror,
+                context.get_service(StoreGuard).commit_verified,
+                context.spec,
+                alert,
+                is_request_open=True,
             )
         return None
 

@@ -8,23 +8,30 @@ from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction, Trans
 from runctl.model.control import Alert, AlertRecord
 from runctl.model.spec import ClusterSpec
 from runctl.runs.change import ControlChange
-from runctl.runs.dumps import is_duplicate, record_alert
+from runctl.runs.dumps import is_duplicate, postpone_acceptance, record_alert
 from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
 
 MAX_ATTEMPT_COUNT = 50
 
 
 async def commit_alert(
-    mirror: Mirror, commit: Callable[[Transaction], Awaitable[TransactionResult]], spec: ClusterSpec, alert: Alert
+    mirror: Mirror,
+    commit: Callable[[Transaction], Awaitable[TransactionResult]],
+    spec: ClusterSpec,
+    alert: Alert,
+    *,
+    is_request_open: bool = False,
 ) -> AlertRecord:
     """Return the record of the alert's ID, or raise StoreUnavailableError. `spec` applies if etcd holds none."""
     spec_view = mirror.get_view(SPEC)
     for _ in range(MAX_ATTEMPT_COUNT):
         keys = [CONTROL.build_key(), build_alert_key(alert.id, alert.is_drill)]
         control_entry, alert_entry = (await mirror.store.get_keys(keys)).entries
+        control = CONTROL.decode(control_entry.value) if control_entry.value else None
+        if control and is_request_open:
+            alert = postpone_acceptance(spec, alert, control.dumps.values())
         if alert_entry.value and is_duplicate(alert, recorded := ALERTS.decode(alert_entry.value)):
             return recorded
-        control = CONTROL.decode(control_entry.value) if control_entry.value else None
         change = ControlChange(control, spec_view.get() or spec, None, alert.source)
         number = record_alert(change, alert)
         transaction = change.build_transaction(control_entry.revision, spec_view.get_revision())

@@ -1,5 +1,7 @@
 """Alerts, and the dumps that they start or extend. Nothing here shortens a dump that is not a drill."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from runctl.model.control import Alert, AlertRecord, DumpRecord
@@ -33,6 +35,18 @@ def build_alert(
         start_tick=floor_to_grid(max(0, clamped_tick - to_ticks(spec.dump.pretrigger_s)), spec.grid_ticks),
         stop_tick=ceil_to_grid(present_tick + to_ticks(spec.dump.duration_s), spec.grid_ticks),
     )
+
+
+def postpone_acceptance(spec: ClusterSpec, alert: Alert, dumps: Iterable[DumpRecord]) -> Alert:
+    """Return `alert` as accepted together with a concurrent alert that was accepted later but recorded first.
+
+    Without a trigger time, any instant of the request is a valid acceptance. The original one would extend that
+    alert's dump backwards, over ticks that the logs already list as `not_requested`.
+    """
+    ticks = [dump.alerts[0].accepted_tick for dump in dumps if alert.start_tick < dump.start_tick]
+    if alert.trigger_tick != alert.accepted_tick or not ticks or min(ticks) <= alert.accepted_tick:
+        return alert
+    return build_alert(spec, alert.id, alert.source, None, min(ticks), alert.is_drill)
 
 
 def is_duplicate(alert: Alert, recorded: AlertRecord) -> bool:
