@@ -23,8 +23,25 @@ async def kill_owner_while_all_disks_are_slow(world, operator):
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.004))
 
 
+async def kill_owner_while_store_commits_are_slow(world, operator):
+    """A new grant would invalidate the chain change that the owner is waiting for."""
+    commit = world.store.commit
+
+    async def commit_slowly(*arguments):
+        await asyncio.sleep(world.random.uniform(1.0, 1.9))
+        return await commit(*arguments)
+
+    with patch.object(world.store, "commit", commit_slowly):
+        # The operators' moves end within 5 s.
+        await asyncio.sleep(12)
+        record = read_slot_record(world, 1)
+        world.kill_node(record.owner.node)
+        await asyncio.sleep(12)
+    assert read_slot_record(world, 1).epoch == record.epoch + 1
+
+
 @pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize("play_script", [kill_owner_while_all_disks_are_slow])
+@pytest.mark.parametrize("play_script", [kill_owner_while_all_disks_are_slow, kill_owner_while_store_commits_are_slow])
 def test_compound_fault_loses_nothing(play_script, seed):
     replacement = patch.multiple(
         scenario,

@@ -43,7 +43,11 @@ class ChainService:
 
     async def _change_chains(self, _: Connection, request: ChangeChains) -> ChangeChainsReply:
         undecided = [change for change in request.changes if self._find_later_version(change) is None]
-        await asyncio.gather(*(self._context.batches.submit(self._build_transaction(change)) for change in undecided))
+        commits = [self._context.batches.submit(self._build_transaction(change)) for change in undecided]
+        slots = [change.record.slot for change in undecided]
+        self._context.progress.pending_change_counts.update(slots)
+        await asyncio.gather(*commits)
+        self._context.progress.pending_change_counts.subtract(slots)
         return ChangeChainsReply([self._find_later_version(change) for change in request.changes])
 
     def _find_later_version(self, change: ChainChange) -> RecordVersion | None:

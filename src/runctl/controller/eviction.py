@@ -51,6 +51,7 @@ class EvictionPolicy:
         self._clock = context.membership.clock
         self._histories: dict[SlotId, SlotHistory] = {}
         self._lagging_slots: set[SlotId] = set()
+        self._scan_time = self._clock.time
 
     def find_cause(self, slot: SlotId) -> Cause | None:
         context = self._context
@@ -103,12 +104,16 @@ class EvictionPolicy:
         can_save = len(storage_racks) >= context.spec.replica_count and context.is_store_reachable
         sync_latency_s = context.membership.compute_typical_sync_latency()
         self._lagging_slots = set()
+        elapsed_s, self._scan_time = now - self._scan_time, now
         for slot, record in context.slot_records.items():
             history = self._get_history(slot)
             if not can_save or not self._is_owner_at_fault(record, sync_latency_s):
                 history.healthy_time = now
                 if now - history.grant_time > context.spec.ring_depth_s:
                     history.lag_backoff = 1
+            elif context.progress.pending_change_counts[slot]:
+                # The time that an owner waits for etcd is not its own, and a grant would invalidate its change.
+                history.healthy_time = min(now, history.healthy_time + elapsed_s)
             # The first two moves are prompt, because the second owner may share the first one's fault.
             elif now - history.healthy_time > context.timing.lag_timeout_s * max(1, history.lag_backoff // 2):
                 self._lagging_slots.add(slot)

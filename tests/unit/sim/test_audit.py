@@ -247,6 +247,17 @@ def test_segment_missing_from_etcd_fails(scenario):
     assert scenario.list_violation_kinds() == {"broken_chain"}
 
 
+@pytest.mark.parametrize(("fragment_epoch", "is_broken"), [(1, False), (3, True)])
+def test_segment_of_a_later_epoch_may_precede_a_spool_only_with_a_copied_tail(tmp_path, fragment_epoch, is_broken):
+    scenario = Scenario(tmp_path)
+    scenario.capture_until(2)
+    scenario.open_segment(epoch=3)
+    scenario.append_chunks(scenario.read_ring(scenario.end_tick, 3, fragment_epoch))
+    scenario.open_segment(epoch=2)
+    scenario.capture_until(4)
+    assert ("broken_chain" in scenario.list_violation_kinds()) == is_broken
+
+
 def test_damaged_copy_fails_until_it_is_repaired(scenario):
     stored = list(iterate_stored_chunks(scenario.directory / NODES[0]))[-1]
     content = bytearray(stored.path.read_bytes())
