@@ -1,5 +1,6 @@
 """Answers to questions about health, slots, servers and logs."""
 
+import asyncio
 from functools import partial
 
 from msgspec.structs import replace
@@ -27,6 +28,11 @@ from runctl.protocol.queries import (
     SlotStatus,
     SlotStatusList,
 )
+from runctl.transport.connection import Connection
+
+# Less than the default timeout of ControllerClient.call.
+FIRST_REPORT_TIMEOUT_S = 1.5
+FIRST_REPORT_POLL_INTERVAL_S = 0.05
 
 
 def add_query_handlers(context: ActiveContext) -> None:
@@ -34,11 +40,27 @@ def add_query_handlers(context: ActiveContext) -> None:
     context.condition_sources.append(partial(list_disk_conditions, context))
     context.router.add(GetDisks, lambda *_: list_disks(context))
     context.router.add(GetHealth, lambda *_: build_health_report(context))
-    context.router.add(
-        GetSlots, lambda *_: SlotStatusList([describe_slot(context, slot) for slot in context.spec.slots])
-    )
     context.router.add(GetServers, lambda *_: list_servers(context))
-    context.router.add(GetLogLayouts, lambda _, request: list_log_layouts(context, request))
+    loop = asyncio.get_running_loop()
+    report_deadline = loop.time() + FIRST_REPORT_TIMEOUT_S
+
+    async def wait_for_first_reports() -> None:
+        """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""
+        while loop.time() < report_deadline and any(
+            context.progress.get_state(slot) is CaptureState.RECOVERING for slot in context.slot_records
+        ):
+            await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
+
+    async def get_slots(_connection: Connection, _request: GetSlots) -> SlotStatusList:
+        await wait_for_first_reports()
+        return SlotStatusList([describe_slot(context, slot) for slot in context.spec.slots])
+
+    async def get_log_layouts(_: Connection, request: GetLogLayouts) -> LogLayoutList:
+        await wait_for_first_reports()
+        return list_log_layouts(context, request)
+
+    context.router.add(GetSlots, get_slots)
+    context.router.add(GetLogLayouts, get_log_layouts)
 
 
 def estimate_lag(context: ActiveContext, slot: SlotId) -> tuple[float, float]:
@@ -74,6 +96,9 @@ def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
     record, report = context.slot_records.get(slot), context.progress.reports.get(slot)
     state = get_slot_state(context, slot)
     owner = None if state is CaptureState.UNOWNED else context.find_owner(slot)
+    # A restarted process has the owner's name, but not its lease.
+    if owner and record and record.owner and owner.incarnation != record.owner.incarnation:
+        owner = None
     chains = record.chains.values() if record else ()
     nodes = [context.spec.nodes_by_name.get(item.node) for chain in chains for item in chain.open_segment.replicas]
     unsaved_age_s, ring_headroom_s = estimate_lag(context, slot)
