@@ -25,6 +25,18 @@ _Loader.add_implicit_resolver(_MERGE_TAG, re.compile(r"^<<$"), ["<"])
 _Loader.add_implicit_resolver("tag:yaml.org,2002:null", re.compile(r"^(?:~|null|)$"), ["~", "n", ""])
 
 
+class RoundTripLoader(_Loader):
+    """Also converts the numbers and booleans that PyYAML writes back with the same text."""
+
+
+for _type_name, _pattern in [
+    ("bool", "true|false"),
+    ("int", "0|-?[1-9][0-9]{0,18}"),
+    ("float", r"-?(0|[1-9][0-9]{0,9})\.(0|[0-9]{0,3}[1-9])"),
+]:
+    RoundTripLoader.add_implicit_resolver(f"tag:yaml.org,2002:{_type_name}", re.compile(f"^({_pattern})$"), None)
+
+
 @dataclass(eq=False, slots=True)
 class _NodeSize:
     """The size of a node with its aliases expanded."""

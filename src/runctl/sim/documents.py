@@ -46,7 +46,7 @@ def _resolve_key(container: object, key: str, dotted_key: str) -> str | int:
         return key
     if isinstance(container, list):
         for index, item in enumerate(container):
-            if key == str(index) or (isinstance(item, dict) and item.get("name") == key):
+            if key == str(index) or (isinstance(item, dict) and str(item.get("name")) == key):
                 return index
     raise BadInputError(f"cannot set {dotted_key!r}: the configuration has no item {key!r} at that position")
 

@@ -3,9 +3,10 @@
 from pathlib import Path
 
 import msgspec
+import yaml
 
 from runctl.api.errors import BadInputError
-from runctl.config.document import Document as ParsedFile
+from runctl.config.document import RoundTripLoader
 from runctl.config.loader import load_config, read_config_text
 from runctl.model.spec import ClusterSpec
 from runctl.sim.documents import Document, format_document
@@ -27,5 +28,5 @@ def read_document(path: Path) -> Document:
     text = read_config_text(path)
     load_config(text, str(path))
     # The copy expands YAML aliases, so an edit changes only one position.
-    document: Document = msgspec.to_builtins(ParsedFile(text, str(path)).value)
+    document: Document = msgspec.to_builtins(yaml.load(text, RoundTripLoader))
     return document

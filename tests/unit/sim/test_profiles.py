@@ -5,13 +5,14 @@ from collections import Counter
 from ipaddress import IPv4Address
 
 import pytest
+import yaml
 
 from runctl.api.errors import BadInputError
 from runctl.model.identifiers import NodeKind
 from runctl.sim.addresses import PRIVATE_SUBNET, assign_addresses, choose_loopback_subnet
-from runctl.sim.documents import iterate_servers
+from runctl.sim.documents import format_document, iterate_servers
 from runctl.sim.profiles import build_profile
-from runctl.sim.validation import validate_document
+from runctl.sim.validation import read_document, validate_document
 
 
 @pytest.mark.parametrize(
@@ -68,3 +69,14 @@ def test_loopback_addresses_are_distinct_and_stable():
     assert len(hosts) == 16
     assert all(IPv4Address(host) in subnet for host in hosts)
     assert assign_addresses(config, subnet) == config
+
+
+def test_file_keeps_its_scalar_types_and_spellings_when_it_is_rewritten_for_apply(tmp_path):
+    document = build_profile("small")
+    path = tmp_path / "cluster.yaml"
+    path.write_text(format_document(document))
+    assert yaml.safe_load(format_document(read_document(path))) == document
+
+    words = ("no", "010", "1.10", "0.00001", "1e9", "7", "-0.5", "true")
+    path.write_text(format_document(document).replace("[python3, -m, runctl.sdk.follower]", f"[{', '.join(words)}]"))
+    assert validate_document(read_document(path))[0].processes[0].command == words

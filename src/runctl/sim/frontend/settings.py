@@ -40,7 +40,7 @@ class Burst(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 class TrafficClass(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Rates are means per slot, bursts included."""
 
-    name: str
+    name: str | int
     # None means every slot that no other class lists.
     slots: str | int | None = None
     reduced_bytes_per_s: Rate = 0.0
