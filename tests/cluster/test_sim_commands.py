@@ -51,6 +51,8 @@ def test_cluster_from_a_file_runs_until_sim_down_which_spares_other_files(direct
     expected_counts = {"agent": 14, "readout": 12, "storage": 8, "archiver": 2, "declared": 3, "frontend": 2}
     expected_counts |= {"controller": 3, "api": 3, "etcd": 3}
     assert Counter(process["kind"] for process in processes if process["kind"] != "helper") == expected_counts
+    supervised_kinds = {process["kind"] for process in run_cli_json(cluster, "get", "processes")}
+    assert supervised_kinds == {"readout", "storage", "archiver", "declared"}
     assert {process["rack"] for process in processes if process["kind"] == "frontend"} == {None}
     identities = {(process["pid"], process["name"], process["server"]) for process in processes}
     assert {(slot.pid, slot.process, slot.server) for slot in cluster.client.list_slots()} <= identities

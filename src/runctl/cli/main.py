@@ -11,7 +11,7 @@ from typing import Annotated, Any
 
 import typer
 
-from runctl.api.errors import ApiError, BadInputError, describe_validation_errors
+from runctl.api.errors import ApiError, BadInputError, OutcomeUnknownError, UnavailableError, describe_validation_errors
 from runctl.cli.options import GLOBAL_OPTIONS
 from runctl.cli.output import print_notice
 from runctl.cli.registry import COMMANDS, GROUP_HELP
@@ -139,7 +139,15 @@ def _load_command(name: str) -> Callable[..., None]:
     @functools.wraps(function)
     def run_command(**values: Any) -> None:
         _store_global_options(*(values.pop(parameter_name) for parameter_name in global_parameters))
-        function(**values)
+        try:
+            function(**values)
+        except UnavailableError as error:
+            if not (request_id := values.get("request_id")):
+                raise
+            raise OutcomeUnknownError(
+                f"{error}. This attempt changed nothing, but an earlier one with the same ID may have. "
+                f"Repeat the command with --request-id {request_id}"
+            ) from error
 
     parameters = [
         *inspect.signature(function, eval_str=True).parameters.values(),

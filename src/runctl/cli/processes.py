@@ -14,11 +14,16 @@ from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 
 POLL_INTERVAL_S = 0.25
+DEFAULT_KINDS = [NodeKind.READOUT, NodeKind.STORAGE, NodeKind.ARCHIVER, NodeKind.DECLARED]
 
 
-def list_processes(kind: Annotated[NodeKind | None, typer.Option(help="Only processes of this kind.")] = None) -> None:
-    """List the built-in daemons and the replicas of declared processes."""
-    processes = [process for process in create_client().list_processes() if kind in (None, process.kind)]
+def list_processes(
+    kind: Annotated[NodeKind | None, typer.Option(help="Only processes of this kind.")] = None,
+    includes_all: Annotated[bool, typer.Option("--all", help="Also controllers, API servers and etcd.")] = False,
+) -> None:
+    """List the readout, storage and archiver daemons, and the replicas of declared processes."""
+    kinds = [kind] if kind else list(NodeKind) if includes_all else DEFAULT_KINDS
+    processes = [process for process in create_client().list_processes() if process.kind in kinds]
     print_table(processes, ["name", "kind", "server", "pid", "state", "run_state", "restart_count", "last_error"])
 
 

@@ -63,3 +63,12 @@ def test_every_command_has_help(name, capsys):
     output = capsys.readouterr()
     assert exit_info.value.code == 0, output.err
     assert f"Usage: runctl {name}" in output.out and "--json" in output.out
+
+
+def test_retry_during_an_outage_does_not_report_that_nothing_changed(api, run_command):
+    arguments = "logbook", "add", "text", "--request-id", "r1"
+    assert run_command(*arguments).exit_code == 0
+    api.store.is_available = False
+    result = run_command(*arguments)
+    assert result.exit_code == 3
+    assert "--request-id r1" in result.stderr
