@@ -1,0 +1,35 @@
+"""Records what clients send and receive while nodes fail under load, and checks the record against P1 to P6.
+
+This package imports nothing from runctl. It uses the command, the HTTP API, signals and h5py.
+"""
+
+import argparse
+import gzip
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.promise_check.report import build_report
+from tests.promise_check.scenario import record_scenario
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.promise_check", description=__doc__)
+    parser.add_argument("record_path", type=Path, help="the record, as gzipped JSON")
+    parser.add_argument("--profile", default="lab")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--dump-duration-s", type=float, default=30)
+    parser.add_argument("--check-only", action="store_true", help="check an existing record")
+    arguments = parser.parse_args()
+    if not arguments.check_only:
+        with tempfile.TemporaryDirectory(prefix="promise-check-") as directory:
+            record = record_scenario(Path(directory), arguments.profile, arguments.seed, arguments.dump_duration_s)
+        arguments.record_path.write_bytes(gzip.compress(json.dumps(record).encode(), compresslevel=1))
+    report = build_report(json.loads(gzip.decompress(arguments.record_path.read_bytes())))
+    print(json.dumps(report, indent=2))
+    return 0 if report["ok"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

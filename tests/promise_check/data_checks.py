@@ -1,0 +1,183 @@
+"""P1, P2, P4 and P5: stored data, ownership and recovery. Each check yields its violations."""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+
+from tests.promise_check.record import (
+    LOSS_REASONS,
+    TICKS_PER_SECOND,
+    compute_clock_offset,
+    iterate_logs,
+    list_calls,
+    list_logs,
+    list_losses,
+    list_windows,
+)
+
+RESUME_LIMIT_S = 10.0
+# A fault that exceeds the design may also lose what was produced this long before it and was not saved yet.
+UNSAVED_MARGIN_S = 2.0
+
+
+def check_tiling(record):
+    """Every slot's rows are in order, and tile the same range: that of the run or dump."""
+    for label, stream, window in list_windows(record):
+        start_tick, stop_tick = int(window["start_tick"]), int(window["stop_tick"])
+        if any((file["start_tick"], file["stop_tick"]) != (start_tick, stop_tick) for file in window["files"]):
+            yield f"{label} has a file whose range is not [{start_tick}, {stop_tick})"
+        logs = list_logs(window)
+        if sorted((log["slot"], log["stream"]) for log in logs) != [(slot, stream) for slot in record["slots"]]:
+            yield f"{label} does not have exactly one {stream} log per slot"
+        for log in logs:
+            rows = sorted(row[:2] for row in log["spans"] + log["gaps"])
+            is_tiled = [start_tick, *(end for _, end in rows)] == [*(start for start, _ in rows), stop_tick]
+            is_ordered = all(log[key] == sorted(log[key]) for key in ("spans", "gaps"))
+            if not is_tiled or not is_ordered or any(start >= end for start, end in rows):
+                yield f"{label} slot={log['slot']} is not tiled in order: spans={log['spans']} gaps={log['gaps']}"
+
+
+def check_payloads(record):
+    for label, log in iterate_logs(record):
+        if log["corrupt_ticks"]:
+            yield f"{label} has a wrong checksum or prefix at ticks={log['corrupt_ticks'][:3]}"
+
+
+def check_gap_reports(record):
+    """`get gaps`, the tick counts, the dump's state and `verify` agree with the files."""
+    for label, stream, window in list_windows(record):
+        logs = list_logs(window)
+        exported = merge_gap_rows([log["slot"], log["stream"], *gap] for log in logs for gap in log["gaps"])
+        listed = merge_gap_rows(map(parse_gap_row, window["gaps"]))
+        if exported != listed:
+            yield f"{label}: the files and `get gaps` differ in {sorted(exported ^ listed)[:4]}"
+        lost_ticks = sum(end - start for log in logs for start, end, _ in list_losses(log))
+        if (int(window["lost_ticks"]), int(window["pending_ticks"])) != (lost_ticks, 0):
+            counts = f"lost_ticks={window['lost_ticks']} pending_ticks={window['pending_ticks']}"
+            yield f"{label} reports {counts}, but its files have lost_ticks={lost_ticks}"
+        if stream == "raw" and window["state"] != ("incomplete" if lost_ticks else "complete"):
+            yield f"{label} has state={window['state']} with lost_ticks={lost_ticks}"
+        if not window["verification"]["ok"]:
+            yield f"{label} fails `verify`: {window['verification']['violations'][:3]}"
+
+
+def parse_gap_row(gap):
+    return [gap["slot"], gap["stream"], int(gap["start_tick"]), int(gap["end_tick"]), gap["reason"]]
+
+
+def merge_gap_rows(rows):
+    merged = []
+    for slot, stream, start_tick, end_tick, reason in sorted(rows):
+        if merged and merged[-1][:2] == (slot, stream) and merged[-1][3:] == (start_tick, reason):
+            start_tick = merged.pop()[2]
+        merged.append((slot, stream, start_tick, end_tick, reason))
+    return set(merged)
+
+
+def check_intended_gaps(record):
+    """The only intended gaps are acknowledged pauses, and they are the same on every slot."""
+    paused_labels = {f"run={call['response']['number']}" for call in list_calls(record, "/runs/pause")}
+    for label, _, window in list_windows(record):
+        logs = list_logs(window)
+        variants = {tuple(tuple(gap) for gap in log["gaps"] if gap[2] not in LOSS_REASONS) for log in logs}
+        reasons = {reason for gaps in variants for _, _, reason in gaps}
+        if len(variants) > 1 or reasons - ({"paused"} if label in paused_labels else set()):
+            yield f"{label} has unrequested or unequal intended gaps={sorted(variants)[:2]}"
+
+
+def check_losses(record):
+    """Ticks are lost only during a fault that exceeds the design."""
+    offset_s = compute_clock_offset(record)
+    outages = [
+        (fault["request_time"] + offset_s - UNSAVED_MARGIN_S, fault["recovery_time"] + offset_s)
+        for fault in record["faults"]
+        if not fault["is_tolerated"]
+    ]
+    for label, log in iterate_logs(record):
+        for start_tick, end_tick, reason in list_losses(log):
+            start_s, end_s = start_tick / TICKS_PER_SECOND, end_tick / TICKS_PER_SECOND
+            if not any(first_s <= start_s and end_s <= last_s for first_s, last_s in outages):
+                yield f"{label} lost [{start_tick}, {end_tick}) with reason={reason} outside any outage"
+
+
+def check_saved_ticks(record):
+    """What was reported as saved before a fault is not lost afterwards."""
+    losses = [(label, log, gap) for label, log in iterate_logs(record) for gap in list_losses(log)]
+    for checkpoint in record["checkpoints"]:
+        saved_ticks = {slot["slot"]: slot["saved_ticks"] for slot in checkpoint["slots"]}
+        known_losses = defaultdict(list)
+        for slot, stream, start_tick, end_tick, reason in merge_gap_rows(map(parse_gap_row, checkpoint["gaps"])):
+            known_losses[slot, stream, reason].append((start_tick, end_tick))
+        for label, log, (start_tick, end_tick, reason) in losses:
+            end_tick = min(end_tick, int(saved_ticks[log["slot"]][log["stream"]]))
+            ranges = known_losses[log["slot"], log["stream"], reason]
+            if start_tick < end_tick and not any(start <= start_tick and end_tick <= end for start, end in ranges):
+                yield f"{label}: [{start_tick}, {end_tick}) was reported as saved, and now has reason={reason}"
+
+
+def check_followers(record):
+    """A follower received each tick once and in order, and the exports hold the same fragments."""
+    for slot in [slot for slot in record["slots"] if list_calls(record, f"/slots/{slot}/log")]:
+        blocks = [block for call in list_calls(record, f"/slots/{slot}/log") for block in call["response"]]
+        is_contiguous = all(earlier["end_tick"] == later["start_tick"] for earlier, later in pairwise(blocks))
+        if not blocks or not is_contiguous or any(block["corrupt_ticks"] for block in blocks):
+            yield f"the follower of slot={slot} received no data, a discontinuity or a corrupt fragment"
+            continue
+        followed = {tuple(row) for block in blocks for row in block["fragments"]}
+        for run in record["runs"]:
+            for log in [log for log in list_logs(run) if log["slot"] == slot]:
+                requested = log["spans"] + list_losses(log)
+                expected = {row for row in followed if any(start <= row[0] < end for start, end, _ in requested)}
+                exported = {tuple(row) for row in log["fragments"] if row[0] < blocks[-1]["end_tick"]}
+                if differences := sorted(expected ^ exported):
+                    yield f"run={run['number']} slot={slot}: the follower and the export differ in {differences[:2]}"
+
+
+def check_epochs(record):
+    """An epoch has one owner, and no log has data of an older epoch after that of a newer one."""
+    owners, epochs = defaultdict(set), defaultdict(set)
+    for call in list_calls(record, "/slots"):
+        for slot in call["response"]:
+            if slot["pid"] is not None:
+                owners[slot["slot"], slot["epoch"]].add((slot["process"], slot["pid"]))
+    for (slot, epoch), processes in owners.items():
+        if len(processes) > 1:
+            yield f"slot={slot} epoch={epoch} has several owners={sorted(processes)}"
+    for _, log in iterate_logs(record):
+        epochs[log["slot"], log["stream"]].update((start_tick, epoch) for start_tick, _, epoch in log["spans"])
+    for (slot, stream), spans in epochs.items():
+        for (_, earlier_epoch), (tick, epoch) in pairwise(sorted(spans)):
+            if epoch < earlier_epoch:
+                yield f"slot={slot} stream={stream} has epoch={epoch} after epoch={earlier_epoch} at tick={tick}"
+
+
+def measure_resume_time(record, fault):
+    """Return the seconds until clients had seen every slot save the first tick that a run requested after `fault`.
+
+    It is an upper bound, because it includes the polling interval and the clients' own failover.
+    """
+    offset_s = compute_clock_offset(record)
+    fault_tick = round((fault["time"] + offset_s) * TICKS_PER_SECOND)
+    logs = [log for run in record["runs"] for log in list_logs(run)[:1]]
+    requested = [row for log in logs for row in log["spans"] + list_losses(log)]
+    tick = min((max(start, fault_tick) for start, end, _ in requested if end > fault_tick), default=fault_tick)
+    waiting_slots = set(record["slots"])
+    for call in list_calls(record, "/slots"):
+        if call["end_time"] > fault["time"]:
+            waiting_slots -= {slot["slot"] for slot in call["response"] if int(slot["saved_ticks"]["reduced"]) > tick}
+            if not waiting_slots:
+                return call["end_time"] + offset_s - tick / TICKS_PER_SECOND
+    return math.inf
+
+
+def check_resume_times(record):
+    for fault in record["faults"]:
+        if fault["is_tolerated"] and (resume_s := measure_resume_time(record, fault)) > RESUME_LIMIT_S:
+            yield f"resume_s={resume_s:.1f} after {fault['name']}, at load_average={fault['load_average']:.0f}"
+
+
+def check_capacity_shortages(record):
+    expected = {"health": "degraded", "next": 409, "stop": 200, "start": 409}
+    for observation in record["capacity_shortages"]:
+        if observation != expected:
+            yield f"without spare capacity, observed={observation} and expected={expected}"

@@ -1,0 +1,58 @@
+"""Applies every check to a record."""
+
+from tests.promise_check import data_checks, run_checks
+from tests.promise_check.record import iterate_logs, list_calls, list_losses
+
+MAX_LISTED_VIOLATION_COUNT = 5
+CHECKS = {
+    "P1": [
+        data_checks.check_payloads,
+        data_checks.check_gap_reports,
+        data_checks.check_losses,
+        data_checks.check_saved_ticks,
+        data_checks.check_followers,
+    ],
+    "P2": [data_checks.check_epochs],
+    "P3": [run_checks.check_linearizability, run_checks.check_retries, run_checks.check_registry],
+    "P4": [data_checks.check_tiling],
+    "P5": [data_checks.check_resume_times, data_checks.check_capacity_shortages],
+    "P6": [
+        run_checks.check_alerts,
+        run_checks.check_deferred_stops,
+        run_checks.check_run_boundaries,
+        data_checks.check_intended_gaps,
+    ],
+}
+
+
+def build_report(record):
+    """A scenario that did not finish is a failure, and its incomplete record is not checked."""
+    if record["errors"]:
+        return {"ok": False, "errors": record["errors"], "faults": record["faults"]}
+    violations = {
+        check.__name__: {"promise": promise, "count": len(messages), "first": messages[:MAX_LISTED_VIOLATION_COUNT]}
+        for promise, checks in CHECKS.items()
+        for check in checks
+        if (messages := list(check(record)))
+    }
+    return {"ok": not violations, "violations": violations, "coverage": measure_coverage(record)}
+
+
+def measure_coverage(record):
+    logs = [log for _, log in iterate_logs(record)]
+    return {
+        "call_count": len(record["calls"]),
+        "retried_call_count": sum(bool(call["failures"]) for call in record["calls"]),
+        "run_command_count": len(run_checks.group_run_commands(record)),
+        "run_count": len(record["runs"]),
+        "dump_count": len(record["dumps"]),
+        "fragment_count": sum(log["fragment_count"] for log in logs),
+        "payload_bytes": sum(log["payload_bytes"] for log in logs),
+        "loss_reasons": sorted({reason for log in logs for _, _, reason in list_losses(log)}),
+        "stale_write_count": max(call["response"]["stale_write_count"] or 0 for call in list_calls(record, "/status")),
+        "faults": [
+            f"{fault['name']}: resume_s={data_checks.measure_resume_time(record, fault):.1f} "
+            f"load_average={fault['load_average']:.0f}"
+            for fault in record["faults"]
+        ],
+    }

@@ -1,0 +1,152 @@
+"""A small valid record passes, and each check rejects it after one change."""
+
+import copy
+import struct
+from functools import reduce
+from operator import getitem
+
+import pytest
+from crc32c import crc32c
+
+from tests.promise_check.data_formats import summarize_fragments
+from tests.promise_check.record import TICKS_PER_SECOND as SECOND
+from tests.promise_check.report import CHECKS, build_report
+
+CHECKS_BY_NAME = {check.__name__.removeprefix("check_"): check for checks in CHECKS.values() for check in checks}
+FRAGMENT = [10 * SECOND, 11 * SECOND, 1, 16, 99]
+# The path of slot 1's log in run 1.
+LOG = "runs.0.files.0.logs.1"
+
+
+def build_call(start_time, path, response, status=200, **body):
+    times = {"start_time": start_time, "end_time": start_time + 0.5}
+    return {"path": path, "body": body, "status": status, "response": response, "failures": [], **times}
+
+
+def build_run(number, state):
+    start_tick = str(10 * number * SECOND)
+    return {"number": number, "state": state, "deferred_action": None, "start_tick": start_tick, "stop_tick": None}
+
+
+def build_slots(saved_s):
+    fields = {"epoch": 1, "process": "readout", "pid": 5}
+    return [{"slot": slot, "saved_ticks": {"reduced": saved_s * SECOND}, **fields} for slot in (0, 1)]
+
+
+def build_window(number, state, stream, start_s, stop_s):
+    ticks = {"start_tick": start_s * SECOND, "stop_tick": stop_s * SECOND}
+    log = {"stream": stream, "spans": [[*ticks.values(), 1]], "gaps": [], "corrupt_ticks": [], "fragments": []}
+    logs = [{"slot": slot, "fragment_count": 1, "payload_bytes": 16, **copy.deepcopy(log)} for slot in (0, 1)]
+    window = {"number": number, "state": state, "lost_ticks": "0", "pending_ticks": "0", "gaps": []}
+    window.update(files=[{"logs": logs, **ticks}], verification={"ok": True, "violations": []})
+    return window | {key: str(tick) for key, tick in ticks.items()}
+
+
+def build_record(path="errors", value=()):
+    """Return the valid record, with `value` at the dotted `path`. In `path`, a call is selected by its name."""
+    alert = {"number": 1, "accepted_tick": 22 * SECOND, "start_tick": 17 * SECOND, "stop_tick": 30 * SECOND}
+    block = {"start_tick": 10 * SECOND, "end_tick": 11 * SECOND, "fragments": [FRAGMENT], "corrupt_ticks": []}
+    next_block = {**block, "start_tick": 11 * SECOND, "end_tick": 12 * SECOND, "fragments": []}
+    calls = {
+        "status": build_call(0.5, "/status", {"present_tick": SECOND, "stale_write_count": 0}),
+        "start": build_call(10, "/runs/start", build_run(1, "running"), request_id="a"),
+        "racing_start": build_call(9.9, "/runs/start", {"message": "run 1 is running"}, 409, request_id="b"),
+        "retry": build_call(11, "/runs/start", build_run(1, "running"), request_id="a"),
+        "follow": build_call(12, "/slots/0/log", [block, next_block]),
+        "slots_before": build_call(13, "/slots", build_slots(13)),
+        "slots_after": build_call(16, "/slots", build_slots(16)),
+        "next": build_call(20, "/runs/next", build_run(2, "running"), request_id="c", run_number=1),
+        "read": build_call(21, "/runs", [build_run(2, "running")]),
+        "alert": build_call(22, "/alerts", alert, id="x"),
+        "duplicate_alert": build_call(23, "/alerts", dict(alert), id="x"),
+        "stop": build_call(24, "/runs/stop", build_run(2, "stopping"), request_id="d"),
+        "final_read": build_call(31, "/runs", [build_run(2, "stopped")]),
+    }
+    record = {
+        "calls": calls,
+        "slots": [0, 1],
+        "dump_duration_s": 8,
+        "faults": [{"name": "kill", "time": 14, "is_tolerated": True, "load_average": 1}],
+        "checkpoints": [{"slots": build_slots(13), "gaps": []}],
+        "capacity_shortages": [{"health": "degraded", "next": 409, "stop": 200, "start": 409}],
+        "runs": [build_window(1, "stopped", "reduced", 10, 20), build_window(2, "stopped", "reduced", 20, 30)],
+        "dumps": [build_window(1, "complete", "raw", 17, 30)],
+    }
+    record["runs"][0]["files"][0]["logs"][0]["fragments"] = [list(FRAGMENT)]
+    *parent_keys, key = [int(key) if key.isdigit() else key for key in path.split(".")]
+    reduce(getitem, parent_keys, record)[key] = value
+    return {**record, "calls": list(calls.values())}
+
+
+DEFECTS = [
+    ("tiling", f"{LOG}.spans", [[10 * SECOND, 12 * SECOND, 1], [12 * SECOND + 1, 20 * SECOND, 1]]),
+    ("tiling", f"{LOG}.spans", [[10 * SECOND, 12 * SECOND, 1], [12 * SECOND - 1, 20 * SECOND, 1]]),
+    ("tiling", f"{LOG}.spans", [[12 * SECOND, 20 * SECOND, 1], [10 * SECOND, 12 * SECOND, 1]]),
+    ("tiling", f"{LOG}.spans.0.1", 19 * SECOND),
+    ("tiling", f"{LOG}.gaps", [[11 * SECOND, 12 * SECOND, "paused"]]),
+    ("tiling", f"{LOG}.slot", 0),
+    ("tiling", "dumps.0.files.0.stop_tick", 29 * SECOND),
+    ("payloads", f"{LOG}.corrupt_ticks", [10 * SECOND]),
+    ("gap_reports", f"{LOG}.gaps", [[11 * SECOND, 12 * SECOND, "paused"]]),
+    ("gap_reports", "runs.0.lost_ticks", "1"),
+    ("gap_reports", "dumps.0.state", "incomplete"),
+    ("gap_reports", "dumps.0.verification.ok", False),
+    ("intended_gaps", f"{LOG}.gaps", [[11 * SECOND, 12 * SECOND, "paused"]]),
+    ("losses", f"{LOG}.gaps", [[15 * SECOND, 16 * SECOND, "ring_overrun"]]),
+    ("saved_ticks", f"{LOG}.gaps", [[13 * SECOND - 1, 16 * SECOND, "ring_overrun"]]),
+    ("followers", "runs.0.files.0.logs.0.fragments.0.4", 98),
+    ("followers", "runs.0.files.0.logs.0.fragments", []),
+    ("followers", "calls.follow.response.1.start_tick", 10 * SECOND),
+    ("epochs", "calls.slots_after.response.0.pid", 6),
+    ("epochs", f"{LOG}.spans.0.2", 2),
+    ("resume_times", "calls.slots_after.end_time", 24.1),
+    ("resume_times", "calls.slots_after.response.1.saved_ticks.reduced", 14 * SECOND),
+    ("capacity_shortages", "capacity_shortages.0.start", 200),
+    ("capacity_shortages", "capacity_shortages.0.health", "at_risk"),
+    ("linearizability", "calls.racing_start", build_call(10, "/runs/start", build_run(1, "running"), request_id="b")),
+    ("linearizability", "calls.racing_start.end_time", 9.95),
+    ("linearizability", "calls.read.response.0.number", 1),
+    ("linearizability", "calls.read.response.0.state", "paused"),
+    ("linearizability", "calls.final_read.response.0.state", "running"),
+    ("linearizability", "calls.stop.body.run_number", 1),
+    ("retries", "calls.retry.response.number", 2),
+    ("registry", "calls.next.response.number", 1),
+    ("registry", "calls.read.response.0.start_tick", "1"),
+    ("registry", "runs.0.stop_tick", str(19 * SECOND)),
+    ("run_boundaries", "runs.0.stop_tick", str(21 * SECOND)),
+    ("run_boundaries", "runs.1.state", "stopping"),
+    ("alerts", "calls.alert.status", 409),
+    ("alerts", "calls.duplicate_alert.response.accepted_tick", 23 * SECOND),
+    ("alerts", "dumps.0.stop_tick", str(30 * SECOND - 1)),
+    ("alerts", "dumps.0.start_tick", str(17 * SECOND + 1)),
+    ("deferred_stops", "runs.1.stop_tick", str(25 * SECOND)),
+]
+
+
+def test_valid_record_passes():
+    assert build_report(build_record())["violations"] == {}
+
+
+def test_unfinished_scenario_fails():
+    assert not build_report(build_record("errors", ["timeout"]))["ok"]
+
+
+def test_every_check_has_a_defect():
+    assert {name for name, _, _ in DEFECTS} == set(CHECKS_BY_NAME)
+
+
+@pytest.mark.parametrize(("check_name", "path", "value"), DEFECTS)
+def test_defect_is_rejected(check_name, path, value):
+    assert list(CHECKS_BY_NAME[check_name](build_record(path, value)))
+
+
+def test_payload_of_another_slot_stream_or_tick_or_with_a_changed_byte_is_corrupt():
+    payload = struct.pack("<IIQ", 3, 1, 100) + b"data"
+
+    def list_corrupt_ticks(slot=3, stream_code=1, start_tick=100, stored=payload):
+        row = start_tick, 200, 1, 0, len(payload), crc32c(payload)
+        return summarize_fragments(slot, stream_code, [row], stored)["corrupt_ticks"]
+
+    assert not list_corrupt_ticks()
+    for change in ({"slot": 4}, {"stream_code": 0}, {"start_tick": 101}, {"stored": payload[:-1] + b"x"}):
+        assert list_corrupt_ticks(**change)

@@ -1,0 +1,93 @@
+"""The clients that run during the faults: racing operators, pollers and followers."""
+
+import json
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+from tests.promise_check.data_formats import summarize_log_page
+from tests.promise_check.recorder import HttpClient, ScenarioError
+
+OPERATOR_COUNT = 8
+RACE_INTERVAL_S = 5.0
+POLL_INTERVAL_S = 0.5
+ACTION_WEIGHTS = {"start": 3, "next": 2, "stop": 1, "pause": 3, "resume": 3}
+SLOT_FIELDS = ("slot", "epoch", "process", "pid", "saved_ticks")
+
+
+def decode_slots(body):
+    return [{field: slot[field] for field in SLOT_FIELDS} for slot in json.loads(body)]
+
+
+def request_running_state(client):
+    """Return whether the latest run is running. If it is not, send the command that leads there."""
+    (run,) = client.get_json("/runs", limit=1)
+    if run["state"] == "stopped":
+        client.send_run_command("start")
+    elif run["state"] == "paused" or run["deferred_action"] == "pause":
+        client.send_run_command("resume", run_number=run["number"])
+    return run["state"] == "running" and not run["deferred_action"]
+
+
+class Workload:
+    def __init__(self, recorder, seed, followed_slots, start_tick):
+        self._recorder = recorder
+        self._races_ended, self._reads_ended = threading.Event(), threading.Event()
+        self._executor = ThreadPoolExecutor(max_workers=64)
+        self._operators = [
+            self._start_client(index, self._race_commands, random.Random(f"{seed}/{index}"))
+            for index in range(OPERATOR_COUNT)
+        ]
+        self._operators.append(self._start_client(0, self._restart_runs))
+        self._readers = [self._start_client(index, self._poll_state) for index in range(3)]
+        self._readers += [self._start_client(slot, self._follow_slot, slot, start_tick) for slot in followed_slots]
+
+    def stop_operators(self):
+        self._races_ended.set()
+        for future in self._operators:
+            future.exception()
+
+    def stop_clients(self):
+        """Return the errors that ended clients early."""
+        self._races_ended.set()
+        self._reads_ended.set()
+        self._executor.shutdown()
+        return [repr(future.exception()) for future in self._operators + self._readers if future.exception()]
+
+    def _start_client(self, endpoint_index, function, *arguments):
+        def run_client():
+            with closing(HttpClient(self._recorder, endpoint_index)) as client:
+                function(client, *arguments)
+
+        return self._executor.submit(run_client)
+
+    def _race_commands(self, client, generator):
+        # All operators wake at the same multiples of the interval, so that their commands overlap.
+        while not self._races_ended.wait(-time.monotonic() % RACE_INTERVAL_S):
+            (run,) = client.get_json("/runs", limit=1)
+            (action,) = generator.choices(list(ACTION_WEIGHTS), ACTION_WEIGHTS.values())
+            call = client.send_run_command(action, **({} if action == "start" else {"run_number": run["number"]}))
+            client.switch_endpoint()
+            client.get_json("/runs", limit=1)
+            if generator.random() < 0.5:
+                client.send_run_command(action, **call["body"])
+
+    def _restart_runs(self, client):
+        while not self._races_ended.wait(POLL_INTERVAL_S):
+            request_running_state(client)
+
+    def _poll_state(self, client):
+        while not self._reads_ended.wait(POLL_INTERVAL_S):
+            client.call_api("GET", "/slots", decode_body=decode_slots)
+            client.get_json("/status")
+
+    def _follow_slot(self, client, slot, start_tick):
+        while not self._reads_ended.wait(0.1):
+            parameters = {"start_tick": start_tick, "wait_s": 1}
+            call = client.call_api("GET", f"/slots/{slot}/log", parameters, decode_body=summarize_log_page)
+            if call["status"] != 200:
+                raise ScenarioError(f"the follower of slot={slot} received {call['response']}")
+            if call["response"]:
+                start_tick = call["response"][-1]["end_tick"]
