@@ -60,6 +60,10 @@ puts FastAPI and HDF5 into the page tables of every fork, so it stays per kind.
 - A monitor first dropped its agent's connection when a write did not fit the socket buffer. A status holds the process's
   declaration, so a large environment would have made the process impossible to adopt. Writes are now queued.
 
-## Limit
+## A killed monitor
 
-If a monitor itself is killed, its process and that process's group end, but a descendant that called `setsid` survives.
+At first, killing a monitor ended its process and that process's group, but a descendant that had called `setsid`
+survived and kept its ports. Making the fork server a subreaper would not cover monitors that a later agent adopted, and a
+search of `/proc/*/environ` would miss a descendant that cleared its environment. So the monitor of an external command
+now has a parent of its own, the *reaper*. Built-in daemons and preloaded SDK programs start no new sessions and get none,
+so `large` has no more processes than before. Killing a monitor and its reaper together still leaves such a descendant.

@@ -49,12 +49,11 @@ def run_process(settings: AgentSettings, launch: Launch) -> None:
 
 
 def _run_command(replica_name: str, command: tuple[str, ...]) -> None:
-    match command:
-        case (interpreter, "-m", module_name, *arguments) if _is_preloaded(interpreter, module_name):
-            set_process_title(NodeKind.DECLARED, replica_name)
-            sys.argv = [module_name, *arguments]
-            sys.modules[module_name].main()
-            return
+    if is_preloaded_command(command):
+        set_process_title(NodeKind.DECLARED, replica_name)
+        sys.argv = list(command[2:])
+        sys.modules[sys.argv[0]].main()
+        return
     # Python ignores these signals, and an ignored signal stays ignored across exec.
     for signal_number in (signal.SIGPIPE, signal.SIGXFSZ):
         signal.signal(signal_number, signal.SIG_DFL)
@@ -64,8 +63,11 @@ def _run_command(replica_name: str, command: tuple[str, ...]) -> None:
         raise SystemExit(f"cannot execute {command[0]!r}: {error.strerror}") from error
 
 
-def _is_preloaded(interpreter: str, module_name: str) -> bool:
+def is_preloaded_command(command: tuple[str, ...]) -> bool:
     """An SDK program that this interpreter has already imported needs no new interpreter."""
+    if len(command) < 3 or command[1] != "-m":
+        return False
+    interpreter, _, module_name = command[:3]
     if not module_name.startswith(FORKABLE_MODULE_PREFIX) or not hasattr(sys.modules.get(module_name), "main"):
         return False
     path = shutil.which(interpreter)

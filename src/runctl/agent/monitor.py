@@ -15,7 +15,7 @@ from collections.abc import Callable
 
 from runctl import __version__
 from runctl.agent import process_tree
-from runctl.agent.launcher import CONTROL_FD, AgentSettings, run_process
+from runctl.agent.launcher import CONTROL_FD, AgentSettings, is_preloaded_command, run_process
 from runctl.agent.monitor_protocol import (
     COMMAND_DECODER,
     FollowRunState,
@@ -26,6 +26,7 @@ from runctl.agent.monitor_protocol import (
     is_peer_trusted,
 )
 from runctl.agent.output import append_output, get_output_path
+from runctl.agent.reaper import run_under_reaper
 from runctl.agent.transition_driver import TransitionDriver, TransitionError
 from runctl.node.main import set_process_title
 
@@ -76,8 +77,23 @@ def run_monitor(settings: AgentSettings, listener: socket.socket) -> None:
         if lines:
             launch = COMMAND_DECODER.decode(lines[0])
             assert isinstance(launch, Launch)
-            Monitor(settings, launch, listener, agent).run()
+            _launch_process(settings, launch, listener, agent)
             return
+
+
+def _launch_process(settings: AgentSettings, launch: Launch, listener: socket.socket, agent: LineSocket) -> None:
+    def monitor_process(release_address: Callable[[], None]) -> None:
+        monitor = Monitor(settings, launch, listener, agent)
+        monitor.run()
+        # The address must be free before the agent sees the end of the stream.
+        listener.close()
+        release_address()
+
+    replica = launch.identity.replica
+    if replica and not is_preloaded_command(replica.process.command):
+        run_under_reaper(replica.name, listener, agent.socket, monitor_process)
+    else:
+        monitor_process(lambda: None)
 
 
 class Monitor:
@@ -127,8 +143,6 @@ class Monitor:
                 self._kill_time = time.monotonic() + RETRY_INTERVAL_S
             self._handle_events()
         self._read_output()
-        # The address must be free before the agent sees the end of the stream.
-        self._listener.close()
 
     def _run_child(self, settings: AgentSettings, launch: Launch, monitor_pid: int) -> None:
         os.setpgid(0, 0)

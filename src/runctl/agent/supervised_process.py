@@ -165,7 +165,14 @@ class SupervisedProcess:
             if not status.has_exited:
                 signal_group(status.pid, signal.SIGKILL)
                 self._last_error = "its monitor was killed"
+                await self._wait_for_reaper()
             return status.has_failed or not status.has_exited
+
+    async def _wait_for_reaper(self) -> None:
+        """A reaper accepts no connection, so one to its address is reset when the process tree has ended."""
+        address = build_socket_address(self._context.settings.server_directory, self.identity.name)
+        with contextlib.suppress(OSError), contextlib.closing(await MonitorClient.connect(address)) as reaper:
+            await reaper.receive_status()
 
     def _accept_status(self, status: MonitorStatus) -> None:
         self._status = status

@@ -74,6 +74,16 @@ def test_descendants_of_a_killed_process_end_before_its_restart(cluster):
     assert (restarted.epoch, restarted.last_error) == (replica.epoch, "was ended by signal 9")
 
 
+def test_descendants_of_a_killed_monitor_end_before_the_restart(cluster):
+    declare_processes(cluster)
+    wait_until(lambda: not list_replicas(cluster))
+    replica, orphan_pid = start_escaping_process(cluster)
+    psutil.Process(replica.pid).parent().kill()
+    restarted = wait_for_replicas(cluster, restart_count=1)["tree-0"]
+    assert not is_process_alive(orphan_pid)
+    assert restarted.last_error == "its monitor was killed"
+
+
 def test_killing_a_monitor_does_not_double_its_process(cluster):
     declare_processes(cluster, build_shell_process("parent", "sleep 1000; true"))
     process = psutil.Process(wait_for_replicas(cluster)["parent-0"].pid)
