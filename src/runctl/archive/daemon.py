@@ -49,7 +49,7 @@ class Archiver:
         async with self._poll_lock:
             self._limiter.bytes_per_s = poll.max_bytes_per_s
             if poll.task:
-                self._start_task(poll.task)
+                self._start_task(poll.task, poll.disk_capacity_bytes)
             for name in poll.publish_names:
                 await repository.change_state(name, CopyState.STAGED, CopyState.PUBLISHED)
             for name in poll.delete_names:
@@ -60,16 +60,17 @@ class Archiver:
                 await asyncio.wait([self._runner], timeout=poll.task_wait_s)
             return self._build_report(poll)
 
-    def _start_task(self, task: WriteTask | CopyTask) -> None:
+    def _start_task(self, task: WriteTask | CopyTask, disk_capacity_bytes: int | None) -> None:
         copy = self._repository.copies.get(task.name)
         if self._task is None and (copy is None or copy.state is CopyState.DAMAGED):
             self._task = task
-            self._runner = asyncio.create_task(self._run_task(task))
+            _, free_bytes = self._repository.measure_space(disk_capacity_bytes)
+            self._runner = asyncio.create_task(self._run_task(task, free_bytes))
 
-    async def _run_task(self, task: WriteTask | CopyTask) -> None:
+    async def _run_task(self, task: WriteTask | CopyTask, free_bytes: int) -> None:
         transfer = Transfer(self._repository, self._source, self._limiter)
         try:
-            await transfer.stage_file(task)
+            await transfer.stage_file(task, free_bytes)
             self._error = str(transfer.read_error or "")
         except Exception as error:
             # The controller assigns the work again, and reports the error as a condition.

@@ -42,6 +42,9 @@ class Hdf5Writer:
     def finish_log(self, slot: SlotId, stream: Stream) -> None:
         self._logs.pop((slot, stream)).finish_datasets()
 
+    def get_file_size(self) -> int:
+        return int(self._file.id.get_filesize())
+
     def set_attributes(self, attributes: Mapping[str, object]) -> None:
         self._file.attrs.update(attributes)
 

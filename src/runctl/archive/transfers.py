@@ -4,6 +4,8 @@ Both sync the file, evict it from the page cache and read it back before they re
 """
 
 import asyncio
+import errno
+import math
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -66,10 +68,12 @@ class Transfer:
         # The cause for which the file lacks a part of its task's extents, unless that cause is `max_bytes`.
         self.read_error: Exception | None = None
 
-    async def stage_file(self, task: WriteTask | CopyTask) -> None:
+    async def stage_file(self, task: WriteTask | CopyTask, free_bytes: float = math.inf) -> None:
         path = self._repository.get_path(task.name, CopyState.STAGED)
         try:
             file = await (self._write_file(task, path) if isinstance(task, WriteTask) else self._copy_file(task, path))
+            if file.size_bytes > free_bytes:
+                raise OSError(errno.ENOSPC, f"size_bytes={file.size_bytes} exceeds the disk's free_bytes={free_bytes}")
             await self._repository.stage_copy(file)
         except Exception:
             path.unlink(missing_ok=True)
@@ -112,6 +116,8 @@ class Transfer:
         ranges = sorted(iterate_log_ranges(task.stream, task.extents))
         logs = await self._source.open_logs(ranges)
         digests = []
+        # The size of the file, which exceeds that of its blocks by metadata and by partly filled HDF5 chunks.
+        file_bytes = 0
         for log_range in ranges:
             log = logs.get((log_range.slot, log_range.stream))
             # A log whose replicas are all down would cost a timeout each, and it must not hold up the others.
@@ -121,8 +127,11 @@ class Transfer:
             end_tick = min(log_range.end_tick, log.layout.saved_tick)
             digest = LogDigest.create_empty(log_range)
             try:
-                while digest.range.end_tick < end_tick and self._written_bytes < task.max_bytes:
+                while digest.range.end_tick < end_tick and file_bytes < task.max_bytes:
                     for block in await log.read_blocks(digest.range.end_tick, end_tick):
+                        file_bytes += block.size_bytes
+                        if file_bytes > task.max_bytes and self._written_bytes:
+                            break
                         digest.add_block(block)
                         await asyncio.to_thread(writer.append_block, block)
                         await self._pace_writes(path, block.size_bytes)
@@ -131,6 +140,7 @@ class Transfer:
             if digest.range.end_tick > log_range.start_tick:
                 await asyncio.to_thread(writer.finish_log, log_range.slot, log_range.stream)
                 digests.append(digest)
+                file_bytes = max(file_bytes, writer.get_file_size())
         return digests
 
     async def _copy_file(self, task: CopyTask, path: Path) -> ArchiveFile:

@@ -11,9 +11,24 @@ from runctl.model.identifiers import Epoch, Incarnation, SlotId
 from runctl.model.segments import SegmentId
 from runctl.model.ticks import MIN_TICK, Tick
 from runctl.protocol.storage import AppendEntry, AppendResult, FenceEntry, Priority
-from runctl.storage.log_format import EpochRecord, Record, SegmentRecord, has_valid_fields
+from runctl.storage.disk import BLOCK_SIZE
+from runctl.storage.file_index import MAX_EXTENT_BYTES, MAX_GAP_BYTES, ROW
+from runctl.storage.log_format import (
+    DESCRIPTOR_SIZE,
+    MAX_CHUNK_BYTES,
+    MAX_RECORD_BYTES,
+    EpochRecord,
+    Record,
+    SegmentRecord,
+    has_valid_fields,
+)
 from runctl.storage.node_index import NodeIndex
-from runctl.storage.space import SpaceAccount
+from runctl.storage.space import FENCE_MARGIN, GAP_MARGIN, PAYLOAD_MARGIN, SpaceAccount
+
+# Upper bounds on what each item adds to the log file, which stores its metadata twice, and to the index file.
+COMMIT_OVERHEAD_BYTES = BLOCK_SIZE + 2 * DESCRIPTOR_SIZE + MAX_EXTENT_BYTES
+RECORD_OVERHEAD_BYTES = 3 * MAX_RECORD_BYTES
+CHUNK_OVERHEAD_BYTES = 2 * MAX_CHUNK_BYTES + ROW.size + MAX_GAP_BYTES
 
 
 def verify_chunks(chunks: Sequence[Chunk]) -> AppendResult | None:
@@ -24,6 +39,14 @@ def verify_chunks(chunks: Sequence[Chunk]) -> AppendResult | None:
         if index and chunk.start_tick != chunks[index - 1].end_tick:
             return AppendResult.NOT_CONTIGUOUS
     return None
+
+
+def build_copy_record(segment_id: SegmentId, chunks: list[Chunk]) -> SegmentRecord:
+    return SegmentRecord(segment_id, chunks[0].start_tick, chunks[-1].end_tick, MIN_TICK, chunks, is_copy=True)
+
+
+def estimate_overhead(record: SegmentRecord) -> int:
+    return RECORD_OVERHEAD_BYTES + MAX_EXTENT_BYTES + len(record.chunks) * CHUNK_OVERHEAD_BYTES
 
 
 class Batch:
@@ -38,6 +61,17 @@ class Batch:
         self._end_ticks: dict[SegmentId, Tick] = {}
         self.records: list[Record] = []
         self.payload_bytes = 0
+        checkpoint_record_count = len(index.epochs) + len(index.trims) + len(index.segments)
+        # An upper bound on the space for this commit and one checkpoint.
+        self._required_bytes = 2 * COMMIT_OVERHEAD_BYTES + checkpoint_record_count * RECORD_OVERHEAD_BYTES
+
+    def _reserve_space(self, byte_count: int, margin: float) -> bool:
+        # Lowering `disk_capacity_bytes` below the size of the files must not stop takeovers.
+        is_exempt = margin < PAYLOAD_MARGIN and self._space.is_over_capacity
+        if not is_exempt and not self._space.is_within_capacity(self._required_bytes + byte_count, margin):
+            return False
+        self._required_bytes += byte_count
+        return True
 
     def _get_epoch(self, slot: SlotId) -> int:
         return self._epochs.get(slot) or self._index.epochs.get(slot, 0)
@@ -45,12 +79,17 @@ class Batch:
     def admit_fences(self, entries: Sequence[FenceEntry]) -> AppendResult:
         if self._refusal:
             return self._refusal
+        record_count = sum(entry.epoch > self._get_epoch(entry.segment_id.slot) for entry in entries)
+        if record_count and not self._reserve_space(record_count * RECORD_OVERHEAD_BYTES, FENCE_MARGIN):
+            return AppendResult.NO_SPACE
         for entry in entries:
-            slot = entry.segment_id.slot
-            if entry.epoch > self._get_epoch(slot):
-                self._epochs[slot] = entry.epoch
-                self.records.append(EpochRecord(slot, entry.epoch))
+            self._raise_epoch(entry.segment_id.slot, entry.epoch)
         return AppendResult.SYNCED
+
+    def _raise_epoch(self, slot: SlotId, epoch: Epoch) -> None:
+        if epoch > self._get_epoch(slot):
+            self._epochs[slot] = epoch
+            self.records.append(EpochRecord(slot, epoch))
 
     def admit_append(self, entry: AppendEntry, boot_id: Incarnation) -> AppendResult:
         segment_id = entry.segment_id
@@ -77,13 +116,19 @@ class Batch:
         if result is AppendResult.SYNCED:
             self._end_ticks[segment_id] = end_tick
             # The new owner's fence may have missed this node, which must still refuse the old owner from now on.
-            self.admit_fences([FenceEntry(segment_id, segment_id.epoch)])
+            self._raise_epoch(segment_id.slot, segment_id.epoch)
         return result
 
     def admit_copy(self, segment_id: SegmentId, chunks: list[Chunk]) -> AppendResult:
         """A copy repeats what the segment's writer once saved, so no fence applies to it."""
-        record = SegmentRecord(segment_id, chunks[0].start_tick, chunks[-1].end_tick, MIN_TICK, chunks, is_copy=True)
-        return self._refusal or self._add_record(record, Priority.RUN)
+        return self._refusal or self._add_record(build_copy_record(segment_id, chunks), Priority.RUN)
+
+    def admit_compacted_gaps(self, gaps: Sequence[tuple[SegmentId, Chunk]]) -> None:
+        """Admit as many of `gaps` as fit. They may use the whole reserve, because they free more than they take."""
+        for segment_id, chunk in gaps:
+            record = build_copy_record(segment_id, [chunk])
+            if not self._refusal and self._reserve_space(estimate_overhead(record), margin=0):
+                self.records.append(record)
 
     def admit_checkpoint(self) -> AppendResult:
         if self._refusal:
@@ -93,9 +138,13 @@ class Batch:
         return AppendResult.SYNCED
 
     def _add_record(self, record: SegmentRecord, priority: Priority) -> AppendResult:
-        payload_bytes = self.payload_bytes + sum([len(chunk.data.view) for chunk in record.chunks])
-        if not self._space.can_admit(priority, payload_bytes):
+        payload_bytes = sum([len(chunk.data.view) for chunk in record.chunks])
+        if not self._space.can_admit(priority, self.payload_bytes + payload_bytes):
             return AppendResult.NO_SPACE
-        self.payload_bytes = payload_bytes
+        # An append may add an epoch record too.
+        required_bytes = payload_bytes + estimate_overhead(record) + RECORD_OVERHEAD_BYTES
+        if not self._reserve_space(required_bytes, PAYLOAD_MARGIN if payload_bytes else GAP_MARGIN):
+            return AppendResult.NO_SPACE
+        self.payload_bytes += payload_bytes
         self.records.append(record)
         return AppendResult.SYNCED

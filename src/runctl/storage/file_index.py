@@ -15,13 +15,24 @@ from msgspec import Struct
 from runctl.model.gaps import Gap, merge_gaps
 from runctl.model.segments import SegmentId
 from runctl.model.ticks import Tick
-from runctl.storage.log_format import FORMAT_VERSION, Commit, EpochRecord, Record, SegmentRecord, TrimRecord
+from runctl.storage.log_format import (
+    FORMAT_VERSION,
+    MAX_RECORD_BYTES,
+    Commit,
+    EpochRecord,
+    Record,
+    SegmentRecord,
+    TrimRecord,
+)
 
 INDEX_SUFFIX = ".index"
 MAGIC = b"RUNCTIDX"
 # magic, version, summary size, summary checksum
 HEADER = struct.Struct("<8sIII")
 ROW = struct.Struct("<QIQQQII")
+# Upper bounds on the encoding of an extent without its gaps, and of one gap.
+MAX_EXTENT_BYTES = 96
+MAX_GAP_BYTES = 64
 
 
 class Row(NamedTuple):
@@ -50,6 +61,10 @@ class Extent(Struct, array_like=True, gc=False):
     table_size: int = 0
     table_checksum: int = 0
 
+    @property
+    def has_payload(self) -> bool:
+        return sum(gap.end_tick - gap.start_tick for gap in self.gaps) < self.end_tick - self.start_tick
+
 
 class Summary(Struct, array_like=True):
     log_size: int
@@ -62,6 +77,8 @@ class FileIndex:
         self.file_number = file_number
         self.log_size = 0
         self.chunk_count = 0
+        self._gap_count = 0
+        self.has_payload = False
         self.extents: list[Extent] = []
         # The rows of each extent. None once they are in the index file, from `tables_offset`.
         self.tables: list[bytearray] | None = []
@@ -116,9 +133,17 @@ class FileIndex:
             if chunk.gap_reason:
                 gap = Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason)
                 extent.gaps[-1:] = merge_gaps([*extent.gaps[-1:], gap])
+                self._gap_count += 1
+            else:
+                self.has_payload = True
         extent.end_tick = record.chunks[-1].end_tick
         self.chunk_count += len(record.chunks)
         return extent, offset
+
+    def estimate_index_size(self) -> int:
+        """Return an upper bound on the size of the result of `encode_index`."""
+        summary_bytes = (len(self.extents) + 1) * MAX_EXTENT_BYTES + len(self._records) * MAX_RECORD_BYTES
+        return summary_bytes + self._gap_count * MAX_GAP_BYTES + self.chunk_count * ROW.size
 
     def encode_index(self) -> bytes:
         assert self.tables is not None

@@ -11,6 +11,7 @@ from contextlib import suppress
 
 from crc32c import crc32c
 
+from runctl.protocol.storage import Priority
 from runctl.storage.disk import Disk, NoSpaceError, Span
 from runctl.storage.file_index import HEADER, INDEX_SUFFIX, Extent, FileIndex, parse_summary, parse_tables_offset
 from runctl.storage.log_format import (
@@ -42,11 +43,15 @@ class LogFiles:
         self.index = NodeIndex()
         self.files: dict[int, FileIndex] = {}
         self._sizes: dict[str, int] = {}
+        self._pending_index_sizes: dict[int, int] = {}
         self._reserve_names: list[str] = []
         self._next_file_number = 1
         self._active_file: FileIndex | None = None
         self._active_since = 0.0
+        # The size of the commits since the last one with payload.
+        self._bytes_since_payload = 0
         self._is_writing = False
+        self._is_close_requested = False
         self._rebuild_lock = asyncio.Lock()
 
     async def load_files(self) -> None:
@@ -83,6 +88,7 @@ class LogFiles:
             return False
         file = self.files[file_number] = FileIndex(file_number)
         file.log_size, file.extents = summary.log_size, summary.extents
+        file.has_payload = any(extent.has_payload for extent in file.extents)
         file.release_tables(tables_offset)
         for record in summary.records:
             self.index.apply_record(record)
@@ -128,7 +134,24 @@ class LogFiles:
         for segment_id in created_ids:
             self.index.segments[segment_id].is_end_certain = True
         self._set_size(name, max(file.log_size, self._sizes.get(name, 0)))
-        if file.log_size >= self.space.max_file_bytes or file.chunk_count >= MAX_FILE_CHUNK_COUNT:
+        self._set_pending_index_size(file.file_number, file.estimate_index_size())
+        # The payloads lie between the first and the last buffer.
+        self._bytes_since_payload = 0 if buffers[1:-1] else self._bytes_since_payload + commit.size
+        if self._is_close_requested or self._is_file_complete(file):
+            self.close_active_file()
+
+    def _is_file_complete(self, file: FileIndex) -> bool:
+        space = self.space
+        # On a full disk, gap records get files of their own, because only those can be compacted.
+        is_full = space.disk_capacity_bytes and space.min_priority > Priority.RUN and not space.is_exhausted
+        if is_full and file.has_payload and self._bytes_since_payload >= space.essential_reserve_bytes // 64:
+            return True
+        return file.log_size >= space.max_file_bytes or file.chunk_count >= MAX_FILE_CHUNK_COUNT
+
+    def close_active_file(self) -> None:
+        """Make the next commit start a new file."""
+        self._is_close_requested = self._is_writing
+        if not self._is_writing:
             self._active_file = None
 
     async def _start_file(self) -> FileIndex:
@@ -170,6 +193,7 @@ class LogFiles:
                     await self.disk.write_file(name, data)
                 except NoSpaceError:
                     return
+                self._set_pending_index_size(file.file_number, 0)
                 self._set_size(name, len(data))
                 file.release_tables(parse_tables_offset(data))
 
@@ -192,6 +216,7 @@ class LogFiles:
 
     async def delete_log_file(self, file_number: int) -> None:
         del self.files[file_number], self.index.location_counts[file_number]
+        self._set_pending_index_size(file_number, 0)
         await self._delete_file(build_file_name(file_number))
         await self._delete_file(build_file_name(file_number, INDEX_SUFFIX))
 
@@ -220,6 +245,11 @@ class LogFiles:
     async def _delete_file(self, name: str) -> None:
         await self.disk.delete_file(name)
         self.space.add_usage(-self._sizes.pop(name, 0))
+
+    def _set_pending_index_size(self, file_number: int, size: int) -> None:
+        self.space.pending_index_bytes += size - self._pending_index_sizes.pop(file_number, 0)
+        if size:
+            self._pending_index_sizes[file_number] = size
 
     def _set_size(self, name: str, size: int) -> None:
         self.space.add_usage(size - self._sizes.get(name, 0))

@@ -28,6 +28,9 @@ MAGIC = b"RUNCTLOG"
 DESCRIPTOR_FIELDS = struct.Struct("<8sIQQQII")
 CHECKSUM = struct.Struct("<I")
 DESCRIPTOR_SIZE = DESCRIPTOR_FIELDS.size + CHECKSUM.size
+# Upper bounds on the encoding of a record without its chunks, and of a chunk without its data.
+MAX_RECORD_BYTES = 80
+MAX_CHUNK_BYTES = 64
 
 
 class UnsupportedFormatError(Exception):

@@ -63,6 +63,9 @@ async def read_chunks(log: LogFiles, request: ReadSegment, bypass_cache: bool = 
             payloads = await log.disk.read_spans(build_file_name(extent.file_number), spans, bypass_cache)
         except OSError:
             payloads = []
+        if not payloads and extent.file_number not in log.files:
+            # The file was trimmed or compacted during the read.
+            continue
         if not payloads:
             report_damage(
                 log, extent, (rows[0].start_tick, rows[-1].end_tick) if rows else (extent.start_tick, extent.end_tick)

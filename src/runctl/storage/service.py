@@ -22,6 +22,7 @@ from runctl.protocol.storage import (
     WriterStatus,
 )
 from runctl.storage.admission import Batch, verify_chunks
+from runctl.storage.compaction import GapCompactor
 from runctl.storage.disk import Disk, DiskFailedError, NoSpaceError
 from runctl.storage.group_commit import GroupCommitter
 from runctl.storage.log_files import LogFiles
@@ -38,6 +39,7 @@ class StorageService:
         self.boot_id = boot_id
         self.log = LogFiles(disk, space)
         self.committer = GroupCommitter(self.log)
+        self._compactor = GapCompactor(self.log, self.committer)
         self.pacer = FailoverPacer()
         self.stale_write_count = 0
         self.appended_bytes = 0
@@ -147,6 +149,10 @@ class StorageService:
             return
         try:
             await self._delete_unused_files()
+            if self._compactor.is_due():
+                await self._compactor.compact_files()
+                await self._delete_unused_files()
+                self._compactor.record_compacted_size()
             await self.log.sample_space()
             await self.log.replenish_reserve()
             await self.log.write_index_files()

@@ -2,6 +2,9 @@
 
 As the disk fills, runs are refused when only the dump reserve is left, and dumps when only the essential reserve is
 left. If another program takes that too, preallocated reserve files still hold gap records and fences.
+
+`disk_capacity_bytes` bounds all files together. Each kind of write leaves a part of the essential reserve to the more
+urgent kinds, and all leave room for the checkpoint without which no file can be deleted.
 """
 
 from dataclasses import dataclass
@@ -11,6 +14,10 @@ from runctl.protocol.storage import Priority
 KIB = 2**10
 MIB = 2**20
 RESERVE_FILE_COUNT = 4
+# The fraction of the essential reserve that each kind of write must leave free.
+PAYLOAD_MARGIN = 1 / 2
+GAP_MARGIN = 1 / 4
+FENCE_MARGIN = 1 / 8
 
 
 def clamp_size(size: int, min_size: int, max_size: int) -> int:
@@ -24,6 +31,8 @@ class SpaceAccount:
     file_system_total_bytes: int = 0
     file_system_free_bytes: int = 0
     used_bytes: int = 0
+    # An upper bound on the index files that are still to be written.
+    pending_index_bytes: int = 0
     reserve_file_count: int = 0
     # A write failed with ENOSPC, and the file system has not had room to spare since.
     is_exhausted: bool = False
@@ -37,7 +46,9 @@ class SpaceAccount:
     def free_bytes(self) -> int:
         if self.is_exhausted:
             return 0
-        return max(0, min(self.file_system_free_bytes, self.capacity_bytes - self.used_bytes))
+        return max(
+            0, min(self.file_system_free_bytes, self.capacity_bytes - self.used_bytes - self.pending_index_bytes)
+        )
 
     @property
     def dump_reserve_bytes(self) -> int:
@@ -73,11 +84,20 @@ class SpaceAccount:
     def _get_floor_bytes(self, priority: Priority) -> int:
         return self.essential_reserve_bytes + (self.dump_reserve_bytes if priority is Priority.RUN else 0)
 
+    def is_within_capacity(self, added_bytes: int, margin: float) -> bool:
+        """Return whether `added_bytes` leave the fraction `margin` of the essential reserve free."""
+        required_bytes = (
+            self.used_bytes + self.pending_index_bytes + added_bytes + margin * self.essential_reserve_bytes
+        )
+        return not self.disk_capacity_bytes or required_bytes <= self.disk_capacity_bytes
+
+    @property
+    def is_over_capacity(self) -> bool:
+        """True only after `disk_capacity_bytes` was lowered below the size of the existing files."""
+        return not self.is_within_capacity(0, 0)
+
     def can_admit(self, priority: Priority, payload_bytes: int) -> bool:
         """`payload_bytes` is the size of the whole commit's chunk data."""
-        limit_bytes = self.disk_capacity_bytes
-        if limit_bytes and payload_bytes > max(0, limit_bytes - self.used_bytes - self.essential_reserve_bytes // 2):
-            return False
         if priority is not Priority.ESSENTIAL:
             return priority >= self.min_priority and payload_bytes <= self.free_bytes
         # The last reserve file is for fences, and for the checkpoint without which no file can be deleted.

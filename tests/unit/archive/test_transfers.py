@@ -27,7 +27,7 @@ def open_repository(directory):
     return repository
 
 
-async def stage_from_logs(repository, unreadable_slot=None, max_bytes=2**20):
+async def stage_from_logs(repository, unreadable_slot=None, max_bytes=2**20, free_bytes=2**30):
     def open_log(slot):
         async def read_blocks(start_tick, end_tick):
             if slot == unreadable_slot:
@@ -43,7 +43,9 @@ async def stage_from_logs(repository, unreadable_slot=None, max_bytes=2**20):
     task = WriteTask(
         name=NAME, stream=Stream.RAW, extents=EXTENTS, run_numbers=(1,), dump_numbers=(), max_bytes=max_bytes
     )
-    await transfers.Transfer(repository, SimpleNamespace(open_logs=open_logs), RateLimiter(1e12)).stage_file(task)
+    await transfers.Transfer(repository, SimpleNamespace(open_logs=open_logs), RateLimiter(1e12)).stage_file(
+        task, free_bytes
+    )
     return repository.copies[NAME].file
 
 
@@ -84,6 +86,16 @@ async def test_extents_list_only_what_was_written(tmp_path):
     assert file.extents == (Extent(0, 100, ((0, 0), (2, 2))),)
     file = await stage_from_logs(open_repository(tmp_path / "b"), max_bytes=1)
     assert file.extents == (Extent(0, 50, ((0, 0),)),)
+
+
+@run_in_loop
+async def test_file_stays_within_max_bytes_and_the_free_space(tmp_path):
+    file = await stage_from_logs(open_repository(tmp_path / "a"), max_bytes=build_block(0, 50).size_bytes + 1)
+    assert file.extents == (Extent(0, 50, ((0, 0),)),)
+    repository = open_repository(tmp_path / "b")
+    with pytest.raises(OSError, match="free_bytes=100"):
+        await stage_from_logs(repository, free_bytes=100)
+    assert repository.used_bytes == 0 and not list(repository.directory.iterdir())
 
 
 @run_in_loop

@@ -125,3 +125,47 @@ async def test_recovered_tails_stay_within_the_declared_capacity_and_leave_room_
     assert await append_gap(node, end_tick) is AppendResult.SYNCED
     await node.service.maintain_files()
     assert node.disk.used_bytes <= 8 * MIB
+
+
+@pytest.mark.parametrize("priority", [Priority.RUN, Priority.DUMP, Priority.ESSENTIAL])
+@run_in_loop
+async def test_full_disk_takes_gaps_and_fences_indefinitely_within_the_declared_capacity(priority):
+    node = await start_storage(dump_reserve_bytes=MIB, disk_capacity_bytes=8 * MIB)
+    start_tick = await append_until_full(node, 0, priority)
+    end_tick = start_tick + 600
+    other_id = replace(SEGMENT_ID, slot=8)
+    for tick in range(start_tick, end_tick):
+        assert await append_gap(node, tick) is AppendResult.SYNCED
+        assert (await node.fence_segment(tick, other_id)).epoch == tick
+        assert node.disk.used_bytes <= 8 * MIB
+        if tick % 2:
+            await node.service.maintain_files()
+        if tick % 101 == 0:
+            node.disk.lose_power()
+            await node.restart()
+
+    node.disk.lose_power()
+    await node.restart()
+    assert (await node.fence_segment(epoch=1)).gaps == [Gap(start_tick, end_tick, GapReason.STORAGE_FULL)]
+    assert (await node.fence_segment(1, other_id)).epoch == end_tick - 1
+    assert await node.read_fragments(0, end_tick) == build_fragments(0, start_tick, FRAGMENT_BYTES)
+
+
+@run_in_loop
+async def test_metadata_and_index_files_count_towards_the_declared_capacity():
+    node = await start_storage(disk_capacity_bytes=4 * MIB)
+    for start_tick in itertools.count(0, 100):
+        chunks = [build_chunk(tick, tick + 1) for tick in range(start_tick, start_tick + 100)]
+        if await node.append_chunks(*chunks, priority=Priority.ESSENTIAL) is not AppendResult.SYNCED:
+            break
+    await node.service.maintain_files()
+    assert 3 * MIB < node.disk.used_bytes <= 4 * MIB
+
+
+@run_in_loop
+async def test_gaps_and_fences_work_after_the_capacity_is_lowered_below_the_usage():
+    node = await start_storage(disk_capacity_bytes=8 * MIB)
+    end_tick = await append_until_full(node, 0, Priority.RUN)
+    node.service.log.space.disk_capacity_bytes = 4 * MIB
+    assert await append_gap(node, end_tick) is AppendResult.SYNCED
+    assert (await node.fence_segment(epoch=2)).end_tick == end_tick + 1
