@@ -100,3 +100,16 @@ def test_runs_and_healing_go_on_while_the_surface_link_is_cut(dumping_cluster):
     cluster.restore("site/surface")
     check_promises(cluster, initial_slots, movable_slots=list_owned_slots(initial_slots, ["r4-s3"]))
     wait_until(lambda: cluster.client.list_files(dump_number=1), timeout_s=60)
+
+
+@pytest.mark.parametrize(("kind", "options"), [("pause", {}), ("network-partition", {"direction": "inbound"})])
+def test_rack_with_the_etcd_leader_that_fails_after_an_alert_costs_no_lookback(start_cluster, kind, options):
+    cluster = start_cluster("small", {"dump.duration_s": 4})
+    initial_slots = start_capturing(cluster)
+    target = f"rack/{cluster.spec.servers_by_name[cluster.client.get_status().store_leader].rack}"
+    cluster.client.send_alert()
+    cluster.inject_fault(kind, target, **options)
+    wait_for_capture(cluster, 2)
+    cluster.restore(target)
+    orphans = list_owned_slots(initial_slots, select_servers(cluster.spec, target))
+    check_promises(cluster, initial_slots, movable_slots=orphans)
