@@ -18,8 +18,10 @@ async def kill_owner_while_all_disks_are_slow(world, operator):
     """Commits take 1 s on average. Changing replicas or owners gains nothing, and discards the work in progress."""
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 1.0))
     await asyncio.sleep(2)
-    world.kill_node(read_slot_record(world, 1).owner.node)
+    record = read_slot_record(world, 1)
+    world.kill_node(record.owner.node)
     await asyncio.sleep(12)
+    assert read_slot_record(world, 1).epoch == record.epoch + 1
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.004))
 
 

@@ -36,6 +36,8 @@ async def restart_owners_while_the_store_is_down(world, operator):
 
 async def kill_controller_and_owner(world, operator):
     """The new controller shows no saved tick below its predecessor's."""
+    # The takeover must outlast the client's search for the new controller.
+    world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.1))
     await asyncio.sleep(1)
     server = (await operator.controller.call(GetHealth())).controller_server
     earlier = {slot.slot: slot for slot in (await operator.controller.call(GetSlots())).slots}
