@@ -17,6 +17,9 @@ The rejected options were not built.
 - A lost rack raised two alarms if it held an etcd member. The member stops voting at once, but its server counts as
   live for 2 s, and it votes again 1.2 to 2.3 s after the rack's other processes are back (two traces). That condition
   is now part of the rack's alarm, and such consequences get 10 s to heal after the rack returns.
+- On an overloaded machine, writers needed about 1.5 s to replace a lost rack's replicas, which raised a second alarm.
+  It now has the rack alarm's delay. A longer stall still raises it, as it should: in one `lab` dump the ring headroom
+  fell to 2.1 s.
 
 ## Retried moves
 

@@ -68,8 +68,10 @@ class AlarmReconciler:
         required_count = CLEAR_POLL_COUNT
         if condition:
             required_count = RAISE_POLL_COUNT if is_transition else TEXT_UPDATE_POLL_COUNT
-            if is_transition and key.startswith(RACK_KEY_PREFIX):
-                # Until the agents have timed out, a lost rack looks like a few failed processes.
+            is_replacing_replicas = key == "slots_storage_unreachable" and self._polls_since_rack_failure == 0
+            if is_transition and (key.startswith(RACK_KEY_PREFIX) or is_replacing_replicas):
+                # Until the agents have timed out, a lost rack looks like a few failed processes. Writers that replace
+                # its replicas within that time are part of the same failover.
                 required_count = math.ceil(self._context.timing.agent_timeout_s / POLL_INTERVAL_S) + 1
         if new == old:
             self._mismatch_counts[key] = 0
