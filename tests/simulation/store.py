@@ -12,10 +12,15 @@ RESEND_INTERVAL_S = 0.02
 class RemoteStore:
     def __init__(self, store, fabric, host):
         self._store, self._fabric, self._host = store, fabric, host
-        self.get_leader_server = store.get_leader_server
-        self.list_voting_servers = store.list_voting_servers
         self.count_discontinuities = store.count_discontinuities
         self.transfer_leadership = store.transfer_leadership
+
+    def get_leader_server(self):
+        return next(iter(self.list_voting_servers()), None)
+
+    def list_voting_servers(self):
+        links = (self._host, STORE_HOST), (STORE_HOST, self._host)
+        return [] if any(self._fabric.cut_counts[link] for link in links) else [STORE_HOST]
 
     async def get_keys(self, keys, timeout_s=DEFAULT_TIMEOUT_S):
         return await self._call(lambda: self._store.get_keys(keys), timeout_s)

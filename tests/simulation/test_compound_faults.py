@@ -5,7 +5,8 @@ from unittest.mock import patch
 
 import pytest
 
-from runctl.etcd.keys import SLOTS
+from runctl.etcd.keys import SLOTS, TERM
+from runctl.model.identifiers import Stream
 from runctl.sim.promises import RESUME_BOUND_S
 from tests.simulation import scenario
 
@@ -42,8 +43,32 @@ async def kill_owner_while_store_commits_are_slow(world, operator):
     assert read_slot_record(world, 1).epoch == record.epoch + 1
 
 
+async def kill_replica_while_store_reads_are_slow(world, operator):
+    """The controller must neither resign nor refuse the segment changes."""
+    get_keys, term = world.store.get_keys, world.read_table(TERM)
+
+    async def get_keys_slowly(*arguments):
+        await asyncio.sleep(1.5)
+        return await get_keys(*arguments)
+
+    with patch.object(world.store, "get_keys", get_keys_slowly):
+        await asyncio.sleep(12)
+        node = read_slot_record(world, 1).chains[Stream.REDUCED].open_segment.replicas[0].node
+        world.kill_node(node)
+        await asyncio.sleep(12)
+    world.start_node(node)
+    assert world.read_table(TERM) == term
+
+
 @pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize("play_script", [kill_owner_while_all_disks_are_slow, kill_owner_while_store_commits_are_slow])
+@pytest.mark.parametrize(
+    "play_script",
+    [
+        kill_owner_while_all_disks_are_slow,
+        kill_owner_while_store_commits_are_slow,
+        kill_replica_while_store_reads_are_slow,
+    ],
+)
 def test_compound_fault_loses_nothing(play_script, seed):
     replacement = patch.multiple(
         scenario,

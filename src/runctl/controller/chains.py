@@ -5,7 +5,7 @@ import asyncio
 from runctl.controller.batching import merge_transactions
 from runctl.controller.context import STORE_PROBE_TIMEOUT_S, ActiveContext
 from runctl.etcd.keys import SEGMENTS, SLOTS, build_segment_key
-from runctl.etcd.store import Transaction
+from runctl.etcd.store import Outcome, Transaction
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MIN_TICK, subtract_ranges
@@ -20,7 +20,7 @@ class ChainService:
         self._context = context
         self._probe_requested = Signal()
         self._probe_succeeded = Broadcast()
-        self._started_probe_index = self._successful_probe_index = 0
+        self._successful_probe_count = 0
         context.router.add(ChangeChains, self._change_chains)
         context.router.add(CheckStore, self._check_store)
 
@@ -28,27 +28,30 @@ class ChainService:
         """Serve all concurrent CheckStore requests with one read."""
         while True:
             await self._probe_requested.wait()
-            self._started_probe_index += 1
             if await self._context.probe_store():
-                self._successful_probe_index = self._started_probe_index
+                self._successful_probe_count += 1
                 self._probe_succeeded.notify()
 
     async def _check_store(self, _connection: Connection, _request: CheckStore) -> None:
-        index = self._started_probe_index
+        count = self._successful_probe_count
         self._probe_requested.notify()
         if not await self._probe_succeeded.wait_until(
-            lambda: self._successful_probe_index > index, STORE_PROBE_TIMEOUT_S
+            lambda: self._successful_probe_count > count, STORE_PROBE_TIMEOUT_S
         ):
             raise RefusedError("the controller cannot reach a quorum of etcd")
 
     async def _change_chains(self, _: Connection, request: ChangeChains) -> ChangeChainsReply:
         undecided = [change for change in request.changes if self._find_later_version(change) is None]
-        commits = [self._context.batches.submit(self._build_transaction(change)) for change in undecided]
-        slots = [change.record.slot for change in undecided]
-        self._context.progress.pending_change_counts.update(slots)
-        await asyncio.gather(*commits)
-        self._context.progress.pending_change_counts.subtract(slots)
+        await asyncio.gather(*map(self._submit_change, undecided))
         return ChangeChainsReply([self._find_later_version(change) for change in request.changes])
+
+    def _submit_change(self, change: ChainChange) -> asyncio.Future[Outcome]:
+        """A slot has one change in the queue at most, so the owners' retries add no load to a slow store."""
+        pending, slot = self._context.progress.pending_changes, change.record.slot
+        if slot not in pending:
+            pending[slot] = self._context.batches.submit(self._build_transaction(change))
+            pending[slot].add_done_callback(lambda _: pending.pop(slot))
+        return pending[slot]
 
     def _find_later_version(self, change: ChainChange) -> RecordVersion | None:
         record = self._context.slot_records.get(change.record.slot)

@@ -37,6 +37,7 @@ logger = logging.getLogger(__name__)
 STORE_PROBE_INTERVAL_S = 0.25
 # Longer than an etcd election.
 STORE_PROBE_TIMEOUT_S = 1.0
+SLOW_STORE_TIMEOUT_S = 2.5
 GREETINGS_PER_HEARTBEAT = 64
 SCHEDULE_RECEIVERS = (NodeKind.READOUT, NodeKind.AGENT)
 
@@ -177,8 +178,19 @@ class ActiveContext:
 
     async def probe_store(self) -> bool:
         """Return whether etcd has a quorum and still records this term."""
+        probe = asyncio.create_task(self._confirm_term())
         try:
-            snapshot = await self.store.get_keys([TERM.prefix], STORE_PROBE_TIMEOUT_S)
+            await asyncio.wait([probe], timeout=STORE_PROBE_TIMEOUT_S)
+            # While its leader answers, etcd is only slow, and it would be no faster for a standby.
+            while not probe.done() and self.store.get_leader_server() in self.store.list_voting_servers():
+                await asyncio.wait([probe], timeout=STORE_PROBE_INTERVAL_S)
+            return probe.done() and probe.result()
+        finally:
+            probe.cancel()
+
+    async def _confirm_term(self) -> bool:
+        try:
+            snapshot = await self.store.get_keys([TERM.prefix], SLOW_STORE_TIMEOUT_S)
         except StoreUnavailableError:
             return False
         return snapshot.entries[0].revision == self._term_revision

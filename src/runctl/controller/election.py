@@ -13,6 +13,10 @@ HANDICAP_S = 1.5
 DEPOSITION_MEMORY_S = 5.0
 # The winner of a term has this long to learn of it and become active, provided that it sends heartbeats.
 ACTIVATION_TIMEOUT_S = 1.5
+# Every change of controller adds load, so after consecutive short terms the timeout grows exponentially.
+SHORT_TERM_S = 5.0
+BACKOFFS_S = (0.0, 0.0, 0.75, 1.5, 3.0)
+BACKOFF_MEMORY_S = 10.0
 # A controller that hears less than this fraction of what another hears is partly cut off.
 MIN_VISIBILITY_RATIO = 0.75
 
@@ -29,6 +33,7 @@ class Election:
         self._term = 0
         self._term_time = self._confirmed_time = 0.0
         self._deposed_time = float("-inf")
+        self._short_term_count = 0
         self.heard_term = 0
 
     def record_deposition(self, now: float) -> None:
@@ -39,6 +44,8 @@ class Election:
     ) -> bool:
         stored_term = stored.term if stored else 0
         if stored_term != self._term:
+            was_short = self._term > 0 and now - self._term_time < SHORT_TERM_S
+            self._short_term_count = min(self._short_term_count + 1, len(BACKOFFS_S) - 1) if was_short else 0
             self._term, self._term_time, self._confirmed_time = stored_term, now, now
         self.heard_term = 0
         is_partly_cut_off = alive_count <= 1
@@ -60,4 +67,6 @@ class Election:
         )
         if is_partly_cut_off or now - self._deposed_time < DEPOSITION_MEMORY_S:
             timeout_s += HANDICAP_S
+        if now - self._term_time < BACKOFF_MEMORY_S:
+            timeout_s += BACKOFFS_S[self._short_term_count]
         return now > WARM_UP_S and now - self._confirmed_time > timeout_s and not is_heard_by_peer

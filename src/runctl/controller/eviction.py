@@ -111,7 +111,7 @@ class EvictionPolicy:
                 history.healthy_time = now
                 if now - history.grant_time > context.spec.ring_depth_s:
                     history.lag_backoff = 1
-            elif context.progress.pending_change_counts[slot]:
+            elif slot in context.progress.pending_changes:
                 # The time that an owner waits for etcd is not its own, and a grant would invalidate its change.
                 history.healthy_time = min(now, history.healthy_time + elapsed_s)
             # The first two moves are prompt, because the second owner may share the first one's fault.

@@ -4,7 +4,6 @@ Invariant: every loss before a saved tick that this table returns is in the loss
 """
 
 import asyncio
-from collections import Counter
 from collections.abc import Awaitable, Callable
 
 from runctl.controller.batching import BatchCommitter
@@ -34,8 +33,8 @@ class ProgressTable:
         self.report_times: dict[SlotId, float] = {}
         # The schedule version that each slot's owner follows, and when it first reported that version.
         self.schedule_versions: dict[SlotId, tuple[int, float]] = {}
-        # For each slot, its owner's chain changes that are waiting for etcd.
-        self.pending_change_counts: Counter[SlotId] = Counter()
+        # The owners' chain changes that are waiting for etcd.
+        self.pending_changes: dict[SlotId, asyncio.Future[Outcome]] = {}
         self.listeners: list[Callable[[list[SlotProgress]], None]] = []
 
     def get_saved_tick(self, slot: SlotId, stream: Stream) -> Tick:

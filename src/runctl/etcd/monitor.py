@@ -60,6 +60,8 @@ class MemberMonitor:
         self._route_time = self._loop.time()
         self._leader_status: StatusResponse | None = None
         self._late_request_count = 0
+        # Since when there has been a late request at all times.
+        self._late_time = math.inf
         self.route: Route | None = None
         # Increases whenever the store's history may have been replaced, so that its revisions may be reused.
         self.discontinuity_count = 0
@@ -83,6 +85,7 @@ class MemberMonitor:
     def probe_fast(self) -> Iterator[None]:
         self._late_request_count += 1
         if self._late_request_count == 1:
+            self._late_time = self._loop.time()
             self.changed.notify()
         try:
             yield
@@ -132,7 +135,7 @@ class MemberMonitor:
                 self._update_route()
                 if self.route and self.route.url == member.url and member.status:
                     self._check_continuity(member.status)
-                await asyncio.sleep(FAST_PROBE_INTERVAL_S)
+                await asyncio.sleep(self._get_min_probe_interval())
                 await self.changed.wait_until(self._should_probe_fast, self._interval_s)
 
     async def _fetch_status(self, member: ProbedMember) -> StatusResponse | None:
@@ -145,6 +148,11 @@ class MemberMonitor:
             return None
         member.is_reachable, member.member_id = True, status.header.member_id
         return status
+
+    def _get_min_probe_interval(self) -> float:
+        """Requests that stay late while the leader answers mean overload, which fast probes would make worse."""
+        slow_duration_s = self._leader_time - self._late_time if self._late_request_count else 0.0
+        return min(PROBE_INTERVAL_S, max(FAST_PROBE_INTERVAL_S, slow_duration_s / 2))
 
     def _should_probe_fast(self) -> bool:
         leader = self.get_leader()

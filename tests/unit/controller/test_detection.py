@@ -46,6 +46,18 @@ def test_live_winner_is_given_time_to_become_active():
     assert not decide_after_timeout(incarnation=TERM.incarnation)
 
 
+def test_timeout_grows_after_consecutive_short_terms():
+    def decide_after_terms(term_duration_s):
+        election = Election()
+        for term in range(1, 6):
+            record = TermRecord(term, "controller", term)
+            election.decide_campaign(term * term_duration_s, record, [], 100, 0.4)
+        return election.decide_campaign(5 * term_duration_s + 1, record, [], 100, 0.4)
+
+    assert decide_after_terms(term_duration_s=10)
+    assert not decide_after_terms(term_duration_s=1)
+
+
 def test_controller_that_hears_more_daemons_is_preferred():
     assert decide_after_timeout(active_term=1, alive_count=10)
     assert not decide_after_timeout(alive_count=400)
