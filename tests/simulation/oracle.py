@@ -12,7 +12,7 @@ from runctl.model.ticks import MAX_TICK, subtract_ranges, to_seconds
 from runctl.protocol.queries import GetLogLayouts
 from runctl.protocol.storage import Presence, ReadSegment
 from runctl.readout.capture import SlotCapture
-from runctl.runs.coverage import compute_coverage
+from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from tests.simulation.world import GRID_TICKS, build_payload
 
@@ -27,6 +27,7 @@ class Oracle:
         self._saved_gaps = defaultdict(list)
         self._listed_segment_ids = set()
         self._sealed_ticks = defaultdict(int)
+        self._saved_ticks = defaultdict(int)
         self._values = {}
         self._spool_start_times = {}
         self.counts = Counter()
@@ -61,6 +62,8 @@ class Oracle:
         segment, log = capture.log.writers[stream].segment, (capture.spec.slot, stream)
         assert segment.id in self._listed_segment_ids, f"S2: {segment.id} counts as saved, but is not listed"
         is_saved = capture.log.get_saved_tick(stream) >= chunks[-1].end_tick
+        if is_saved:
+            self._saved_ticks[log] = max(self._saved_ticks[log], chunks[-1].end_tick)
         for chunk in chunks:
             if chunk.gap_reason is None:
                 self._check_synced(segment, chunk.end_tick - GRID_TICKS)
@@ -124,12 +127,20 @@ class Oracle:
         for field in ("last_run_number", "last_dump_number", "schedule_version", "last_tick") if old else ():
             assert getattr(new, field) >= getattr(old, field), f"P3: {field} decreased"
 
+    def _check_settlement(self, record):
+        for slot, stream, coverage in iterate_logs(record) if record.is_settled else ():
+            saved_tick = max(self._saved_ticks[slot, stream], self._sealed_ticks[slot, stream])
+            unsaved = subtract_ranges(coverage.requested, [(0, saved_tick)])
+            assert not unsaved, f"P1: number={record.number} is settled, but slot={slot} has not saved {unsaved}"
+
     def _check_run(self, old, new):
+        self._check_settlement(new)
         if old:
             assert old.start_tick == new.start_tick, f"P3: run number {new.number} was reused"
             assert old.stop_tick in (MAX_TICK, new.stop_tick), f"P6: run {new.number} has two ends"
 
     def _check_dump(self, old, new):
+        self._check_settlement(new)
         if old:
             assert new.start_tick <= old.start_tick and new.stop_tick >= old.stop_tick, f"P6: dump {new.number} shrank"
 

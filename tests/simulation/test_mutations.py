@@ -9,6 +9,7 @@ import pytest
 
 from runctl.controller.chains import ChainService
 from runctl.controller.leases import LeaseReconciler
+from runctl.controller.runs import SaveTracker
 from runctl.log import chain, recovery
 from runctl.log.slot_log import SlotLog
 from runctl.log.writer import SegmentWriter
@@ -126,6 +127,11 @@ MUTATIONS = {
         [(ChainService._build_transaction, "{key: change.revision}", "{}")],
         [faults.delay_packets, faults.kill_owner],
         "P[124]:",
+    ),
+    "run_settles_before_its_end_is_saved": (
+        [(SaveTracker.discard_saved_logs, "< end_tick", "< end_tick - 6_250_000")],
+        [faults.kill_owner],
+        "P1:",
     ),
     "spool_counts_as_saved": (
         [(SlotLog.get_saved_tick, "not self.is_spooling(stream)", "True")],
