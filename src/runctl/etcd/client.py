@@ -147,11 +147,9 @@ class EtcdStore:
             async with aclosing(self._watch_route(request)) as responses:
                 async for response in responses:
                     if response.canceled or response.compact_revision:
-                        raise StoreUnavailableError(
-                            f"the history after revision {after_revision} is compacted or too large"
-                        )
+                        raise StoreUnavailableError(f"the history after revision {after_revision} is compacted")
                     if entries := [
-                        parse_entry(event.kv, is_deleted=event.type == "DELETE")
+                        parse_entry(event.kv, is_deleted=event.is_deletion)
                         for event in response.events
                         if event.kv.mod_revision > after_revision
                     ]:
@@ -271,11 +269,8 @@ class EtcdStore:
         async def read_stream() -> None:
             with suppress(GatewayError):
                 async with aclosing(self.gateway.watch(route.url, request, WATCH_IDLE_TIMEOUT_S)) as stream:
-                    try:
-                        async for response in stream:
-                            await responses.put(response)
-                    except ResponseTooLargeError:
-                        await responses.put(WatchResponse(canceled=True))
+                    async for response in stream:
+                        await responses.put(response)
             with monitor.probe_fast():
                 await asyncio.sleep(RETRY_DELAY_S)
             await responses.put(None)

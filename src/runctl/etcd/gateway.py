@@ -1,24 +1,32 @@
-"""Single requests to one member's JSON gateway, over mutual TLS.
+"""Single requests to one member, over mutual TLS.
 
+Commits and watches use gRPC, which costs etcd a quarter of the CPU time. Everything else uses its JSON gateway.
 The gateway omits fields that have their zero value, and encodes 64-bit integers as strings and bytes as base64.
 """
 
 import asyncio
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from contextlib import asynccontextmanager, closing, contextmanager
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
+from grpclib.client import Channel, StreamStreamMethod, UnaryUnaryMethod
+from grpclib.exceptions import GRPCError, StreamTerminatedError
+from h2.exceptions import H2Error
 from msgspec import Struct, field
 
+from runctl.etcd.protobuf_messages import MESSAGE_CLASSES, convert_message
 from runctl.node.credentials import CA_BUNDLE_FILE, ETCD_IDENTITY_FILE
 
 ResponseT = TypeVar("ResponseT")
 
 KEEPALIVE_TIMEOUT_S = 300.0
+# A member without a leader then refuses at once, and ends its watches.
+GRPC_METADATA = {"hasleader": "true"}
 TOO_LARGE_MESSAGE = b"received message larger than max"
 
 
@@ -67,18 +75,13 @@ class TxnResponse(Response):
 
 class WatchEvent(Struct):
     kv: KeyValue
-    type: str = "PUT"
+    is_deletion: bool = False
 
 
 class WatchResponse(Response):
     canceled: bool = False
     compact_revision: int = 0
     events: list[WatchEvent] = []
-
-
-class WatchLine(Struct):
-    # None if the line reports an error.
-    result: WatchResponse | None = None
 
 
 class StatusResponse(Response, rename="camel"):
@@ -112,13 +115,17 @@ class MembersResponse(Response):
 
 
 class Gateway:
-    def __init__(self, session: aiohttp.ClientSession) -> None:
+    def __init__(self, session: aiohttp.ClientSession, grpc_tls_context: ssl.SSLContext) -> None:
         self._session = session
+        self._grpc_tls_context = grpc_tls_context
+        self._channels: dict[str, Channel] = {}
 
     async def call(
-        self, url: str, method: str, request: object, response_type: type[ResponseT], timeout_s: float | None
+        self, url: str, method: str, request: dict[str, Any], response_type: type[ResponseT], timeout_s: float | None
     ) -> ResponseT:
         """Call `method`, for example "kv/txn", on the member with the client URL `url`."""
+        if "compare" in request:
+            return msgspec.convert(await self._send_transaction(url, request, timeout_s), response_type)
         return await self._fetch("POST", f"{url}/v3/{method}", msgspec.json.encode(request), response_type, timeout_s)
 
     async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[Member]:
@@ -127,25 +134,45 @@ class Gateway:
 
     async def watch(self, url: str, request: object, idle_timeout_s: float) -> AsyncGenerator[WatchResponse]:
         """Yield responses until the stream fails or is idle for `idle_timeout_s`, then raise GatewayError."""
-        body = msgspec.json.encode({"create_request": request})
-        timeout = aiohttp.ClientTimeout(connect=idle_timeout_s, sock_read=idle_timeout_s)
+        with closing(self._create_channel(url)) as channel, _convert_grpc_errors(url):
+            request_type, response_type = MESSAGE_CLASSES["WatchRequest"], MESSAGE_CLASSES["WatchResponse"]
+            method = StreamStreamMethod(channel, "/etcdserverpb.Watch/Watch", request_type, response_type)
+            async with method.open(metadata=GRPC_METADATA) as stream:
+                async with asyncio.timeout(idle_timeout_s):
+                    await stream.send_message(request_type(create_request=request))
+                while True:
+                    async with asyncio.timeout(idle_timeout_s):
+                        response = await stream.recv_message()
+                    if response is None:
+                        raise GatewayError(f"{url} ended the watch")
+                    yield msgspec.convert(convert_message(response), WatchResponse)
+
+    def close(self) -> None:
+        for channel in self._channels.values():
+            channel.close()
+
+    def _create_channel(self, url: str) -> Channel:
+        parts = urlsplit(url)
+        return Channel(parts.hostname, parts.port, ssl=self._grpc_tls_context)
+
+    async def _send_transaction(self, url: str, request: dict[str, Any], timeout_s: float | None) -> dict[str, Any]:
+        channel = self._channels[url] = self._channels.get(url) or self._create_channel(url)
+        request_type = MESSAGE_CLASSES["TxnRequest"]
+        method = UnaryUnaryMethod(channel, "/etcdserverpb.KV/Txn", request_type, MESSAGE_CLASSES["TxnResponse"])
         try:
-            async with self._session.post(f"{url}/v3/watch", data=body, timeout=timeout) as response:
-                # aiohttp's own line reader has a size limit that one batch of events can exceed.
-                buffer = bytearray()
-                async for data in response.content.iter_any():
-                    buffer += data
-                    if b"\n" in data:
-                        *lines, buffer = buffer.split(b"\n")
-                        for line in lines:
-                            result = msgspec.json.decode(line, type=WatchLine, strict=False).result
-                            if result is None:
-                                raise _build_error(url, line)
-                            yield result
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise GatewayError(f"the watch on {url} failed: {error!r}") from error
-        # The gateway of etcd 3.4 writes a final error without a newline.
-        raise _build_error(url, buffer)
+            with _convert_grpc_errors(url):
+                async with asyncio.timeout(timeout_s):
+                    return convert_message(await method(request_type(**request), metadata=GRPC_METADATA))
+        except NoAnswerError:
+            self._drop_channel(url, channel)
+            raise
+
+    def _drop_channel(self, url: str, channel: Channel | None) -> None:
+        """After a cut, TCP can take many seconds to resume the one connection that all commits share."""
+        if channel:
+            channel.close()
+            if self._channels.get(url) is channel:
+                del self._channels[url]
 
     async def _fetch(
         self, verb: str, url: str, body: bytes | None, response_type: type[ResponseT], timeout_s: float | None
@@ -157,7 +184,25 @@ class Gateway:
                 raise _build_error(url, content)
             return msgspec.json.decode(content, type=response_type, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            self._drop_channel(url, self._channels.get(url))
             raise NoAnswerError(f"{url} did not answer: {str(error) or type(error).__name__}") from error
+
+
+@contextmanager
+def _convert_grpc_errors(url: str) -> Iterator[None]:
+    try:
+        yield
+    except GRPCError as error:
+        raise GatewayError(f"{url} answered {error.message}") from error
+    except (OSError, StreamTerminatedError, H2Error) as error:
+        raise NoAnswerError(f"{url} did not answer: {error!r}") from error
+
+
+def _create_tls_context(credentials_directory: Path, protocol: str) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=credentials_directory / CA_BUNDLE_FILE)
+    context.load_cert_chain(credentials_directory / ETCD_IDENTITY_FILE)
+    context.set_alpn_protocols([protocol])
+    return context
 
 
 def _build_error(url: str, content: bytes | bytearray) -> GatewayError:
@@ -167,13 +212,13 @@ def _build_error(url: str, content: bytes | bytearray) -> GatewayError:
 
 @asynccontextmanager
 async def open_gateway(credentials_directory: Path) -> AsyncIterator[Gateway]:
-    tls_context = ssl.create_default_context(cafile=credentials_directory / CA_BUNDLE_FILE)
-    tls_context.load_cert_chain(credentials_directory / ETCD_IDENTITY_FILE)
     # With a connection limit, requests that hang on a frozen member would block the requests to the others.
-    connector = aiohttp.TCPConnector(ssl=tls_context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
-    # A member without a leader then refuses at once, and ends its watches.
-    headers = {"Grpc-Metadata-hasleader": "true"}
+    connector = aiohttp.TCPConnector(
+        ssl=_create_tls_context(credentials_directory, "http/1.1"), limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S
+    )
+    headers = {f"Grpc-Metadata-{name}": value for name, value in GRPC_METADATA.items()}
     async with aiohttp.ClientSession(
         connector=connector, headers=headers, timeout=aiohttp.ClientTimeout(), cookie_jar=aiohttp.DummyCookieJar()
     ) as session:
-        yield Gateway(session)
+        with closing(Gateway(session, _create_tls_context(credentials_directory, "h2"))) as gateway:
+            yield gateway

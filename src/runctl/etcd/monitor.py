@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, NoAnswerError, StatusResponse
+from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, NoAnswerError, Response, StatusResponse
 from runctl.node.signals import Broadcast
 
 PROBE_INTERVAL_S = 0.25
@@ -129,6 +129,7 @@ class MemberMonitor:
                     if member.probe_time > warm_time + REFRESH_INTERVAL_S and not self._should_probe_fast():
                         # Concurrent probes leave that many idle connections, so a failover needs no TLS handshake.
                         warm_time = member.probe_time
+                        group.create_task(self._warm_commit_connection(member))
                         for _ in range(WARM_CONNECTION_COUNT):
                             group.create_task(self._fetch_status(member))
                 member.probe_time = math.inf
@@ -137,6 +138,10 @@ class MemberMonitor:
                     self._check_continuity(member.status)
                 await asyncio.sleep(self._get_min_probe_interval())
                 await self.changed.wait_until(self._should_probe_fast, self._interval_s)
+
+    async def _warm_commit_connection(self, member: ProbedMember) -> None:
+        with suppress(GatewayError):
+            await self._gateway.call(member.url, "kv/txn", {"compare": []}, Response, PROBE_TIMEOUT_S)
 
     async def _fetch_status(self, member: ProbedMember) -> StatusResponse | None:
         try:

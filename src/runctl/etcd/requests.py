@@ -15,6 +15,7 @@ JsonObject = dict[str, Any]
 
 # Outside ROOT_PREFIX, so that no mirror and no backup holds a receipt.
 RECEIPT_PREFIX = "/runctl-receipts/"
+MOD_REVISION_TARGET = 2
 
 
 @dataclass
@@ -66,7 +67,7 @@ def parse_entry(item: KeyValue, *, is_deleted: bool = False) -> Entry:
 
 
 def _build_compare(key: str, revision: int) -> JsonObject:
-    return {"key": key.encode(), "target": "MOD", "mod_revision": revision}
+    return {"key": key.encode(), "target": MOD_REVISION_TARGET, "mod_revision": revision}
 
 
 def _build_put(key: str, value: bytes) -> JsonObject:

@@ -1,0 +1,59 @@
+"""The part of etcd's gRPC schema that commits and watches use, with the field names of the JSON gateway."""
+
+from typing import Any
+
+from google.protobuf import descriptor_pb2, message_factory
+from google.protobuf.message import Message
+
+_Field = descriptor_pb2.FieldDescriptorProto
+_SCALAR_TYPES = {"bool": _Field.TYPE_BOOL, "bytes": _Field.TYPE_BYTES, "int": _Field.TYPE_INT64}
+
+# For each field, its number and type. A trailing * marks a repeated field. Enumerations are integers.
+_SCHEMA = {
+    "Header": {"revision": (3, "int")},
+    "KeyValue": {"key": (1, "bytes"), "mod_revision": (3, "int"), "value": (5, "bytes")},
+    "KeyRequest": {"key": (1, "bytes")},
+    "PutRequest": {"key": (1, "bytes"), "value": (2, "bytes")},
+    "Compare": {"target": (2, "int"), "key": (3, "bytes"), "mod_revision": (6, "int")},
+    "Operation": {
+        "request_range": (1, "KeyRequest"),
+        "request_put": (2, "PutRequest"),
+        "request_delete_range": (3, "KeyRequest"),
+        "request_txn": (4, "TxnRequest"),
+    },
+    "TxnRequest": {"compare": (1, "Compare*"), "success": (2, "Operation*"), "failure": (3, "Operation*")},
+    "RangeResponse": {"kvs": (2, "KeyValue*")},
+    "OperationResponse": {"response_range": (1, "RangeResponse"), "response_txn": (4, "TxnResponse")},
+    "TxnResponse": {"header": (1, "Header"), "succeeded": (2, "bool"), "responses": (3, "OperationResponse*")},
+    "WatchCreateRequest": {"key": (1, "bytes"), "range_end": (2, "bytes"), "start_revision": (3, "int")},
+    "WatchRequest": {"create_request": (1, "WatchCreateRequest")},
+    "WatchEvent": {"is_deletion": (1, "bool"), "kv": (2, "KeyValue")},
+    "WatchResponse": {"canceled": (4, "bool"), "compact_revision": (5, "int"), "events": (11, "WatchEvent*")},
+}
+
+
+def _build_message_classes() -> dict[str, Any]:
+    file = descriptor_pb2.FileDescriptorProto(name="etcd.proto")
+    for name, fields in _SCHEMA.items():
+        message = file.message_type.add(name=name)
+        for field_name, (number, type_name) in fields.items():
+            label = _Field.LABEL_REPEATED if type_name.endswith("*") else _Field.LABEL_OPTIONAL
+            field = message.field.add(name=field_name, number=number, label=label)
+            if type_name in _SCALAR_TYPES:
+                field.type = _SCALAR_TYPES[type_name]
+            else:
+                field.type, field.type_name = _Field.TYPE_MESSAGE, type_name.removesuffix("*")
+    return message_factory.GetMessages([file])
+
+
+MESSAGE_CLASSES = _build_message_classes()
+
+
+def convert_message(message: Message) -> dict[str, Any]:
+    """Return the fields that are set. Unlike protobuf's own conversion, this leaves bytes unencoded."""
+    fields = {}
+    for field, value in message.ListFields():
+        if field.message_type:
+            value = list(map(convert_message, value)) if field.is_repeated else convert_message(value)
+        fields[field.name] = value
+    return fields
