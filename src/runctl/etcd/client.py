@@ -55,8 +55,7 @@ PAGE_KEY_COUNT = 2000
 # An idle watch is reopened after this long, in case its connection is dead while its member answers probes.
 WATCH_IDLE_TIMEOUT_S = 10.0
 TRANSFER_TIMEOUT_S = 1.0
-# A write in either branch sends a transaction through the Raft log. The read path of etcd 3.4 avoids the log, but can
-# hang for 5 s after an election and return stale data after a pause (journal/failover-latency.md).
+# A write in either branch sends a transaction through the Raft log.
 UNREACHED_WRITE = {"request_delete_range": {"key": RECEIPT_PREFIX.encode()}}
 
 
@@ -73,12 +72,7 @@ class EtcdStore:
         revision, page_size = 0, PAGE_KEY_COUNT
         while page := all_keys[len(entries) : len(entries) + page_size]:
             try:
-                response = await self.call(
-                    "kv/txn",
-                    {"success": build_reads(page, revision), "failure": [UNREACHED_WRITE]},
-                    TxnResponse,
-                    timeout_s,
-                )
+                response = await self._read_linearizably(build_reads(page, revision), timeout_s)
             except ResponseTooLargeError:
                 page_size = _reduce_page_size(len(page))
                 continue
@@ -203,8 +197,7 @@ class EtcdStore:
                 try:
                     response = await self.gateway.call(route.url, method, request, response_type, None)
                 except GatewayError as error:
-                    # A commit that is resent gets a small answer from its receipt.
-                    if isinstance(error, ResponseTooLargeError) and "compare" not in request and not answer.done():
+                    if isinstance(error, ResponseTooLargeError) and not answer.done():
                         answer.set_exception(error)
                     errors.append(str(error))
                     await asyncio.sleep(min(RETRY_DELAY_S * 2 ** min(failure_count, 10), MAX_RETRY_DELAY_S))
@@ -238,6 +231,21 @@ class EtcdStore:
         if self.monitor.route is None:
             raise StoreUnavailableError(f"etcd has no reachable quorum ({self.monitor.last_error})")
         raise StoreUnavailableError(errors[-1] if errors else f"etcd did not answer within {timeout_s:.3g} s")
+
+    async def _read_linearizably(self, reads: list[JsonObject], timeout_s: float) -> TxnResponse:
+        """Use etcd's read path, which needs no sync, only if it answers at once.
+
+        In 3.4 it can hang for 5 s after an election, and its own retry after 0.5 s can return stale data.
+        """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + LATE_REQUEST_TIMEOUT_S
+        with suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout_at(deadline):
+                response = await self.call("kv/txn", {"success": reads}, TxnResponse, timeout_s)
+            # After a pause of this process, a late response can be handled before the timer.
+            if loop.time() < deadline:
+                return response
+        return await self.call("kv/txn", {"success": reads, "failure": [UNREACHED_WRITE]}, TxnResponse, timeout_s)
 
     async def _check_format(self, timeout_s: float) -> None:
         if not self._is_format_checked:
