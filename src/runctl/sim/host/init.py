@@ -29,6 +29,7 @@ class InitSettings:
     program_title: str
     program: Callable[[], object]
     log_path: Path
+    cores: set[int]
     namespace_fd: int | None
     # None disables the interception of disk calls.
     disk_directory: Path | None
@@ -52,6 +53,7 @@ class Init:
         become_subreaper()
         # With scheduler autogroups, all processes of a session share the CPU weight of one process.
         os.setsid()
+        os.sched_setaffinity(0, self._settings.cores)
         if self._settings.namespace_fd is not None:
             call_libc("setns", self._settings.namespace_fd, CLONE_NEWNET)
         with self._settings.log_path.open("ab") as log:

@@ -1,5 +1,6 @@
 """The supervisor's view of the servers and front-ends: starting them, and finding and stopping their processes."""
 
+import os
 import signal
 import time
 from collections.abc import Callable, Collection
@@ -17,6 +18,7 @@ from runctl.model.identifiers import Address
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.sim.faults import FRONTEND_KIND, select_servers
 from runctl.sim.host import programs
+from runctl.sim.host.cores import select_cores
 from runctl.sim.host.forking import fork_process
 from runctl.sim.host.init import Init, InitSettings
 from runctl.sim.host.network import PrivateNetwork
@@ -160,6 +162,7 @@ class Machines:
             program_title=f"runctl agent agent-{name}" if server else f"runctl {FRONTEND_KIND} {name}",
             program=program,
             log_path=self.layout.logs_directory / f"{name}.log",
+            cores=select_cores(server, len(self.spec.servers), os.sched_getaffinity(0)),
             namespace_fd=self.network.namespace_fds[host] if self.network else None,
             disk_directory=directory if server and self._intercepts_disk_calls else None,
         )
