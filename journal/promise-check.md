@@ -34,6 +34,10 @@ All used seed 1, on 32 cores shared with other test runs.
 | `small` | 90 to 135 | Failed: finding 1. Its record also showed finding 2. |
 | `lab` | 140 to 290 | Failed: not `healthy` 120 s after a wiped disk (finding 6). It ended before the export, so no data was checked. |
 | `small`, after the fixes | 50 to 80 | Passed: 3,810 calls, 123 run commands, 12 runs, 10 faults. Each tolerated fault resumed within 0.5 s. |
+| `lab`, commit b28ad9d | 100 to 340 | Passed in 4.5 minutes: 4,001 calls, 140 run commands, 4.3 million fragments, 4.8 GB. Each tolerated fault resumed within 1.8 s. |
+
+The dump lasts 30 s on `lab`, to limit disk use. The second `lab` run had later code and only 8 terms. It does not show
+that finding 6 is fixed, because the cause of the difference was not identified.
 
 ## Fixed, each with a test
 
