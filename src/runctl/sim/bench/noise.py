@@ -8,6 +8,7 @@ import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import psutil
 
@@ -21,6 +22,9 @@ from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.faults import ALL_SERVERS, FaultKind
 
 STALL_S = 0.25
+# A stall exceeds STALL_S if the injecting thread is scheduled late.
+LONG_STALL_THRESHOLD_S = 0.3
+MAX_REPORTED_MOVE_EVENTS = 5
 STALL_GAP_RANGE_S = (0.1, 0.4)
 CONTROLLER_STALL_FRACTION = 0.25
 STALLS_PER_LISTING = 100
@@ -90,10 +94,17 @@ def _capture_rounds(experiment: Experiment, settings: TrialSettings, extremes: E
     return violations
 
 
+def _describe_first_moves(experiment: Experiment, start_time: datetime) -> list[str]:
+    """Return the first `slots_moved` messages since `start_time`, each prefixed with its offset from it."""
+    events = experiment.client.list_events(start_time, kind="slots_moved")[:MAX_REPORTED_MOVE_EVENTS]
+    return [f"{(event.time - start_time).total_seconds():.1f} s: {event.message}" for event in events]
+
+
 def run_noise_trial(settings: TrialSettings) -> Figures:
     retained_s = min(settings.duration_s, 2 * MAX_ROUND_S)
     with start_experiment(settings.config, settings.parent_directory, run_duration_s=retained_s) as experiment:
         cluster, extremes, stopped = experiment.cluster, Extremes(), threading.Event()
+        start_time = datetime.now(UTC)
         slots, initial_term = experiment.get_slots(), experiment.client.get_status().term
         with StatusPollers(experiment.client.settings) as pollers, ThreadPoolExecutor(1) as executor:
             experiment.start_run()
@@ -112,5 +123,7 @@ def run_noise_trial(settings: TrialSettings) -> Figures:
             "audit_violations": violations + figures["audit_violations"],
             "stall_count": len(stalls.result()),
             "longest_stall_s": max(stalls.result(), default=0.0),
+            "long_stall_count": sum(duration_s > LONG_STALL_THRESHOLD_S for duration_s in stalls.result()),
+            "first_move_events": _describe_first_moves(experiment, start_time),
             "controller_changes": final_term - initial_term if final_term and initial_term else None,
         }
