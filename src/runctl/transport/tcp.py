@@ -1,7 +1,9 @@
 """The real network: authenticated frames over TCP, and datagrams over UDP."""
 
 import asyncio
+import contextlib
 import logging
+import socket
 import weakref
 from collections.abc import Iterator, Sequence
 from typing import cast
@@ -21,6 +23,16 @@ logger = logging.getLogger(__name__)
 CONNECT_TIMEOUT_S = 0.5
 MAX_SEND_QUEUE_BYTES = 2 * MAX_FRAME_BYTES
 SCRATCH_BYTES = 65536
+# Larger than an archiver's read of 1 MiB fragments, so the link to the surface keeps the host's congestion control.
+BULK_FRAME_BYTES = 7 * 2**19
+
+
+def replace_bbr(connection: socket.socket) -> None:
+    """BBR's pacing timers cost a quarter of a saturated sender's CPU time; journal/throughput.md has the figures."""
+    with contextlib.suppress(OSError):
+        if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+            # The only algorithm that Linux offers to every user.
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 class TcpConnection(Connection, asyncio.BufferedProtocol):
@@ -35,6 +47,7 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
         self._writer: FrameWriter | None = None
         self._handshake_ended = asyncio.Event()
         self._error_type = UnreachableError
+        self._has_sent_bulk_frame = False
         self.protocol_version = 0
 
     async def wait_authenticated(self, address: Address) -> None:
@@ -107,6 +120,9 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
             self.close(f"the peer left more than {MAX_SEND_QUEUE_BYTES} bytes unread")
             return
         header, buffers = encode_value(message) if message else (b"", [])
+        if buffers and not self._has_sent_bulk_frame and sum(map(len, buffers)) >= BULK_FRAME_BYTES:
+            self._has_sent_bulk_frame = True
+            replace_bbr(self._transport.get_extra_info("socket"))
         type_code = message.type_code if message else 0
         self._transport.writelines(self._writer.build_frame(kind, call_id, type_code, header, buffers))
 

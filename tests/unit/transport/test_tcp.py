@@ -1,4 +1,5 @@
 import asyncio
+import socket
 
 import pytest
 
@@ -30,6 +31,25 @@ async def test_chunks_arrive_unchanged(size):
     listener = await start_server(lambda: reply)
     peers = PeerPool(TcpNetwork([KEY]))
     assert await asyncio.gather(*(peers.call(listener.address, GetHealth(), 20) for _ in range(3))) == [reply] * 3
+
+
+@run_in_loop
+async def test_only_a_bulk_frame_replaces_bbr():
+    listener = await start_server(Done)
+    connection = await TcpNetwork([KEY]).connect(listener.address)
+
+    def get_congestion_control():
+        option = connection._transport.get_extra_info("socket").getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16
+        )
+        return option.rstrip(b"\0")
+
+    default = get_congestion_control()
+    connection.send(SegmentData(Presence.PRESENT, [build_chunk(0, 2, 2**20)]))
+    assert get_congestion_control() == default
+    connection.send(SegmentData(Presence.PRESENT, [build_chunk(0, 4, 2**20)]))
+    assert get_congestion_control() == (b"reno" if default.startswith(b"bbr") else default)
+    assert await connection.call(GetHealth(), 20) == Done()
 
 
 @run_in_loop

@@ -13,8 +13,8 @@ from runctl.node.credentials import FRONTEND_KEY_FILE, read_keys
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
 from runctl.sim.frontend.clock import open_clock
-from runctl.sim.frontend.generator import StreamGenerator
 from runctl.sim.frontend.ledger import Seek, SessionWriter, list_session_files
+from runctl.sim.frontend.read_ahead import ReadAheadGenerator
 from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, index_traffic, read_plan
 from runctl.transport.connection import Router
 from runctl.transport.frames import MAX_FRAME_BYTES
@@ -31,14 +31,14 @@ class Rings:
     def __init__(self, plan: FrontendPlan, session: SessionWriter) -> None:
         self._plan = plan
         self._session = session
-        self._generators: dict[StreamKey, StreamGenerator] = {}
+        self._generators: dict[StreamKey, ReadAheadGenerator] = {}
         self._served_ticks: dict[StreamKey, Tick] = {}
         self.add_streams(plan)
 
     def add_streams(self, plan: FrontendPlan) -> None:
         for key, traffic in index_traffic([plan]).items():
             if key not in self._generators:
-                self._generators[key] = StreamGenerator(traffic)
+                self._generators[key] = ReadAheadGenerator(traffic)
 
     def read_rings(self, reads: list[RingRead], present_tick: Tick) -> RingData:
         newest_tick = floor_to_grid(present_tick, self._plan.grid_ticks)
