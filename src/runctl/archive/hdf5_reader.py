@@ -1,5 +1,6 @@
 """Reads blocks from a file in the HDF5 layout of docs/archive.md."""
 
+import os
 from pathlib import Path
 from typing import NamedTuple
 
@@ -64,7 +65,17 @@ class Hdf5Reader:
         table = fragments[first : first + row_count].copy()
         offset = int(table["offset"][0])
         table["offset"] -= offset
-        return build_data_block(slot, stream, table, payload[offset : offset + int(table["size"].sum())].data)
+        return build_data_block(slot, stream, table, self._read_payload(payload, offset, int(table["size"].sum())))
+
+    def _read_payload(self, payload: h5py.Dataset, offset: int, size: int) -> memoryview:
+        """h5py holds one lock for all files while it waits for the disk, so a contiguous dataset is read directly."""
+        dataset_offset = payload.id.get_offset()
+        if dataset_offset is None or offset + size > len(payload):
+            return memoryview(payload[offset : offset + size])
+        data = os.pread(self._file.id.get_vfd_handle(), size, dataset_offset + offset)
+        if len(data) < size:
+            raise DamagedFileError(f"the file ends within {payload.name}")
+        return memoryview(data)
 
     def _load_log(self, slot: SlotId, stream: Stream) -> _OpenLog:
         if self._open_log is None or self._open_log.log != (slot, stream):

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -87,6 +88,8 @@ def export_data(
 ) -> None:
     """Write a run or dump as HDF5 files on this machine."""
     selection = _build_selection(run, dump, slots, module, start, end)
+    # NumPy would otherwise start a spinning thread per core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     with show_transfer_progress("Exporting") as on_progress:
         report = create_client().export_data(selection, output, on_progress)
     print_result(report, "\n".join(report.files))

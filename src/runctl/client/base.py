@@ -27,6 +27,7 @@ from runctl.api.errors import (
 )
 from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, CommandRequest, RequestModel
 from runctl.client.settings import ClientSettings, load_client_settings
+from runctl.client.tls_socket import BatchingTlsSocket
 
 ResponseT = TypeVar("ResponseT")
 QueryParameters = Mapping[str, object]
@@ -53,6 +54,7 @@ class ClientBase:
             raise BadInputError(f"ca_certificate is not a PEM certificate: {error}") from error
         # The authority signs only this cluster's certificates, and an endpoint may be a tunnel or an alias.
         tls_context.check_hostname = False
+        tls_context.sslsocket_class = BatchingTlsSocket
         headers = {"Authorization": f"Bearer {settings.token}", "Content-Type": "application/json"}
         self._http = httpx.Client(verify=tls_context, headers=headers, trust_env=False)
         self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]

@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 # Receives the completed fraction, and the payload bytes so far.
 ProgressCallback = Callable[[float, int], None]
 
-_MIN_SLOTS_PER_REQUEST = 24
+_MIN_SLOTS_PER_REQUEST = 100
 _MAX_VERIFICATION_REQUESTS = 50
 _VERIFICATION_TIMEOUT_S = 86_400.0
 _FOLLOW_WAIT_S = 5.0
@@ -56,7 +56,7 @@ class DataMethods(ClientBase):
         """Write one HDF5 file per module in `output_directory`, which is created if needed."""
         from runctl.client.export import Export
 
-        export = Export(self.plan_export(selection), self.read_log, on_progress)
+        export = Export(self.plan_export(selection), self.settings, self.read_log, on_progress)
         return export.write_files(selection, Path(output_directory))
 
     def follow_slot(

@@ -5,27 +5,24 @@ Each file keeps a temporary name until all are complete and synced.
 
 import contextlib
 import hashlib
-import json
 import os
 import secrets
 import threading
-from collections.abc import Callable, Iterator
-from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from collections.abc import Callable
 from pathlib import Path
 
-from runctl.api.errors import CommandRefusedError, UnavailableError
-from runctl.api.schemas.data import DataSelection, ExportReport, PlannedLog, ReadPlan
-from runctl.archive.disk import sync_and_evict
-from runctl.archive.hdf5_writer import WRITING_SUFFIX, Hdf5Writer
-from runctl.model.blocks import Block, LogRange, build_gap_block, mark_requested
-from runctl.model.gaps import Gap
+from runctl.api.errors import CommandRefusedError
+from runctl.api.schemas.data import DataSelection, ExportReport, ReadPlan
+from runctl.archive.hdf5_writer import WRITING_SUFFIX
+from runctl.client.export_module import LogReader, ModuleExport, WrittenBlock
+from runctl.client.export_workers import run_workers
+from runctl.client.settings import ClientSettings
 from runctl.model.health import format_slots
+from runctl.model.ticks import to_ticks
 from runctl.node.files import sync_directory
 
-_THREAD_COUNT = 4
-# Writeback overlaps the transfer, instead of stalling the disk at the end of each file.
-_SYNC_INTERVAL_S = 0.1
-_TAKEOVER_WAIT_S = 10.0
+# Summed over all logs. For a smaller export, worker processes would take longer to start than they save.
+MIN_PARALLEL_TICKS = to_ticks(1000)
 _MAX_SLOT_LABEL_LENGTH = 24
 
 
@@ -33,14 +30,16 @@ class Export:
     def __init__(
         self,
         plan: ReadPlan,
-        read_log: Callable[[LogRange, float], list[Block]],
+        settings: ClientSettings,
+        read_log: LogReader,
         on_progress: Callable[[float, int], None] | None,
     ) -> None:
         self._plan = plan
+        self._settings = settings
         self._read_log = read_log
         self._on_progress = on_progress
         self._lock = threading.Lock()
-        self._is_cancelled = False
+        self._total_ticks = (plan.stop_tick - plan.start_tick) * len(plan.logs)
         self._written_ticks = 0
         self._payload_bytes = 0
         self._lost_ticks = 0
@@ -53,8 +52,7 @@ class Export:
         try:
             _refuse_existing_files(paths)
             output_directory.mkdir(parents=True, exist_ok=True)
-            for module, temporary_path in zip(modules, temporary_paths, strict=True):
-                self._write_module(module, temporary_path)
+            self._write_modules(dict(zip(modules, temporary_paths, strict=True)))
             _refuse_existing_files(paths)
             for temporary_path, path in zip(temporary_paths, paths, strict=True):
                 temporary_path.rename(path)
@@ -76,65 +74,21 @@ class Export:
             pending_ticks=plan.count_pending_ticks(),
         )
 
-    def _write_module(self, module: str, path: Path) -> None:
-        plan = self._plan
-        with contextlib.closing(Hdf5Writer(path)) as writer, ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            writer.set_attributes(
-                {
-                    "start_tick": plan.start_tick,
-                    "stop_tick": plan.stop_tick,
-                    "module": module,
-                    f"{plan.kind}_number": plan.number,
-                    plan.kind: json.dumps(plan.record),
-                }
-            )
-            try:
-                futures = [executor.submit(self._write_log, writer, log) for log in plan.logs if log.module == module]
-                unfinished = set(futures)
-                while unfinished:
-                    finished, unfinished = wait(unfinished, _SYNC_INTERVAL_S, FIRST_EXCEPTION)
-                    for future in finished:
-                        future.result()
-                    sync_and_evict(path)
-            except BaseException:
-                self._is_cancelled = True
-                executor.shutdown(cancel_futures=True)
-                raise
-        sync_and_evict(path)
+    def _write_modules(self, paths: dict[str, Path]) -> None:
+        if len(paths) > 1 and self._total_ticks >= MIN_PARALLEL_TICKS:
+            run_workers(self._settings, self._plan, paths, self._record_block)
+        else:
+            for module, path in paths.items():
+                ModuleExport(self._plan, self._read_log, self._record_block).write_file(module, path)
 
-    def _write_log(self, writer: Hdf5Writer, log: PlannedLog) -> None:
-        plan = self._plan
-        total_ticks = (plan.stop_tick - plan.start_tick) * len(plan.logs)
-        for block in self._iterate_blocks(log):
-            if self._is_cancelled:
-                return
-            with self._lock:
-                writer.append_block(block)
-                self._written_ticks += block.end_tick - block.start_tick
-                self._payload_bytes += len(block.payload)
-                if block.gap_reason is not None and block.gap_reason.is_loss:
-                    self._lost_ticks += block.end_tick - block.start_tick
-                if block.end_tick == plan.stop_tick:
-                    writer.finish_log(log.slot, log.stream)
-                if self._on_progress:
-                    self._on_progress(self._written_ticks / total_ticks, self._payload_bytes)
-
-    def _iterate_blocks(self, log: PlannedLog) -> Iterator[Block]:
-        position = self._plan.start_tick
-        for gap in log.masked_gaps:
-            yield from self._read_saved_range(LogRange(log.slot, log.stream, position, gap.start_tick))
-            yield build_gap_block(log.slot, log.stream, Gap(gap.start_tick, gap.end_tick, gap.reason))
-            position = gap.end_tick
-        yield from self._read_saved_range(LogRange(log.slot, log.stream, position, self._plan.stop_tick))
-
-    def _read_saved_range(self, remaining: LogRange) -> Iterator[Block]:
-        while remaining.start_tick < remaining.end_tick:
-            # A controller that has just taken over reports a lower saved_tick until the owners report to it.
-            blocks = self._read_log(remaining, 0.0) or self._read_log(remaining, _TAKEOVER_WAIT_S)
-            if not blocks:
-                raise UnavailableError(f"the controller no longer reports {remaining} as saved; try again")
-            yield from map(mark_requested, blocks)
-            remaining = remaining._replace(start_tick=blocks[-1].end_tick)
+    def _record_block(self, block: WrittenBlock) -> None:
+        with self._lock:
+            self._written_ticks += block.tick_count
+            self._payload_bytes += block.payload_bytes
+            if block.is_loss:
+                self._lost_ticks += block.tick_count
+            if self._on_progress:
+                self._on_progress(self._written_ticks / self._total_ticks, self._payload_bytes)
 
 
 def build_file_name(plan: ReadPlan, selection: DataSelection, module: str) -> str:

@@ -6,9 +6,12 @@ import struct
 from datetime import UTC, datetime
 
 import h5py
+import psutil
 import pytest
 
+from runctl.api.errors import NotFoundError
 from runctl.api.schemas.data import DataSelection
+from runctl.client import export, export_workers
 from runctl.model.blocks import SavedFragment
 from runctl.model.ticks import to_seconds, to_ticks
 from tests.support.archive import assert_tiling, read_records, wait_until_saved
@@ -50,6 +53,31 @@ def test_export_tiles_every_slot_and_stream_of_a_run(cluster, paused_run, tmp_pa
 
     report = run_cli_json(cluster, "verify", "--run", paused_run.number)
     assert (report["ok"], report["violations"], report["payload_bytes"]) == (True, [], payload_bytes)
+
+
+def test_worker_processes_export_the_same_records(cluster, paused_run, tmp_path, monkeypatch):
+    selection = DataSelection(run=paused_run.number)
+    expected = cluster.client.export_data(selection, tmp_path / "sequential")
+    monkeypatch.setattr(export, "MIN_PARALLEL_TICKS", 0)
+    actual = cluster.client.export_data(selection, tmp_path / "parallel")
+    assert read_records(actual.files) == read_records(expected.files)
+    assert actual.payload_bytes == expected.payload_bytes > 0
+
+
+def test_worker_error_or_interrupt_leaves_no_file_or_process(cluster, paused_run, tmp_path, monkeypatch):
+    def raise_interrupt(*_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(export, "MIN_PARALLEL_TICKS", 0)
+    client, selection = cluster.client, DataSelection(run=paused_run.number)
+    with pytest.raises(KeyboardInterrupt):
+        client.export_data(selection, tmp_path, raise_interrupt)
+    plan = client.plan_export(selection)
+    plan.logs[-1] = plan.logs[-1].model_copy(update={"slot": 999})
+    with pytest.raises(NotFoundError, match="slot 999"):
+        export.Export(plan, client.settings, None, None).write_files(selection, tmp_path)
+    assert list(tmp_path.iterdir()) == []
+    assert not [child for child in psutil.Process().children() if export_workers.__name__ in child.cmdline()]
 
 
 def test_export_filters_by_module_slot_and_time(cluster, paused_run, tmp_path):

@@ -24,7 +24,7 @@ def export_dump(output_directory, read_log=read_log, masked_gaps=(), stop_tick=1
     plan = ReadPlan(
         kind="dump", number=4, record={"number": 4}, start_tick=0, stop_tick=stop_tick, is_final=True, logs=logs
     )
-    return Export(plan, read_log, on_progress).write_files(DataSelection(dump=4), output_directory)
+    return Export(plan, None, read_log, on_progress).write_files(DataSelection(dump=4), output_directory)
 
 
 def test_masked_and_late_ranges_are_gaps_that_complete_the_tiling(tmp_path):

@@ -26,7 +26,7 @@ from runctl.model.ticks import MAX_TICK, Tick, floor_to_grid
 router = APIRouter()
 
 _PAGE_BYTES = 4 * 2**20
-_VERIFIED_LOG_CONCURRENCY = 4
+_VERIFIED_LOG_CONCURRENCY = 12
 _BINARY_MEDIA_TYPE = "application/octet-stream"
 
 SelectionQuery = Annotated[DataSelection, Query()]

@@ -1,0 +1,90 @@
+"""Exports each module in a process of its own, because TLS, HTTP and HDF5 together are limited by one core.
+
+A worker reads one pickled job from its standard input. It writes a pickled WrittenBlock for each block to its standard
+output, and its exception if it fails. Unlike `multiprocessing`, this does not import the caller's main module again,
+and a worker whose parent was killed ends at its next write.
+"""
+
+import os
+import pickle
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from runctl.api.schemas.data import ReadPlan
+from runctl.client.data import DataMethods
+from runctl.client.export_module import ModuleExport, WrittenBlock
+from runctl.client.settings import ClientSettings
+
+MAX_WORKER_COUNT = 4
+
+
+def run_workers(
+    settings: ClientSettings, plan: ReadPlan, paths: dict[str, Path], report_block: Callable[[WrittenBlock], None]
+) -> None:
+    """Write each module to its entry in `paths`. Every worker has ended when this returns or raises."""
+    workers: list[subprocess.Popen[bytes]] = []
+    cancelled = threading.Event()
+
+    def run_worker(index: int, module: str) -> None:
+        # The workers prefer different API servers, each of which is limited by one core too.
+        first_index = index % len(settings.endpoints)
+        endpoints = settings.endpoints[first_index:] + settings.endpoints[:first_index]
+        with subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            # NumPy would otherwise start a spinning thread per core.
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            # Only the parent handles an interrupt from the terminal.
+            process_group=0,
+        ) as worker:
+            assert worker.stdin and worker.stdout
+            workers.append(worker)
+            if cancelled.is_set():
+                worker.kill()
+                return
+            with worker.stdin:
+                pickle.dump((replace(settings, endpoints=endpoints), plan, module, paths[module]), worker.stdin)
+            with suppress(EOFError):
+                while isinstance(message := pickle.load(worker.stdout), WrittenBlock):
+                    report_block(message)
+                raise message
+        if worker.returncode:
+            raise ChildProcessError(f"the worker for module={module} ended with code {worker.returncode}")
+
+    with ThreadPoolExecutor(MAX_WORKER_COUNT) as executor:
+        try:
+            for future in as_completed([executor.submit(run_worker, *job) for job in enumerate(paths)]):
+                future.result()
+        finally:
+            cancelled.set()
+            for worker in workers:
+                worker.kill()
+
+
+def send_message(message: WrittenBlock | Exception) -> None:
+    try:
+        pickle.dump(message, sys.stdout.buffer)
+        sys.stdout.buffer.flush()
+    except BrokenPipeError:
+        os._exit(1)
+
+
+def run_job() -> None:
+    settings, plan, module, path = pickle.load(sys.stdin.buffer)
+    try:
+        ModuleExport(plan, DataMethods(settings).read_log, send_message).write_file(module, path)
+    except Exception as error:
+        send_message(error)
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    run_job()
