@@ -29,7 +29,8 @@ reported alert is unrecorded, while etcd is unreachable, or in the first second 
 A log is written in order, so an alert cannot reach back before the point at which an earlier alert began capturing,
 even if the ring still holds those ticks. They are reported as `alert_late`. In a racing-client trial with 27 dumps there
 were 24 such gap records, which is the number of slots. Capturing a margin before each look-back would hide small differences,
-but the ring is read oldest first, so the margin would come out of the headroom. It was not built.
+but the ring is read oldest first, so the margin would come out of the headroom. It was not built. One cause of such records,
+concurrent alerts that are recorded in reverse order, was removed later ([chaos](chaos.md)).
 
 ## Formats
 

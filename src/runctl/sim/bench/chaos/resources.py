@@ -3,6 +3,7 @@
 import contextlib
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from statistics import median_low
 from typing import NamedTuple
 
 import psutil
@@ -14,7 +15,8 @@ from runctl.sim.processes import SimulatedProcess
 
 # A process is long-lived if it is in this fraction of the samples.
 LONG_LIVED_FRACTION = 0.5
-MIN_SAMPLE_COUNT = 8
+MIN_WINDOW_SIZE = 3
+MIN_SAMPLE_COUNT = 3 * MIN_WINDOW_SIZE
 # These cover, for example, a standby that becomes active. `is_flat` adds what depends on the cluster's size.
 MAX_MEMORY_GROWTH_BYTES = 64 * 2**20
 MAX_OPEN_FILE_GROWTH = 32
@@ -26,7 +28,7 @@ class Usage(NamedTuple):
 
 
 class Trend(NamedTuple):
-    """The minima over the second and the last quarter of a process's samples. A leak raises them; a burst does not."""
+    """The medians of the second and the last quarter of a process's samples. They ignore bursts and partitions."""
 
     process: SimulatedProcess
     initial: Usage
@@ -69,9 +71,9 @@ def iterate_trends(samples: Mapping[SimulatedProcess, Sequence[Usage]]) -> Itera
     min_count = max(MIN_SAMPLE_COUNT, LONG_LIVED_FRACTION * max(map(len, samples.values()), default=0))
     for process, usages in samples.items():
         if len(usages) >= min_count:
-            quarter_size = len(usages) // 4
+            quarter_size = max(MIN_WINDOW_SIZE, len(usages) // 4)
             quarters = usages[quarter_size : 2 * quarter_size], usages[-quarter_size:]
-            yield Trend(process, *(Usage(*map(min, zip(*quarter, strict=True))) for quarter in quarters))
+            yield Trend(process, *(Usage(*map(median_low, zip(*quarter, strict=True))) for quarter in quarters))
 
 
 def summarize_trends(trends: Sequence[Trend]) -> dict[str, dict[str, int]]:
