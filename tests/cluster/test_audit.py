@@ -25,13 +25,10 @@ from runctl.transport.errors import AuthenticationError
 from runctl.transport.tcp import TcpNetwork
 from tests.support import tampering
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.progress import wait_until_saved
 from tests.support.waiting import wait_until
 
 MUTATIONS_DIRECTORY = Path(tampering.__file__).with_name("mutations")
-
-
-def wait_for_saved_tick(cluster, tick):
-    wait_until(lambda: all(slot.saved_tick >= tick for slot in cluster.client.list_slots()))
 
 
 @pytest.fixture(scope="module")
@@ -40,7 +37,7 @@ def captured(start_module_cluster):
     cluster = start_module_cluster(replace(PROFILES["small"], archiver_count=0))
     runs = []
     for _ in range(2):
-        wait_for_saved_tick(cluster, cluster.client.start_run().start_tick + to_ticks(1))
+        wait_until_saved(cluster, cluster.client.start_run().start_tick + to_ticks(1))
         runs.append(cluster.client.stop_run())
     return cluster, runs[0]
 
@@ -84,10 +81,10 @@ def wake_replaced_owner(start_cluster, mutation_name):
     environment = {"PYTHONPATH": str(MUTATIONS_DIRECTORY), "RUNCTL_TEST_MUTATION": mutation_name}
     cluster = start_cluster(replace(PROFILES["small"], archiver_count=0), environment=environment)
     client = cluster.client
-    wait_for_saved_tick(cluster, client.start_run().start_tick + to_ticks(0.5))
+    wait_until_saved(cluster, client.start_run().start_tick + to_ticks(0.5))
     target = f"process/{client.list_slots()[0].process}"
     cluster.inject_fault("pause", target)
-    wait_for_saved_tick(cluster, client.get_status().present_tick + to_ticks(0.5))
+    wait_until_saved(cluster, client.get_status().present_tick + to_ticks(0.5))
     # Without controllers, only storage can tell the woken owner that it has been replaced.
     controllers = [f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
     cluster.inject_fault("kill", *controllers)

@@ -66,7 +66,3 @@ def wait_until_archived(cluster, stop_tick, **selection):
         return is_complete and all(len(file.copies) == cluster.spec.replica_count for file in files) and files
 
     return wait_until(list_complete_files, 60)
-
-
-def wait_until_saved(cluster, tick, timeout_s=30):
-    wait_until(lambda: all(slot.saved_tick >= tick for slot in cluster.client.list_slots()), timeout_s)

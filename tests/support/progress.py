@@ -44,3 +44,7 @@ def start_capturing(cluster):
     cluster.client.start_run()
     wait_for_capture(cluster)
     return cluster.client.list_slots()
+
+
+def wait_until_saved(cluster, tick, timeout_s=30):
+    wait_until(lambda: all(slot.saved_tick >= tick for slot in cluster.client.list_slots()), timeout_s)

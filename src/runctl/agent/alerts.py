@@ -15,7 +15,7 @@ from runctl.model.control import Alert
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, iterate_server_nodes
 from runctl.node.context import NodeContext
-from runctl.node.files import write_file_atomically
+from runctl.node.files import decode_format_version, write_file_atomically
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.protocol.membership import SetAlertWindows
@@ -35,18 +35,15 @@ RETRY_INTERVAL_S = 0.25
 REPORT_INTERVAL_S = 2.0
 
 
-class FileHeader(msgspec.Struct):
+class AlertFile(msgspec.Struct):
     format_version: int
-
-
-class AlertFile(FileHeader):
     alerts: list[Alert]
 
 
 def load_alerts(path: Path) -> list[Alert]:
     try:
         content = path.read_bytes()
-        version = msgspec.json.decode(content, type=FileHeader).format_version
+        version = decode_format_version(content)
         if version > FORMAT_VERSION:
             raise ValueError(f"{path} has format_version={version}; upgrade runctl to read it")
         return msgspec.json.decode(content, type=AlertFile).alerts

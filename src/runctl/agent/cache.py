@@ -12,7 +12,7 @@ from runctl.agent.launcher import AgentSettings
 from runctl.agent.startup import StartupError
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec
-from runctl.node.files import write_file_atomically
+from runctl.node.files import decode_format_version, write_file_atomically
 from runctl.node.signals import Signal
 from runctl.node.spec_codec import compute_spec_digest, pack_spec, unpack_spec
 from runctl.protocol.membership import HighWaterMarks
@@ -25,11 +25,8 @@ FORMAT_VERSION = 1
 RETRY_INTERVAL_S = 5.0
 
 
-class CacheVersion(msgspec.Struct, frozen=True):
+class CacheRecord(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int
-
-
-class CacheRecord(CacheVersion, frozen=True, kw_only=True):
     cluster_name: str
     server_name: str
     bootstrap_addresses: list[Address]
@@ -53,7 +50,7 @@ class AgentCache:
         self._bootstrap_digest = compute_spec_digest(self.spec)
         agent = self.spec.nodes_by_name[f"{NodeKind.AGENT}-{settings.server_name}"]
         self.record = CacheRecord(
-            FORMAT_VERSION,
+            format_version=FORMAT_VERSION,
             cluster_name=self.spec.name,
             server_name=settings.server_name,
             bootstrap_addresses=[node.address for node in (agent, *self.spec.list_nodes(NodeKind.CONTROLLER))],
@@ -109,7 +106,7 @@ class AgentCache:
     def _read_record(self) -> CacheRecord | None:
         try:
             content = gzip.decompress(self._path.read_bytes())
-            version = msgspec.json.decode(content, type=CacheVersion).format_version
+            version = decode_format_version(content)
             if version > FORMAT_VERSION:
                 raise StartupError(f"{self._path} has format_version={version}; upgrade runctl to read it")
             stored = msgspec.json.decode(content, type=CacheRecord)

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from subprocess import DEVNULL
 
-from runctl.agent.process_tree import describe_exit, signal_group
 from runctl.model.spec import CheckSpec
+from runctl.node.process_tree import describe_exit, signal_group
 
 FIRST_RETRY_INTERVAL_S = 0.1
 

@@ -11,8 +11,8 @@ from functools import partial
 
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor import run_monitor
-from runctl.agent.process_tree import fork_child
 from runctl.node.main import set_process_title
+from runctl.node.process_tree import fork_child
 
 
 class ForkServer:

@@ -14,7 +14,6 @@ import time
 from collections.abc import Callable
 
 from runctl import __version__
-from runctl.agent import process_tree
 from runctl.agent.launcher import CONTROL_FD, AgentSettings, is_preloaded_command, run_process
 from runctl.agent.monitor_protocol import (
     COMMAND_DECODER,
@@ -28,6 +27,7 @@ from runctl.agent.monitor_protocol import (
 from runctl.agent.output import append_output, get_output_path
 from runctl.agent.reaper import run_under_reaper
 from runctl.agent.transition_driver import TransitionDriver, TransitionError
+from runctl.node import process_tree
 from runctl.node.main import set_process_title
 
 READ_BYTES = 65536

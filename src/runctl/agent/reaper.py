@@ -11,7 +11,7 @@ import socket
 import time
 from collections.abc import Callable
 
-from runctl.agent import process_tree
+from runctl.node import process_tree
 from runctl.node.main import set_process_title
 
 KILL_INTERVAL_S = 0.01

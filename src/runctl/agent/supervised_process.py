@@ -20,10 +20,10 @@ from runctl.agent.monitor_protocol import (
     Terminate,
     build_socket_address,
 )
-from runctl.agent.process_tree import signal_group
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import DesiredRunState
 from runctl.model.spec import PORT_OFFSETS, CheckSpec, ServerSpec
+from runctl.node.process_tree import signal_group
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ProcessStatus
 

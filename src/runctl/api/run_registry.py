@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Sequence
-from typing import Generic, TypeVar
+from typing import Generic
 
 from runctl.api.context import ApiContext
 from runctl.api.control_commands import fetch_present_tick, get_mirrored_control
@@ -12,10 +12,9 @@ from runctl.etcd.store import Store
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.protocol.runs import GetLogProgress
 from runctl.runs.accounting import CaptureSnapshot, LogGap
+from runctl.runs.restoration import RecordT
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.transport.errors import TransportError
-
-RecordT = TypeVar("RecordT", RunRecord, DumpRecord)
 
 PROGRESS_TIMEOUT_S = 1.5
 LIST_TIMEOUT_S = 10.0

@@ -18,7 +18,7 @@ from runctl.api.schemas.tokens import Principal, Role
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.etcd.store import StoreUnavailableError
-from runctl.node.credentials import CLUSTER_KEY_FILE, KEY_SIZE, read_expert_token
+from runctl.node.credentials import CLUSTER_KEY_FILE, read_expert_token, read_keys
 from runctl.node.files import write_file_atomically
 from runctl.node.replica_tokens import TOKEN_PREFIX, ReplicaClaims, verify_replica_token
 from runctl.node.signals import Signal
@@ -43,8 +43,7 @@ class TokenRegistry:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
         credentials_directory = context.node_context.credentials_directory
-        keys = (credentials_directory / CLUSTER_KEY_FILE).read_bytes()
-        self._keys = [keys[offset : offset + KEY_SIZE] for offset in range(0, len(keys), KEY_SIZE)]
+        self._keys = read_keys(credentials_directory / CLUSTER_KEY_FILE)
         initial_record = TokenRecord(name=INITIAL_TOKEN_NAME, role=Role.EXPERT, created_by="installer")
         self._initial_records = {compute_token_digest(read_expert_token(credentials_directory)): initial_record}
         self._records = self._initial_records

@@ -11,13 +11,13 @@ import typer
 
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.data import DataSelection
-from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_slots_argument, parse_tick
+from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_optional_tick, parse_slots_argument
 from runctl.cli.output import format_bytes, print_notice, print_result, print_text
 from runctl.cli.progress import show_transfer_progress
 from runctl.model.gaps import Gap
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Stream
-from runctl.model.ticks import Tick, to_seconds
+from runctl.model.ticks import to_seconds
 
 _TIME_HELP = "A tick, an ISO 8601 time, Unix seconds, or an age such as 5m."
 
@@ -27,10 +27,6 @@ SlotsOption = Annotated[str | None, typer.Option("--slots", metavar="S", help="O
 ModuleOption = Annotated[str | None, typer.Option("--module", metavar="M", help="Only this module.")]
 FromOption = Annotated[str | None, typer.Option("--from", metavar="T", help=_TIME_HELP)]
 ToOption = Annotated[str | None, typer.Option("--to", metavar="T", help=_TIME_HELP)]
-
-
-def _parse_tick(text: str | None) -> Tick | None:
-    return None if text is None else parse_tick(text)
 
 
 def _build_selection(
@@ -43,8 +39,8 @@ def _build_selection(
         dump=dump,
         slots=None if slots is None else format_slots(parse_slots_argument(slots)),
         module=module,
-        start_tick=_parse_tick(start),
-        end_tick=_parse_tick(end),
+        start_tick=parse_optional_tick(start),
+        end_tick=parse_optional_tick(end),
     )
 
 
@@ -108,7 +104,7 @@ def follow_slot(
 ) -> None:
     """Print a slot's fragments and gap records as they are saved. With --json, one object per line."""
     with contextlib.suppress(KeyboardInterrupt):
-        for record in itertools.islice(create_client().follow_slot(slot, stream, _parse_tick(start)), count):
+        for record in itertools.islice(create_client().follow_slot(slot, stream, parse_optional_tick(start)), count):
             fields: dict[str, object] = {"start_tick": str(record.start_tick), "end_tick": str(record.end_tick)}
             if isinstance(record, Gap):
                 fields["reason"] = record.reason

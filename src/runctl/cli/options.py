@@ -89,3 +89,7 @@ def parse_tick(text: str) -> Tick:
     if re.fullmatch(r"[0-9]{17,19}", text):
         return Tick(min(int(text), MAX_TICK))
     return convert_time_to_tick(parse_time(text))
+
+
+def parse_optional_tick(text: str | None) -> Tick | None:
+    return None if text is None else parse_tick(text)

@@ -6,7 +6,7 @@ import typer
 
 from runctl.api.schemas.runs import ExclusionInfo, GapInfo, RunInfo, SlotLoss, UptimeInfo
 from runctl.cli.exclusions import EXCLUSION_COLUMNS
-from runctl.cli.options import create_client, parse_slots_argument, parse_tick
+from runctl.cli.options import create_client, parse_optional_tick, parse_slots_argument
 from runctl.cli.output import Column, format_fields, format_table, format_value, print_notice, print_result, print_table
 from runctl.model.ticks import convert_tick_to_time, to_seconds
 
@@ -69,8 +69,8 @@ def list_gaps(
         run,
         dump,
         slots=None if slots is None else parse_slots_argument(slots),
-        start_tick=None if start is None else parse_tick(start),
-        end_tick=None if end is None else parse_tick(end),
+        start_tick=parse_optional_tick(start),
+        end_tick=parse_optional_tick(end),
     )
     columns: list[Column[GapInfo]] = ["slot", "stream", "start_tick", "end_tick", "reason"]
     print_table(gaps, [*columns, ("length_s", lambda gap: to_seconds(gap.end_tick - gap.start_tick)), "is_open"])
@@ -80,7 +80,7 @@ def list_gaps(
 
 def report_uptime(start: FromOption = None, end: ToOption = None) -> None:
     """Report live time per module, and downtime by cause. The default period starts with the first run."""
-    report = create_client().report_uptime(*(None if text is None else parse_tick(text) for text in (start, end)))
+    report = create_client().report_uptime(parse_optional_tick(start), parse_optional_tick(end))
     columns: list[Column[UptimeInfo]] = [
         ("module", lambda row: row.module or "(detector)"),
         ("live_slot_time", lambda row: f"{row.live_fraction:.3%}"),

@@ -8,7 +8,13 @@ from runctl.config.schema import MAX_PORT, ConfigFile, RackSection, ServerSectio
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
 from runctl.model.names import MAX_SLOT_COUNT, describe_unknown_name, parse_slots
-from runctl.model.spec import ETCD_PEER_PORT_OFFSET, ETCD_SUPERVISOR_PORT_OFFSET, ClusterSpec, iterate_server_nodes
+from runctl.model.spec import (
+    ETCD_PEER_PORT_OFFSET,
+    ETCD_SUPERVISOR_PORT_OFFSET,
+    ClusterSpec,
+    compute_quorum,
+    iterate_server_nodes,
+)
 from runctl.model.ticks import to_seconds
 from runctl.model.timing import derive_timing
 
@@ -132,7 +138,7 @@ def _check_roles(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterato
     readout_servers = [server for server in spec.servers if server.slot_capacity]
     ((site, _),) = Counter(server.site for server in readout_servers or storage_servers).most_common(1)
     required_counts = {kind: len(holders) for kind, holders in servers.items()}
-    required_counts[NodeKind.ETCD] = len(servers[NodeKind.ETCD]) // 2 + 1
+    required_counts[NodeKind.ETCD] = compute_quorum(len(servers[NodeKind.ETCD]))
     required_counts[NodeKind.API] = min(2, len(servers[NodeKind.API]))
     for kind, required_count in required_counts.items():
         remote_servers = [server for server in servers[kind] if server.site != site]

@@ -20,7 +20,7 @@ from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
 # Keyed by file name.
 CATALOGUE = Table(HISTORY_PREFIX + "catalogue/", ArchiveFile)
-# With the term's compare, this stays below etcd's default limit of 128 operations.
+# Small transactions do not delay the commits of a failover.
 KEYS_PER_TRANSACTION = 100
 _PAGE_SIZE = 200
 _RETRY_INTERVAL_S = 0.5

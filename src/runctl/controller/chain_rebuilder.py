@@ -11,14 +11,12 @@ from runctl.etcd.store import Transaction
 from runctl.log.chain import select_skipped
 from runctl.log.rebuild import StoredCopy, rebuild_log
 from runctl.model.blocks import LogId
-from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Epoch, Incarnation, SlotId, Stream
 from runctl.model.segments import Chain, Replica, Segment, SegmentId, SlotRecord
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.protocol.storage import Inventory
 from runctl.runs.coverage import compute_coverage, compute_gaps
-from runctl.runs.tables import CONTROL
 
 # No node has this boot ID, so only the longest of all replicas proves where a segment ends (S5).
 UNKNOWN_BOOT_ID = Incarnation(0)
@@ -90,7 +88,7 @@ class ChainRebuilder:
         """Return the `not_requested` ticks that an unsettled run or dump requests."""
         slot, stream = log
         skipped = [gap for gap in gaps if not gap.reason.is_loss]
-        records = (self._context.mirror.get_view(CONTROL).get() or ControlRecord()).list_records()
+        records = self._context.control.list_records()
         coverages = filter(None, (compute_coverage(record, slot).get(stream) for record in records))
         return [gap for coverage in coverages for gap in compute_gaps(coverage, (), skipped, MAX_TICK, MAX_TICK)]
 

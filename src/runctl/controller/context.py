@@ -16,6 +16,7 @@ from runctl.etcd.keys import DIRECTIVES, EVENTS, LOSSES, SEGMENTS, SLOTS, SPEC, 
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult
 from runctl.frontend.clock import DetectorClock
+from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.events import Event
 from runctl.model.health import Condition
@@ -30,6 +31,7 @@ from runctl.protocol.base import Message
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.maintenance import DiskStatus
 from runctl.protocol.membership import GetLeadership, Leadership, ScheduleUpdate
+from runctl.runs.tables import CONTROL
 from runctl.transport.connection import Router
 
 logger = logging.getLogger(__name__)
@@ -100,6 +102,10 @@ class ActiveContext:
     @property
     def directives(self) -> Directives:
         return self.mirror.get_view(DIRECTIVES).get() or Directives()
+
+    @property
+    def control(self) -> ControlRecord:
+        return self.mirror.get_view(CONTROL).get() or ControlRecord()
 
     async def commit(self, transaction: Transaction) -> TransactionResult:
         """Commit under the guard of this term. The mirror shows the result when this returns."""

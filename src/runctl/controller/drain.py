@@ -18,7 +18,7 @@ from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import iterate_server_nodes
+from runctl.model.spec import compute_quorum, iterate_server_nodes
 from runctl.node.signals import Signal
 from runctl.protocol.maintenance import CheckDrain, DrainState, DrainStatus, GetDrainStatus
 from runctl.runs.tables import CONTROL
@@ -52,7 +52,7 @@ def list_quorum_hazards(context: ActiveContext, server_name: str, removed_server
     for kind, servers in working_servers.items():
         members = context.membership.list_members(kind)
         remaining_count = sum(member.node.server.name in servers.difference(removed_servers) for member in members)
-        required_count = len(members) // 2 + 1 if kind is NodeKind.ETCD else 1
+        required_count = compute_quorum(len(members)) if kind is NodeKind.ETCD else 1
         if kind in server.roles and remaining_count < required_count:
             yield f"{remaining_count} of {len(members)} {kind} servers would remain; the minimum is {required_count}"
 
@@ -127,7 +127,7 @@ class DrainReconciler:
             context.record_event("drain_started", f"server {server} is giving up its work", servers=(server,))
 
     def _list_start_blockers(self, server: str) -> list[str]:
-        if (control := self._control.get()) and control.is_dump_in_progress:
+        if self._context.control.is_dump_in_progress:
             return ["a dump is in progress"]
         return list(list_hazards(self._context, server, self._context.directives.draining_servers))
 

@@ -13,13 +13,11 @@ from runctl.controller.process_placement import ProcessPlan, ProcessSnapshot, ma
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.control import ControlRecord
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord, find_followed_partition
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ReplicaAssignment
-from runctl.runs.tables import CONTROL
 
 # Epochs count from the term times this number, so they rise across failovers and restores without being stored.
 EPOCHS_PER_TERM = 10**9
@@ -108,9 +106,6 @@ class ReplicaReconciler:
         is_settled = self._clock.time - self._arrival_time > BOOT_SETTLE_S
         return is_settled or all(map(self._agents.has_reported, awaited_servers))
 
-    def _get_control(self) -> ControlRecord:
-        return self._context.mirror.get_view(CONTROL).get() or ControlRecord()
-
     def _build_snapshot(self) -> ProcessSnapshot:
         context = self._context
         agents = context.membership.list_members(NodeKind.AGENT)
@@ -126,7 +121,7 @@ class ReplicaReconciler:
             reachable_servers={agent.node.server.name for agent in agents if agent.is_reachable},
             lost_servers=lost_servers,
             draining_servers=context.directives.draining_servers,
-            is_dump_in_progress=self._get_control().is_dump_in_progress,
+            is_dump_in_progress=self._context.control.is_dump_in_progress,
             is_available=lambda name: name not in self._unproven and self._is_working(name),
         )
 
@@ -137,7 +132,9 @@ class ReplicaReconciler:
         for name, (pid, ready_time) in list(self._unproven.items()):
             status = self._agents.get_replica_status(name)
             partition = find_followed_partition(self._context.spec, self._agents.replicas[name].process)
-            has_replayed = partition is None or status.run_state == self._get_control().get_partition(partition).target
+            has_replayed = (
+                partition is None or status.run_state == self._context.control.get_partition(partition).target
+            )
             if not (self._is_working(name) and has_replayed and status.pid == pid):
                 self._unproven[name] = (status.pid, self._clock.time)
             elif self._clock.time - ready_time >= MIN_READY_S:

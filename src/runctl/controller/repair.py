@@ -21,7 +21,6 @@ from runctl.node.pacing import FailoverPacer
 from runctl.node.signals import Broadcast
 from runctl.protocol.leases import StorageNode
 from runctl.protocol.storage import CopySegment
-from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
@@ -100,9 +99,8 @@ class RepairReconciler:
 
     def _choose_target(self, replication: Replication) -> StorageNode | None:
         segment_id = replication.segment.id
-        control = self._context.mirror.get_view(CONTROL).get()
         is_evacuation = not replication.is_copy_missing
-        if replication.is_replicated or (is_evacuation and control and control.is_dump_in_progress):
+        if replication.is_replicated or (is_evacuation and self._context.control.is_dump_in_progress):
             return None
         if incomplete_nodes := replication.list_incomplete_nodes():
             return incomplete_nodes[self._failure_counts[segment_id] % len(incomplete_nodes)]

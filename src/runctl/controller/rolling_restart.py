@@ -18,13 +18,12 @@ from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import RESTART_ORDER, RestartRecord
-from runctl.model.spec import NodeSpec
+from runctl.model.spec import NodeSpec, compute_quorum
 from runctl.node.signals import Signal
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.processes import ProcessState, ProcessStatus, RestartAgent, RestartProcess
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.protocol.store_members import MemberState
-from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
@@ -139,7 +138,7 @@ class RestartReconciler:
 
     async def _find_blocker(self, kind: NodeKind, servers: list[str]) -> str | None:
         context = self._context
-        if (control := context.mirror.get_view(CONTROL).get()) and control.is_dump_in_progress:
+        if context.control.is_dump_in_progress:
             return "the end of the dump in progress"
         if any(self._agents.is_reachable(server) and not self._agents.has_reported(server) for server in servers):
             return "the agents' reports"
@@ -159,7 +158,7 @@ class RestartReconciler:
 
     def _count_required_racks(self, kind: NodeKind, nodes: list[NodeSpec]) -> int:
         counts = {
-            NodeKind.ETCD: len(nodes) // 2 + 1,
+            NodeKind.ETCD: compute_quorum(len(nodes)),
             NodeKind.STORAGE: self._context.spec.replica_count,
             NodeKind.CONTROLLER: 1,
             NodeKind.API: 1,

@@ -30,7 +30,7 @@ from runctl.transport.connection import Connection
 
 # Timeouts are noticed within this interval. Everything else wakes the reconciler at once.
 POLL_INTERVAL_S = 0.25
-# Keeps one transaction within etcd's limit on operations.
+# Bounds the size of one transaction.
 MAX_EVENTS_PER_CHANGE = 30
 MAX_LISTED_FAILURE_COUNT = 20
 

@@ -7,10 +7,10 @@ from runctl.controller.health import list_live_servers
 from runctl.controller.membership import Member
 from runctl.controller.store_recovery import RECOVERY, find_unrecorded_epoch
 from runctl.etcd.addresses import list_member_servers
-from runctl.etcd.cold_start import compute_quorum
 from runctl.etcd.store import ABSENT_REVISION, Transaction
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
+from runctl.model.spec import compute_quorum
 from runctl.node.signals import Signal
 
 

@@ -112,7 +112,7 @@ class StoreRecovery:
     async def _restore_control(self, evidence: str) -> bool:
         """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""
         context, seen = self._context, self._witness.state
-        stored = context.mirror.get_view(CONTROL).get() or ControlRecord()
+        stored = context.control
         revisions = context.mirror.get_view(CONTROL).get_revision(), context.mirror.get_view(SPEC).get_revision()
         change = ControlChange(stored, context.spec, None, context.node.node.name)
         change.control = max(seen.control, stored, key=lambda control: control.schedule_version)

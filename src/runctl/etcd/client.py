@@ -1,4 +1,4 @@
-"""The `Store` that daemons use: etcd through its JSON gateway, with failover between members."""
+"""The `Store` that daemons use: etcd, with failover between members."""
 
 import asyncio
 import itertools

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
+from runctl.model.spec import compute_quorum
 from runctl.protocol.store_members import MemberReport, MemberState
 
 MAX_OLDER_DISK_COUNT = 1
@@ -42,10 +43,6 @@ class StartEmpty:
 
 
 Decision = Wait | Bootstrap | StartFromDisk | StartEmpty
-
-
-def compute_quorum(member_count: int) -> int:
-    return member_count // 2 + 1
 
 
 def is_voting(report: MemberReport) -> bool:

@@ -5,6 +5,7 @@ from typing import TypeVar
 import msgspec
 
 from runctl.etcd.keys import ROOT_PREFIX, Table
+from runctl.node.files import decode_format_version
 
 DocumentT = TypeVar("DocumentT")
 
@@ -16,13 +17,9 @@ class StoreFormatError(Exception):
     """The keys were written by a later release."""
 
 
-class VersionHeader(msgspec.Struct):
-    format_version: int
-
-
 def decode_versioned(content: bytes, document_type: type[DocumentT], source: str) -> DocumentT:
     """Decode a JSON file that holds values of the store, unless its `format_version` is newer."""
-    check_format_version(msgspec.json.decode(content, type=VersionHeader).format_version, source)
+    check_format_version(decode_format_version(content), source)
     return msgspec.json.decode(content, type=document_type)
 
 

@@ -5,14 +5,13 @@ import logging
 
 from runctl.etcd.addresses import get_client_url, get_peer_url
 from runctl.etcd.client import EtcdStore
-from runctl.etcd.cold_start import compute_quorum
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.gateway import Response, StatusResponse
 from runctl.etcd.members import change_membership, list_members
 from runctl.etcd.process import MemberSettings
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.store import ABSENT_REVISION, MAX_OPERATION_COUNT, Transaction, compute_prefix_end
-from runctl.model.spec import ServerSpec
+from runctl.model.spec import ServerSpec, compute_quorum
 
 logger = logging.getLogger(__name__)
 

@@ -5,11 +5,10 @@ from collections.abc import Collection, Iterable
 
 from runctl.etcd.addresses import get_peer_url, get_supervisor_address, list_member_servers
 from runctl.etcd.client import EtcdStore
-from runctl.etcd.cold_start import compute_quorum
 from runctl.etcd.gateway import GatewayError, Member, MembersResponse
 from runctl.etcd.requests import JsonObject
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
-from runctl.model.spec import ClusterSpec, ServerSpec
+from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
 from runctl.protocol.store_members import GetMemberReport, MemberReport
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool

@@ -1,11 +1,9 @@
 """The etcd process of one member, and its data directory."""
 
 import asyncio
-import ctypes
 import os
 import platform
 import shutil
-import signal
 import socket
 import time
 from collections.abc import AsyncIterator, Mapping
@@ -21,12 +19,12 @@ from runctl.model.identifiers import Address, format_url
 from runctl.node.context import NodeContext
 from runctl.node.credentials import CA_BUNDLE_FILE, ETCD_IDENTITY_FILE
 from runctl.node.files import sync_directory
+from runctl.node.process_tree import exit_with_parent
 
 PID_FILE = "etcd.pid"
 DATA_DIRECTORY = "data"
 PREVIOUS_DATA_DIRECTORY = "data.previous"
 PROBE_FILE = "sync-probe"
-PR_SET_PDEATHSIG = 1
 
 
 @dataclass(frozen=True)
@@ -103,7 +101,7 @@ class MemberProcess:
             *(f"--{name}={value}" for name, value in flags.items()),
             env=environment,
             stdin=asyncio.subprocess.DEVNULL,
-            preexec_fn=partial(_exit_with_parent, os.getpid()),
+            preexec_fn=partial(exit_with_parent, os.getpid()),
         )
         pid_path = self._context.directory / PID_FILE
         try:
@@ -159,9 +157,3 @@ def _resolve_listen_url(address: Address) -> str:
     family, _, _, _, socket_address = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)[0]
     with socket.create_server(socket_address, family=family) as listener:
         return format_url(Address(listener.getsockname()[0], address.port))
-
-
-def _exit_with_parent(parent_pid: int) -> None:
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent_pid:
-        os._exit(1)

@@ -167,3 +167,7 @@ def iterate_server_nodes(server: ServerSpec) -> Iterator[NodeSpec]:
     for index in range(server.readout_process_count if server.slot_capacity else 0):
         address = Address(server.host, server.base_port + PORT_OFFSETS[NodeKind.READOUT] + index)
         yield NodeSpec(f"readout-{server.name}-{index}", NodeKind.READOUT, server, address)
+
+
+def compute_quorum(member_count: int) -> int:
+    return member_count // 2 + 1

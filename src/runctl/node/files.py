@@ -1,4 +1,4 @@
-"""Files that appear complete and durable, or not at all."""
+"""State files: atomic, durable replacement, and their format version."""
 
 import os
 import tempfile
@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
+
+import msgspec
 
 
 @contextmanager
@@ -35,3 +37,12 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+class _VersionHeader(msgspec.Struct):
+    format_version: int
+
+
+def decode_format_version(content: bytes) -> int:
+    """Return the `format_version` of a JSON file, whose other fields may be those of a later release."""
+    return msgspec.json.decode(content, type=_VersionHeader).format_version

@@ -3,7 +3,6 @@
 import os
 import struct
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,9 +32,3 @@ class SaveTrace:
     def record_save(self, slot: int, stream_code: int, epoch: int, start_tick: int, end_tick: int) -> None:
         if self._file:
             self._file.write(SAVE_RECORD.pack(time.monotonic(), slot, stream_code, epoch, start_tick, end_tick))
-
-
-def read_save_records(directory: Path) -> Iterator[SaveRecord]:
-    for path in directory.glob("*" + TRACE_SUFFIX):
-        data = path.read_bytes()
-        yield from map(SaveRecord._make, SAVE_RECORD.iter_unpack(data[: len(data) - len(data) % SAVE_RECORD.size]))

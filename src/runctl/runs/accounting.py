@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord
 from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
 from runctl.model.identifiers import SlotId, Stream
@@ -12,8 +13,6 @@ from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, merge_ranges, subtract_ranges
 from runctl.protocol.runs import LogProgress
 from runctl.runs.coverage import Coverage, compute_coverage, compute_gaps, iterate_logs
-
-LogId = tuple[SlotId, Stream]
 
 
 class LogGap(NamedTuple):

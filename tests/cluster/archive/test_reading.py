@@ -14,8 +14,9 @@ from runctl.api.schemas.data import DataSelection
 from runctl.client import export, export_workers
 from runctl.model.blocks import SavedFragment
 from runctl.model.ticks import to_seconds, to_ticks
-from tests.support.archive import assert_tiling, read_records, wait_until_saved
+from tests.support.archive import assert_tiling, read_records
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.progress import wait_until_saved
 from tests.support.waiting import wait_until
 
 

@@ -8,8 +8,9 @@ from pathlib import Path
 
 from runctl.api.schemas.data import DataSelection
 from runctl.model.ticks import to_ticks
-from tests.support.archive import assert_tiling, list_surface_paths, read_records, wait_until_archived, wait_until_saved
+from tests.support.archive import assert_tiling, list_surface_paths, read_records, wait_until_archived
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.progress import wait_until_saved
 from tests.support.waiting import wait_until
 
 

@@ -13,12 +13,12 @@ from runctl.api.store_guard import StoreGuard
 from runctl.api.store_restore import decode_restored_values, plan_restore
 from runctl.etcd.addresses import get_supervisor_address, list_member_servers
 from runctl.etcd.backup import Backup, encode_backup
-from runctl.etcd.cold_start import compute_quorum
 from runctl.etcd.format import StoreFormatError, check_format_version
 from runctl.etcd.keys import ROOT_PREFIX
 from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
 from runctl.etcd.store import Outcome, compute_prefix_end
 from runctl.model.health import format_names
+from runctl.model.spec import compute_quorum
 from runctl.model.ticks import floor_to_grid
 from runctl.protocol.store_members import MemberState, SkipAbsentMembers
 

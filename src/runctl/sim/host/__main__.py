@@ -9,8 +9,8 @@ from functools import partial
 import psutil
 from setproctitle import setproctitle
 
-from runctl.agent.process_tree import become_subreaper, reap_children
 from runctl.api.errors import BadInputError
+from runctl.node.process_tree import become_subreaper, reap_children
 from runctl.sim.host.forking import fork_process
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.processes import kill_processes

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection
 
 from setproctitle import setproctitle
 
-from runctl.agent.process_tree import fork_child
+from runctl.node.process_tree import fork_child
 
 
 def fork_process(title: str, function: Callable[[], object], kept_fds: Collection[int] = ()) -> int:

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from runctl.agent.process_tree import become_subreaper, reap_children
+from runctl.node.process_tree import become_subreaper, reap_children
 from runctl.sim.errors import SimulationError
 from runctl.sim.host.disk import DiskFault, SimulatedDisk
 from runctl.sim.host.forking import fork_process

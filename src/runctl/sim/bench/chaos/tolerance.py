@@ -3,9 +3,8 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from runctl.etcd.cold_start import compute_quorum
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.model.spec import ClusterSpec, NodeSpec, compute_quorum
 
 # Their disks hold the only copies of the data. An etcd member gets a new copy from the quorum at every start.
 DATA_KINDS = (NodeKind.STORAGE, NodeKind.ARCHIVER)
