@@ -338,3 +338,12 @@ def test_audit_without_the_matching_ledger_has_no_result(scenario):
     shutil.rmtree(scenario.frontend_directory)
     with pytest.raises(AuditError, match="no front-end ledger"):
         scenario.run_audit()
+
+
+@pytest.mark.parametrize(("gap_epoch", "is_broken"), [(1, False), (3, True)])
+def test_stale_segment_may_not_follow_the_gap_records_of_a_later_owner(scenario, gap_epoch, is_broken):
+    scenario.open_segment(epoch=3)
+    scenario.append_chunks([build_gap_chunk(Gap(scenario.end_tick, to_tick(4), GapReason.NO_CAPACITY), gap_epoch)])
+    scenario.open_segment(epoch=2)
+    scenario.capture_until(5)
+    assert ("broken_chain" in scenario.list_violation_kinds()) == is_broken

@@ -76,9 +76,9 @@ class AssembledLog:
             self.end_tick = max(self.end_tick, end_tick)
 
     def _is_bridge(self, segment: Segment, spool: Segment) -> bool:
-        """A later owner links an inherited spool through a segment of copied tails and gap records only (S6)."""
+        """A later owner links an inherited spool through a segment whose records all have earlier epochs (S6)."""
         extents = [extent for copy in self._inventory.segments[segment.id].values() for extent in copy]
-        return all(extent.gap_reason or extent.epoch < spool.id.epoch for extent in extents)
+        return all(extent.epoch < spool.id.epoch for extent in extents)
 
     def _add_copies(self, copies: dict[str, list[Extent]], bounds: TickRange, copy_count: int, location: str) -> None:
         for expected_range in subtract_ranges([bounds], self._declared_lost):
