@@ -11,10 +11,14 @@ import contextlib
 import hashlib
 import hmac
 import logging
+from pathlib import Path
+
+import msgspec
 
 from runctl.api.context import ApiContext
 from runctl.api.errors import UnauthenticatedError
 from runctl.api.schemas.tokens import Principal, Role
+from runctl.etcd.format import FORMAT_VERSION, decode_versioned
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.etcd.store import StoreUnavailableError
@@ -29,6 +33,15 @@ INITIAL_TOKEN_NAME = "admin"
 CACHE_FILE = "tokens.json"
 _LOOKUP_TIMEOUT_S = 0.3
 _CACHE_RETRY_INTERVAL_S = 1.0
+
+
+class _CacheFile(msgspec.Struct):
+    format_version: int
+    tokens: dict[str, TokenRecord]
+
+
+def read_cached_tokens(path: Path) -> dict[str, TokenRecord]:
+    return decode_versioned(path.read_bytes(), _CacheFile, str(path)).tokens
 
 
 def compute_token_digest(token: str) -> str:
@@ -51,7 +64,7 @@ class TokenRegistry:
         self._changed = Signal()
         self._cache_path = context.node_context.directory / CACHE_FILE
         try:
-            self._set_records(TOKENS.decode(self._cache_path.read_bytes()))
+            self._set_records(read_cached_tokens(self._cache_path))
         except (OSError, ValueError) as error:
             logger.info("starting without cached tokens: %s", error)
         self._cached_records = self._records
@@ -113,8 +126,9 @@ class TokenRegistry:
         while True:
             await self._changed.wait(_CACHE_RETRY_INTERVAL_S)
             if (records := self._records) != self._cached_records:
+                content = msgspec.json.encode(_CacheFile(FORMAT_VERSION, records))
                 try:
-                    await asyncio.to_thread(write_file_atomically, self._cache_path, TOKENS.encode(records))
+                    await asyncio.to_thread(write_file_atomically, self._cache_path, content)
                     self._cached_records = records
                 except OSError as error:
                     logger.warning("cannot write %s: %s", self._cache_path, error)

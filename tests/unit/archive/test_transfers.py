@@ -1,3 +1,4 @@
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -5,7 +6,7 @@ import pytest
 from runctl.archive import transfers
 from runctl.archive.disk import RateLimiter
 from runctl.archive.file_server import FileServer
-from runctl.archive.hdf5_reader import DamagedFileError
+from runctl.archive.hdf5_reader import DamagedFileError, UnsupportedFormatError
 from runctl.archive.repository import FileRepository
 from runctl.archive.scrub import Scrubber
 from runctl.log.reader import UnreadableRangeError
@@ -124,3 +125,15 @@ async def test_damaged_payload_is_not_served(tmp_path):
     with pytest.raises(RefusedError, match="is damaged"):
         await server.dispatch_message(None, request)
     assert repository.copies[NAME].state is CopyState.DAMAGED
+
+
+def test_version_1_manifest_opens_and_a_newer_one_is_refused_and_kept(tmp_path):
+    sample = (Path(__file__).with_name("samples") / "manifest_v1.json").read_text()
+    open_repository(tmp_path).get_path(NAME).touch()
+    manifest_path = tmp_path / "manifests" / f"{NAME}.json"
+    manifest_path.write_text(sample)
+    assert open_repository(tmp_path).get_published_file(NAME).extents == EXTENTS
+    manifest_path.write_text(sample.replace('"format_version":1', '"format_version":2'))
+    with pytest.raises(UnsupportedFormatError, match=r"format_version=2.*upgrade runctl"):
+        open_repository(tmp_path)
+    assert manifest_path.exists()

@@ -1,0 +1,18 @@
+from pathlib import Path
+
+import pytest
+
+from runctl.api.token_registry import compute_token_digest, read_cached_tokens
+from runctl.etcd.format import StoreFormatError
+
+
+def test_version_1_sample_opens():
+    tokens = read_cached_tokens(Path(__file__).with_name("samples") / "tokens_v1.json")
+    record = tokens[compute_token_digest("sample")]
+    assert (record.name, record.role, record.revoked_by) == ("snews", "alert", "admin")
+
+
+def test_newer_format_is_refused(tmp_path):
+    (tmp_path / "tokens.json").write_text('{"format_version": 2, "tokens": []}')
+    with pytest.raises(StoreFormatError, match=r"version 2.*upgrade runctl"):
+        read_cached_tokens(tmp_path / "tokens.json")
