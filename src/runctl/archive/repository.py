@@ -47,7 +47,9 @@ class FileRepository:
     def load_copies(self) -> None:
         for directory in (self.directory, self._manifest_directory):
             directory.mkdir(parents=True, exist_ok=True)
-        sync_directory(self.directory.parent)
+        # This start may have created the node's directory too.
+        for directory in self.directory.parents[:2]:
+            sync_directory(directory)
         for manifest_path in self._manifest_directory.iterdir():
             if copy := self._load_copy(manifest_path):
                 self._set_copy(copy.file.name, copy)
@@ -116,6 +118,7 @@ class FileRepository:
         with self._release_log_path.open("ab", buffering=0) as log:
             log.write(msgspec.json.encode(file) + b"\n")
             os.fsync(log.fileno())
+        sync_directory(self._release_log_path.parent)
 
     def _get_manifest_path(self, name: str) -> Path:
         return self._manifest_directory / f"{name}.json"

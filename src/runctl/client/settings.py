@@ -1,7 +1,6 @@
 """The client's configuration file. It is self-contained, so it can be copied to another machine."""
 
 import os
-import tempfile
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import urlsplit
@@ -10,6 +9,7 @@ import msgspec
 import yaml
 
 from runctl.api.errors import BadInputError
+from runctl.node.files import write_file_atomically
 
 CONFIG_VARIABLE = "RUNCTL_CONFIG"
 _MAX_FILE_BYTES = 2**20
@@ -60,6 +60,4 @@ def write_client_settings(path: Path, settings: ClientSettings) -> None:
     """Replace `path` atomically with a file that only its owner can read."""
     text = yaml.safe_dump({"endpoints": settings.endpoints, "token": settings.token})
     text += "ca_certificate: " + yaml.safe_dump(settings.ca_certificate, default_style="|")
-    with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as file:
-        file.write(text)
-    os.replace(file.name, path)
+    write_file_atomically(path, text.encode())
