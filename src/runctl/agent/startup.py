@@ -11,6 +11,7 @@ from runctl.model.spec import NodeSpec
 from runctl.node.context import NodeContext
 from runctl.transport.connection import Connection
 from runctl.transport.errors import AuthenticationError
+from runctl.transport.network import get_address_family
 
 # The name, among those of the monitors, of the socket that locks a server directory. No process can have it.
 AGENT_LOCK_NAME = "/agent"
@@ -31,7 +32,7 @@ def find_port_conflicts(nodes: Iterable[NodeSpec]) -> list[str]:
     for node in nodes:
         for address in list_node_addresses(node):
             try:
-                socket.create_server(address, family=socket.AF_INET6 if ":" in address.host else socket.AF_INET).close()
+                socket.create_server(address, family=get_address_family(address)).close()
             except OSError as error:
                 cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error
                 conflicts.append(f"{node.name} cannot listen on {address}: {cause}")

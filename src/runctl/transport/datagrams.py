@@ -11,6 +11,7 @@ import msgspec
 from runctl.model.identifiers import Address
 from runctl.protocol.base import MESSAGE_TYPES, Message
 from runctl.transport.frames import MAC_SIZE, compute_mac
+from runctl.transport.network import get_address_family
 
 MAX_DATAGRAM_BYTES = 16384
 RECEIVE_BUFFER_BYTES = 4 * 2**20
@@ -37,7 +38,7 @@ def decode_datagram(keys: Sequence[bytes], datagram: bytes) -> Message | None:
 class UdpListener:
     def __init__(self, keys: Sequence[bytes], address: Address) -> None:
         self._keys = keys
-        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._socket = socket.socket(get_address_family(address), socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         self._socket.bind(address)
 
@@ -58,7 +59,7 @@ class UdpSender:
 
     def __init__(self, address: Address) -> None:
         self._address = address
-        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._socket = socket.socket(get_address_family(address), socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._resolution = asyncio.create_task(self._resolve_address())
 
     async def _resolve_address(self) -> None:

@@ -1,5 +1,6 @@
 """The interface through which daemons reach each other. Seeded simulation substitutes its own."""
 
+import socket
 from typing import Protocol
 
 from runctl.model.identifiers import Address
@@ -28,3 +29,8 @@ class Network(Protocol):
 
     def send_datagram(self, addresses: list[Address], message: Message) -> None:
         """Send without waiting or retrying."""
+
+
+def get_address_family(address: Address) -> socket.AddressFamily:
+    """A host name resolves to IPv4."""
+    return socket.AF_INET6 if ":" in address.host else socket.AF_INET

@@ -1,0 +1,28 @@
+import asyncio
+import socket
+from contextlib import closing
+
+import pytest
+
+from runctl.model.identifiers import Address
+from runctl.protocol.membership import Heartbeat
+from runctl.transport.tcp import TcpNetwork
+from tests.support.storage_node import run_in_loop
+
+
+@pytest.mark.parametrize(("family", "host"), [(socket.AF_INET, "127.0.0.1"), (socket.AF_INET6, "::1")])
+@run_in_loop
+async def test_heartbeat_arrives(family, host):
+    try:
+        with socket.socket(family, socket.SOCK_DGRAM) as probe:
+            probe.bind((host, 0))
+            address = Address(host, probe.getsockname()[1])
+    except OSError as error:
+        pytest.skip(f"host={host} is not available: {error}")
+    network, heartbeat = TcpNetwork([bytes(32)]), Heartbeat("readout-a-0", 1, 1)
+    with closing(network.listen_datagrams(address)) as listener:
+        async with asyncio.timeout(30):
+            while not (messages := listener.receive_datagrams()):
+                network.send_datagram([address], heartbeat)
+                await asyncio.sleep(0.01)
+    assert messages[0] == heartbeat
