@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, compute_quorum, decide_start
+from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start
 from runctl.etcd.members import explain_unsafe_member_change
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
