@@ -1,7 +1,7 @@
 """Sends the chunks and fences of all the slots of one process, batched per storage node."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, Protocol
@@ -32,6 +32,9 @@ from runctl.transport.peers import PeerPool
 
 # A late node is suspected much sooner. Its reply is still awaited, because there may be no other node to use.
 CALL_TIMEOUT_S = 10.0
+# An append's timeout includes the time to transfer it, and the appends ahead of it, at this rate.
+MIN_TRANSFER_BYTES_PER_S = 10e6
+MAX_TRANSFER_TIME_S = 1.0
 
 
 class WriterObserver(Protocol):
@@ -44,6 +47,7 @@ class Delivery(NamedTuple):
     writer: SegmentWriter
     replica: Replica
     entry: AppendEntry
+    byte_count: int
 
 
 class Replicator:
@@ -54,6 +58,7 @@ class Replicator:
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._fence_batches: dict[str, tuple[Fence, asyncio.Task[FenceReply | None]]] = {}
         self._append_timeout = AppendTimeout()
+        self._unacknowledged_bytes: Counter[str] = Counter()
         self.get_timing = get_timing
         self.selector = ReplicaSelector()
         self.writers: dict[SegmentWriter, WriterObserver] = {}
@@ -132,8 +137,8 @@ class Replicator:
                 size = 0
                 for writer, replica in node_targets:
                     while entry := writer.take_entry(replica):
-                        batch.append(Delivery(writer, replica, entry))
-                        size += sum([len(chunk.data) for chunk in entry.chunks])
+                        batch.append(Delivery(writer, replica, entry, sum([len(chunk.data) for chunk in entry.chunks])))
+                        size += batch[-1].byte_count
                         if size >= MAX_ENTRY_BYTES:
                             self._send_append(name, connection, batch)
                             batch, size = [], 0
@@ -141,7 +146,9 @@ class Replicator:
                     self._send_append(name, connection, batch)
 
     def _send_append(self, name: str, connection: Connection, batch: list[Delivery]) -> None:
-        timeout_s = max(self.get_timing().append_timeout_s, self._append_timeout.estimate_s)
+        self._unacknowledged_bytes[name] += sum([delivery.byte_count for delivery in batch])
+        transfer_s = min(self._unacknowledged_bytes[name] / MIN_TRANSFER_BYTES_PER_S, MAX_TRANSFER_TIME_S)
+        timeout_s = max(self.get_timing().append_timeout_s + transfer_s, self._append_timeout.estimate_s)
         timer = self._loop.call_later(timeout_s, self._suspect_node, name)
         call = connection.call(Append([delivery.entry for delivery in batch], self.writer_status), CALL_TIMEOUT_S)
         call.add_done_callback(partial(self._handle_reply, name, batch, self._loop.time(), timer))
@@ -155,16 +162,20 @@ class Replicator:
         call: asyncio.Future[AppendReply],
     ) -> None:
         timer.cancel()
+        self._unacknowledged_bytes[name] -= sum([delivery.byte_count for delivery in batch])
         if not call.exception():
             self._append_timeout.record_reply(name, send_time, self._loop.time())
         results: list[AppendResult] | list[None] = [None] * len(batch) if call.exception() else call.result().results
-        for (writer, replica, entry), result in zip(batch, results, strict=True):
+        for (writer, replica, entry, byte_count), result in zip(batch, results, strict=True):
             observer = self.writers.get(writer)
             if observer is None:
                 continue
             if result is AppendResult.SYNCED:
                 self.selector.clear_suspicion(name)
+                previous_tick = writer.replicated_tick
                 writer.record_sync(replica, entry.chunks[-1].end_tick)
+                if writer.is_window_full and writer.replicated_tick > previous_tick:
+                    self._adjust_window(writer, byte_count, send_time)
                 observer.handle_sync(writer)
             elif result is AppendResult.STALE_EPOCH:
                 observer.handle_stale_epoch()
@@ -172,6 +183,12 @@ class Replicator:
                 writer.rewind_replica(replica)
                 if result not in (AppendResult.NO_SPACE, AppendResult.NOT_CONTIGUOUS):
                     self._suspect_node(name)
+
+    def _adjust_window(self, writer: SegmentWriter, byte_count: int, send_time: float) -> None:
+        """A full window grows while the slowest replica answers within one flush interval, and shrinks otherwise."""
+        is_late = self._loop.time() - send_time > self.get_timing().flush_interval_s
+        writer.resize_window(-byte_count // 2 if is_late else byte_count)
+        self.schedule_flush()
 
     def _suspect_node(self, name: str) -> None:
         if self.selector.suspect_node(name, self._loop.time()):

@@ -17,6 +17,7 @@ from runctl.model.ticks import Tick
 from runctl.protocol.storage import AppendEntry, Priority
 
 MAX_ENTRY_BYTES = 4 * 2**20
+MIN_WINDOW_BYTES = 4 * 2**20
 
 
 class QueuedChunk(NamedTuple):
@@ -44,6 +45,10 @@ class SegmentWriter:
         # The chunks in [durable_tick, end_tick).
         self.queue: deque[QueuedChunk] = deque()
         self.queued_bytes = 0
+        # Limits the bytes that are sent but not replicated. Without it, a backlog queues in the network until appends
+        # time out, and each resulting segment change sends the whole backlog again (journal/separate-machines.md).
+        self._window_bytes = MIN_WINDOW_BYTES
+        self.is_window_full = False
         self._positions = {replica: ReplicaPosition(self.end_tick, self.end_tick) for replica in segment.replicas}
         for chunk, priority in chunks:
             self.append_chunk(chunk, priority)
@@ -56,9 +61,12 @@ class SegmentWriter:
         self.end_tick = chunk.end_tick
 
     def take_entry(self, replica: Replica) -> AppendEntry | None:
-        """Return the next chunks of equal priority that `replica` has not been sent."""
+        """Return the next chunks of equal priority that `replica` has not been sent, unless the window is full."""
         position = self._positions[replica]
         if position.sent_tick == self.end_tick:
+            return None
+        if self.queued_bytes > self._window_bytes and self._count_unreplicated_bytes(position) >= self._window_bytes:
+            self.is_window_full = True
             return None
         unsent = [queued for queued in self.queue if queued.chunk.start_tick >= position.sent_tick]
         segment = self.segment
@@ -73,6 +81,10 @@ class SegmentWriter:
             size += len(chunk.data)
         position.sent_tick = entry.chunks[-1].end_tick
         return entry
+
+    def resize_window(self, change_bytes: int) -> None:
+        self._window_bytes = max(MIN_WINDOW_BYTES, self._window_bytes + change_bytes)
+        self.is_window_full = False
 
     def rewind_replica(self, replica: Replica) -> None:
         position = self._positions[replica]
@@ -93,3 +105,7 @@ class SegmentWriter:
             self.durable_tick = chunk.end_tick
             chunks.append(chunk)
         return chunks
+
+    def _count_unreplicated_bytes(self, position: ReplicaPosition) -> int:
+        start_tick, end_tick = self.replicated_tick, position.sent_tick
+        return sum([len(chunk.data) for chunk, _ in self.queue if start_tick <= chunk.start_tick < end_tick])
