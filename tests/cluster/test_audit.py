@@ -10,6 +10,7 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from runctl.model.chunks import is_chunk_intact
@@ -119,13 +120,19 @@ def test_digests_of_separate_machines_give_the_same_result(captured, tmp_path):
         run_cli(None, "sim", "audit-digest", "-f", config_path, "--output", tmp_path / name, *directories)
         assert (tmp_path / name).stat().st_size < 50_000
 
-    def merge_digests(*names):
+    def run_merge(*names):
         options = ["--json", "-f", config_path, "--credentials", cluster.credentials_directory]
         command = [sys.executable, "-m", "runctl", "sim", "audit-merge", *options, *(tmp_path / name for name in names)]
-        return json.loads(cluster.run_command(command, stdout=subprocess.PIPE).stdout)
+        return cluster.run_command(command, capture_output=True, text=True)
 
-    assert merge_digests(*machines) == run_cli_json(None, "sim", "audit", "--directory", cluster.directory)
-    assert not merge_digests("frontends", "first")["ok"]
+    expected_report = run_cli_json(None, "sim", "audit", "--directory", cluster.directory)
+    assert json.loads(run_merge(*machines).stdout) == expected_report
+    assert not json.loads(run_merge("frontends", "first").stdout)["ok"]
+
+    stale_digest = msgspec.msgpack.decode((tmp_path / "second").read_bytes())
+    stale_digest["scan_tick"] = cluster.client.list_runs()[0].start_tick
+    (tmp_path / "stale").write_bytes(msgspec.msgpack.encode(stale_digest))
+    assert "a digest is older" in run_merge("frontends", "first", "stale").stderr
 
 
 def test_standalone_frontend_serves_only_holders_of_its_key(tmp_path):

@@ -62,6 +62,9 @@ def audit_machine_digests(spec: ClusterSpec, credentials_directory: Path, digest
     state = asyncio.run(fetch_cluster_state(spec, credentials_directory))
     if state.control.list_records():
         raise AuditError("a run or dump is open or has pending ticks; let it finish, and make the digests again")
+    stop_ticks = [run.stop_tick for run in state.runs] + [dump.stop_tick for dump in state.dumps]
+    if min(digest.scan_tick for digest in digests) < max(filter(None, stop_ticks), default=MIN_TICK):
+        raise AuditError("a digest is older than the end of the latest run or dump; make the digests again")
     ledgers = [ledger for digest in digests for ledger in digest.ledgers]
     sessions = [session for ledger in ledgers for session in ledger.sessions]
     return merge_digests(state, digests, ledgers, max((item.produced_tick for item in sessions), default=MIN_TICK))

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from datetime import UTC, datetime
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from msgspec import Struct
 from runctl.archive.repository import RELEASE_LOG_NAME
 from runctl.model.archive import ArchiveFile
 from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import MIN_TICK, Tick, convert_time_to_tick
 from runctl.sim.audit.file_digest import FileComparer, FileDigest
 from runctl.sim.frontend.ledger import Ledger
 from runctl.sim.frontend.settings import StreamTraffic
@@ -31,6 +33,8 @@ class MachineDigest(Struct):
     traffic: list[StreamTraffic]
     nodes: list[NodeDigest]
     ledgers: list[Ledger] = []
+    # The machine's wall clock before the first file was listed.
+    scan_tick: Tick = MIN_TICK
 
 
 def find_node_directories(server_directories: Iterable[Path], kind: NodeKind) -> list[Path]:
@@ -39,6 +43,7 @@ def find_node_directories(server_directories: Iterable[Path], kind: NodeKind) ->
 
 def digest_nodes(node_directories: Sequence[Path], traffic: list[StreamTraffic]) -> MachineDigest:
     """Digest the directories of storage nodes and archivers. This forks, so call it from a single-threaded process."""
+    scan_tick = convert_time_to_tick(datetime.now(UTC))
     paths = {
         directory: [*list_log_files(directory), *sorted(directory.glob("files/*.hdf5"))]
         for directory in node_directories
@@ -51,7 +56,7 @@ def digest_nodes(node_directories: Sequence[Path], traffic: list[StreamTraffic])
         NodeDigest(directory.name, [digests[path] for path in node_paths], _read_released_files(directory))
         for directory, node_paths in paths.items()
     ]
-    return MachineDigest(traffic, nodes)
+    return MachineDigest(traffic, nodes, scan_tick=scan_tick)
 
 
 def _read_released_files(node_directory: Path) -> list[ArchiveFile]:
