@@ -105,14 +105,15 @@ and one test run broke the 10 s bound. The goal of no failure is not met on an o
    design, so the limits now include one file per server and one node's share of the rings. Seed 106 then failed because
    the baseline was a minimum: a controller had 329 to 336 files in ten samples and 73 in one. The check now uses medians of at
    least three samples, and all 13 runs whose samples were kept pass it.
-9. **Open: a member that rejoins can stall etcd.** After a silent outage, the supervisor removes its old member. A
+9. **A member that rejoins can stall etcd.** After a silent outage, the supervisor removes its old member. A
    goroutine dump shows a surviving member's apply loop waiting in `streamWriter.stop`, while that writer is blocked on a
    socket write. In seed 24 the store did not answer for about 6.6 s. A script reproduced a stall of over 2.5 s in one of nine
-   outages. A failure during such a stall can cost a dump's look-back. Delaying the removal by about 10 s should avoid it, but
-   that was not tried.
+   outages. A failure during such a stall can cost a dump's look-back. The supervisor now waits, for up to 15 s, until no
+   surviving member has a peer connection that is retransmitting.
 
-Also open: an owner that sends heartbeats but cannot reach storage was replaced only after 4.6 s (seed 14). That meets the
-bound, but a dump's look-back has only 5 s.
+An owner that sends heartbeats but cannot reach storage was replaced only after 4.6 s (seed 14). That meets the
+bound, but a dump's look-back has only 5 s. Each new pair of replicas made the owner look healthy until it timed out, which
+restarted the lag timer. It now reports `storage_unreachable` from its second change without progress.
 
 ## Memory and open files
 

@@ -11,7 +11,13 @@ import secrets
 from collections.abc import Mapping
 from contextlib import closing, suppress
 
-from runctl.etcd.addresses import get_client_url, get_peer_url, get_supervisor_address, list_member_servers
+from runctl.etcd.addresses import (
+    get_client_url,
+    get_peer_address,
+    get_peer_url,
+    get_supervisor_address,
+    list_member_servers,
+)
 from runctl.etcd.client import EtcdStore, open_store
 from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start, is_voting
 from runctl.etcd.format import StoreFormatError
@@ -19,6 +25,7 @@ from runctl.etcd.gateway import GatewayError, Member, RangeResponse, StatusRespo
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
 from runctl.etcd.members import change_membership, fetch_member_reports, find_member, lacks_running_voters, list_members
+from runctl.etcd.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
 from runctl.etcd.process import MemberProcess, MemberSettings
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
@@ -30,6 +37,7 @@ from runctl.transport.peers import PeerPool
 
 logger = logging.getLogger(__name__)
 
+STALLED_CONNECTION_TIMEOUT_S = 15.0
 POLL_INTERVAL_S = 0.1
 PROBE_INTERVAL_S = 0.5
 MAINTENANCE_INTERVAL_S = 1.0
@@ -87,6 +95,8 @@ class MemberSupervisor:
     def _get_report(self, connection: Connection, request: GetMemberReport) -> MemberReport:
         self._report.cluster_id = read_cluster_id(self._process.data_directory)
         self._report.has_leader = self._server.name in self._store.monitor.get_statuses()
+        peer_port = get_peer_address(self._server).port
+        self._report.has_stalled_peer_connection = has_stalled_connection(TCP_TABLE_PATH.read_text(), peer_port)
         return self._report
 
     def _skip_absent_members(self, connection: Connection, request: SkipAbsentMembers) -> None:
@@ -145,6 +155,12 @@ class MemberSupervisor:
         if learner := next((member for member in members if member.is_learner and member is not own_member), None):
             return await self._wait_for_learner(learner)
         if own_member:
+            # etcd applies nothing after a removal until its writes to the removed member have ended.
+            is_stalled = any(report.has_stalled_peer_connection for report in await self._fetch_other_reports())
+            if is_stalled and self._measure_wait(own_member.id) < STALLED_CONNECTION_TIMEOUT_S:
+                return await self._wait_with_reason(
+                    "waiting until the other members have dropped their old connections"
+                )
             await change_membership(self._store, "remove", {"ID": own_member.id})
         self._discard_data()
         request = {"peerURLs": [get_peer_url(self._server)], "isLearner": True}

@@ -70,6 +70,8 @@ class SlotLog:
         # The last record of each recovered segment, if that is a gap.
         self.final_gaps: dict[Stream, Gap] = {}
         self.has_taken_over = False
+        # The number of segment changes with unsaved chunks since anything became durable.
+        self.unsuccessful_change_count = 0
         self._revision = lease.revision
         self._streams = lease.spec.streams
         self._replicator = replicator
@@ -128,6 +130,7 @@ class SlotLog:
         if writer.state is WriterState.UNLISTED:
             self._replicator.changed.notify()
         elif chunks := writer.pop_durable_chunks():
+            self.unsuccessful_change_count = 0
             stream = writer.segment.id.stream
             if gaps := list_chunk_gaps(chunks):
                 self._gaps[stream] = merge_gaps([*self._gaps[stream], *gaps])
@@ -200,6 +203,7 @@ class SlotLog:
                 linked[stream] = segments
         if self._selector.selection:
             self._is_rebalance_requested = False
+            self.unsuccessful_change_count += any(writer.queue for writer in self.writers.values())
             successions = {stream: self._succeed_own_segment(stream, linked.get(stream)) for stream in self._streams}
             self._install_writers(successions)
             await self._commit_successions(successions)

@@ -28,6 +28,7 @@ class MemberReport(Message, kw_only=True):
     server: str
     state: MemberState
     has_leader: bool = False
+    has_stalled_peer_connection: bool = False
     # Random, and renewed whenever etcd exits.
     nonce: str
     # The cluster that the data directory belongs to: 0 if that is unreadable, and None if there is no data.

@@ -198,6 +198,9 @@ class SlotCapture:
             return CaptureState.NO_CAPACITY
         if not all(self._services.replicator.selector.are_working(item.segment.replicas) for item in writers.values()):
             return CaptureState.STORAGE_UNREACHABLE
+        # Each new pair of replicas seems to work until it times out, so an owner that is cut off would look healthy.
+        if self.log.unsuccessful_change_count > 1 and any(writer.queue for writer in writers.values()):
+            return CaptureState.STORAGE_UNREACHABLE
         if self.frontend.is_down or self.frontend.is_overdue or self._unreadable_streams:
             return CaptureState.FRONTEND_UNREACHABLE
         if any(self._get_min_priority(writer) > Priority.RUN for writer in writers.values()):
