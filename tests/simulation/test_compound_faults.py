@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from runctl.etcd.keys import SLOTS, TERM
+from runctl.etcd.keys import EVENTS, SLOTS, TERM
 from runctl.model.identifiers import Stream
 from runctl.sim.promises import RESUME_BOUND_S
 from tests.simulation import scenario
@@ -15,14 +15,22 @@ def read_slot_record(world, slot):
     return world.read_table(SLOTS)[SLOTS.build_key(slot)]
 
 
+def count_automatic_grants(world, slot):
+    """The scenario's operators move slots too."""
+    moves = [
+        event for event in world.read_table(EVENTS).values() if event.kind == "slots_moved" and slot in event.slots
+    ]
+    return read_slot_record(world, slot).epoch - sum(event.actor == "operator" for event in moves)
+
+
 async def kill_owner_while_all_disks_are_slow(world, operator):
     """Commits take 1 s on average. Changing replicas or owners gains nothing, and discards the work in progress."""
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 1.0))
     await asyncio.sleep(2)
-    record = read_slot_record(world, 1)
-    world.kill_node(record.owner.node)
+    grant_count = count_automatic_grants(world, 1)
+    world.kill_node(read_slot_record(world, 1).owner.node)
     await asyncio.sleep(12)
-    assert read_slot_record(world, 1).epoch == record.epoch + 1
+    assert count_automatic_grants(world, 1) == grant_count + 1
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.004))
 
 
