@@ -40,7 +40,6 @@ STORE_PROBE_INTERVAL_S = 0.25
 # Longer than an etcd election.
 STORE_PROBE_TIMEOUT_S = 1.0
 SLOW_STORE_TIMEOUT_S = 2.5
-GREETINGS_PER_HEARTBEAT = 64
 SCHEDULE_RECEIVERS = (NodeKind.READOUT, NodeKind.AGENT)
 
 
@@ -80,7 +79,8 @@ class ActiveContext:
         # Each sends a connected member its full desired state: at the start of the term, when the member registers,
         # and when the spec changes.
         self.greeting_listeners: list[Callable[[Member], None]] = []
-        self.send_heartbeat: Callable[[], None] = lambda: None
+        # A loop that sends to many members calls this for each, so that heartbeats continue meanwhile.
+        self.record_message: Callable[[], None] = lambda: None
         self._term_revision = mirror.get_view(TERM).get_revision()
         self._has_seen_higher_term = False
         self.slots.listeners.append(self._index_slot_record)
@@ -143,13 +143,12 @@ class ActiveContext:
         for member in self.membership.list_members(kind):
             if member.connection:
                 member.connection.send(message)
+                self.record_message()
 
     def greet_members(self) -> None:
-        for index, member in enumerate(self.membership.members.values(), start=1):
+        for member in self.membership.members.values():
             self.greet_member(member)
-            # Greeting thousands of members can outlast the failure timeout, and each successor would do the same.
-            if index % GREETINGS_PER_HEARTBEAT == 0:
-                self.send_heartbeat()
+            self.record_message()
 
     def greet_member(self, member: Member) -> None:
         self._has_seen_higher_term |= member.marks.term > self.term
@@ -180,7 +179,12 @@ class ActiveContext:
     async def monitor_store(self) -> None:
         while True:
             await asyncio.sleep(STORE_PROBE_INTERVAL_S)
-            self.is_store_reachable = await self.probe_store()
+            loop, clock = asyncio.get_running_loop(), self.membership.clock
+            previous_stall_s = loop.time() - clock.time
+            is_reachable = await self.probe_store()
+            # A probe that timed out while this process was stalled says nothing about etcd.
+            if is_reachable or loop.time() - clock.time - previous_stall_s < STORE_PROBE_TIMEOUT_S / 4:
+                self.is_store_reachable = is_reachable
 
     async def probe_store(self) -> bool:
         """Return whether etcd has a quorum and still records this term."""

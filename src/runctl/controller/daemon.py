@@ -28,6 +28,7 @@ from runctl.transport.network import DatagramListener
 logger = logging.getLogger(__name__)
 
 CHECKS_PER_HEARTBEAT = 4
+MESSAGES_PER_HEARTBEAT = 64
 
 
 class Controller(Router):
@@ -40,6 +41,7 @@ class Controller(Router):
         self._clock = DetectorClock(node.frontend_network, node.spec)
         self._election = Election()
         self._checked = Broadcast()
+        self._message_counter = itertools.count(1)
         self._served_term = 0
         self._heartbeat_sequences = itertools.count()
         self._reconcilers: asyncio.Task[None] | None = None
@@ -69,6 +71,10 @@ class Controller(Router):
         finally:
             listener.close()
             datagrams.close()
+
+    def dispatch_message(self, connection: Connection, message: Message) -> HandlerResult:
+        self._record_message()
+        return super().dispatch_message(connection, message)
 
     def handle_unrouted(self, connection: Connection, message: Message, /) -> HandlerResult:
         if self.active is None:
@@ -121,6 +127,11 @@ class Controller(Router):
                 self._send_heartbeat()
             self._checked.notify()
             await asyncio.sleep(interval_s / CHECKS_PER_HEARTBEAT)
+
+    def _record_message(self) -> None:
+        """With thousands of members, one iteration of the event loop can delay the heartbeat timer past the timeout."""
+        if next(self._message_counter) % MESSAGES_PER_HEARTBEAT == 0:
+            self._send_heartbeat()
 
     def _send_heartbeat(self) -> None:
         heartbeat = ControllerHeartbeat(
@@ -210,7 +221,7 @@ class Controller(Router):
 
         def activate() -> None:
             self.active = context
-            context.send_heartbeat = self._send_heartbeat
+            context.record_message = self._record_message
             context.greet_members()
 
         def is_replaced() -> bool:
