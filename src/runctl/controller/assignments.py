@@ -1,9 +1,12 @@
 """Tells each readout process its leases and the state of the storage nodes."""
 
+from collections import defaultdict
+from itertools import islice
+
 from runctl.controller.context import ActiveContext
 from runctl.controller.membership import Member
 from runctl.etcd.keys import DIRECTIVES
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.segments import SlotRecord
 from runctl.model.ticks import to_ticks
 from runctl.node.signals import Signal
@@ -13,6 +16,10 @@ from runctl.protocol.storage import Priority
 SLOW_DISK_FACTOR = 8
 # A change of sync latency wakes no listener.
 REFRESH_INTERVAL_S = 1.0
+# A process gets a new storage map at once if it writes to a changed node or gets a new assignment. The others get it
+# in batches, so that they do not compete with a failover.
+MAP_BATCH_SIZE = 128
+MAP_BATCH_INTERVAL_S = 0.5
 
 
 def build_storage_map(context: ActiveContext) -> StorageMap:
@@ -40,13 +47,25 @@ def build_storage_map(context: ActiveContext) -> StorageMap:
     return StorageMap(nodes, context.spec.replica_count)
 
 
+def list_replica_nodes(record: SlotRecord) -> list[str]:
+    segments = [segment for chain in record.chains.values() for segment in (*chain.unlinked, chain.open_segment)]
+    return [replica.node for segment in segments for replica in segment.replicas]
+
+
 class AssignmentPublisher:
     def __init__(self, context: ActiveContext) -> None:
         self._context = context
         self._changed = Signal()
         self._outdated_nodes: set[str] = set()
         self._storage_map = build_storage_map(context)
-        self._nodes_with_storage_map: set[str] = set()
+        # In the order in which their maps became outdated.
+        self._nodes_without_storage_map: dict[str, None] = {}
+        self._due_nodes: set[str] = set()
+        self._batch_time = float("-inf")
+        self._slots_by_replica: defaultdict[str, set[SlotId]] = defaultdict(set)
+        for key, record in context.slots.values.items():
+            self._index_replicas(key, None, record)
+        context.slots.listeners.append(self._index_replicas)
         context.greeting_listeners.append(self._mark_member)
         context.slots.listeners.append(self._mark_owners)
         context.membership.change_listeners.append(self._changed.notify)
@@ -54,27 +73,56 @@ class AssignmentPublisher:
 
     async def run(self) -> None:
         while True:
-            await self._changed.wait(REFRESH_INTERVAL_S)
+            await self._changed.wait(MAP_BATCH_INTERVAL_S if self._nodes_without_storage_map else REFRESH_INTERVAL_S)
             storage_map = build_storage_map(self._context)
             if storage_map != self._storage_map:
-                self._storage_map = storage_map
-                self._nodes_with_storage_map.clear()
-            for process_index, member in enumerate(self._context.membership.list_members(NodeKind.READOUT)):
-                if member.connection is None:
-                    continue
-                if member.node.name not in self._nodes_with_storage_map:
-                    self._nodes_with_storage_map.add(member.node.name)
-                    member.connection.send(storage_map)
-                # A silent process is told when it returns.
-                if member.node.name in self._outdated_nodes and member.is_alive:
-                    self._outdated_nodes.remove(member.node.name)
-                    member.connection.send(self._build_assignment(member, process_index))
+                self._set_storage_map(storage_map)
+            self._send_updates()
+
+    def _set_storage_map(self, storage_map: StorageMap) -> None:
+        context = self._context
+        changed_nodes = {node.name for node in set(storage_map.nodes) ^ set(self._storage_map.nodes)}
+        owners = [context.slot_records[slot].owner for node in changed_nodes for slot in self._slots_by_replica[node]]
+        self._due_nodes.update(owner.node for owner in owners if owner)
+        self._storage_map = storage_map
+        readouts = context.membership.list_members(NodeKind.READOUT)
+        self._nodes_without_storage_map |= dict.fromkeys(member.node.name for member in readouts)
+
+    def _send_updates(self) -> None:
+        context, clock = self._context, self._context.membership.clock
+        members = context.membership.list_members(NodeKind.READOUT)
+        if len(members) <= MAP_BATCH_SIZE or clock.time >= self._batch_time + MAP_BATCH_INTERVAL_S:
+            self._batch_time = clock.time
+            self._due_nodes.update(islice(self._nodes_without_storage_map, MAP_BATCH_SIZE))
+        due_nodes, self._due_nodes = self._due_nodes | self._outdated_nodes, set()
+        for process_index, member in enumerate(members):
+            name = member.node.name
+            if name not in due_nodes:
+                continue
+            if name in self._nodes_without_storage_map:
+                del self._nodes_without_storage_map[name]
+                if member.connection:
+                    member.connection.send(self._storage_map)
+                    context.record_message()
+            # A silent process is told when it returns.
+            if name in self._outdated_nodes and member.is_alive and member.connection:
+                self._outdated_nodes.remove(name)
+                member.connection.send(self._build_assignment(member, process_index))
+                context.record_message()
 
     def _mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
             self._outdated_nodes.add(member.node.name)
-            self._nodes_with_storage_map.discard(member.node.name)
+            self._nodes_without_storage_map[member.node.name] = None
             self._changed.notify()
+
+    def _index_replicas(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
+        if old:
+            for node in list_replica_nodes(old):
+                self._slots_by_replica[node].discard(old.slot)
+        if new:
+            for node in list_replica_nodes(new):
+                self._slots_by_replica[node].add(new.slot)
 
     def _mark_owners(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
         if not (old and new and old.epoch == new.epoch):
