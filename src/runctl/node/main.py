@@ -28,6 +28,8 @@ DAEMON_MODULES = {
     NodeKind.ARCHIVER: "runctl.archive.daemon",
     NodeKind.READOUT: "runctl.readout.daemon",
 }
+# One request can allocate several objects per slot. The default of 700 would promote them all to older generations.
+CONTROL_PLANE_GC_THRESHOLD = 50_000
 LOG_FORMAT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
 
 
@@ -64,6 +66,8 @@ def run_node(node: NodeSpec, spec: ClusterSpec, server_directory: Path, credenti
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     module = importlib.import_module(DAEMON_MODULES[node.kind])
     gc.freeze()
+    if node.kind in (NodeKind.CONTROLLER, NodeKind.API):
+        gc.set_threshold(CONTROL_PLANE_GC_THRESHOLD)
 
     async def run_until_terminated() -> None:
         context = build_context(node, spec, server_directory, credentials_directory)
