@@ -34,6 +34,11 @@ class Timing(Struct, frozen=True, kw_only=True):
         return self.failure_timeout_s if kind in CAPTURE_KINDS else self.agent_timeout_s
 
 
+def derive_scrub_read_interval(spec: ClusterSpec) -> float:
+    """Return the least time between two reads of a storage node's scrub. Up to the lab's size, there is none."""
+    return min(0.25, max(0, len(spec.servers) - 140) / 2000)
+
+
 def derive_timing(spec: ClusterSpec) -> Timing:
     """Raise ValueError unless detection plus recovery fits in half of the ring."""
     server_count = len(spec.servers)

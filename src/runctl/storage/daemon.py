@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import closing, suppress
 
+from runctl.model.timing import derive_scrub_read_interval
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
@@ -59,7 +60,7 @@ class StorageDaemon:
                 group.create_task(self._send_reports())
                 group.create_task(self._poll_settings())
                 group.create_task(self._maintain_files())
-                group.create_task(run_scrub(service.log, service.pacer))
+                group.create_task(run_scrub(service.log, service.pacer, derive_scrub_read_interval(context.spec)))
 
     def _build_router(self, copier: SegmentCopier) -> Router:
         router, service = Router(), self.service

@@ -17,13 +17,20 @@ MAX_PASS_DURATION_S = 7 * 86_400
 PASS_INTERVAL_S = 5.0
 
 
-async def run_scrub(log: LogFiles, pacer: FailoverPacer) -> None:
+async def run_scrub(log: LogFiles, pacer: FailoverPacer, read_interval_s: float = 0.0) -> None:
+    """Reads are `read_interval_s` apart, however small, unless a pass would then outlast MAX_PASS_DURATION_S."""
+
     async def limit_rate(byte_count: int) -> None:
-        await asyncio.sleep(byte_count / max(MIN_SCRUB_BYTES_PER_S, log.space.used_bytes / MAX_PASS_DURATION_S))
+        bytes_per_s = max(MIN_SCRUB_BYTES_PER_S, log.space.used_bytes / MAX_PASS_DURATION_S)
+        await asyncio.sleep(max(min_delay_s, byte_count / bytes_per_s))
         await pacer.wait_until_quiet()
 
     while True:
         await asyncio.sleep(PASS_INTERVAL_S)
+        extent_count = sum(len(file.extents) for file in log.files.values())
+        min_delay_s = min(
+            read_interval_s, MAX_PASS_DURATION_S / (1 + extent_count + log.space.used_bytes / WINDOW_BYTES)
+        )
         for file in list(log.files.values()):
             await scrub_file(log, file, limit_rate)
 
