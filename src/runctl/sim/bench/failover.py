@@ -1,9 +1,12 @@
 """Trials in which servers or a process fail at a random time in a dump."""
 
 import random
+import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
+
+import psutil
 
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.slots import SlotInfo
@@ -43,11 +46,28 @@ def get_leader_servers(cluster: SimulatedCluster) -> dict[NodeKind, str | None]:
     return {NodeKind.ETCD: status.store_leader, NodeKind.CONTROLLER: status.active_controller}
 
 
+def wait_for_leaders(cluster: SimulatedCluster) -> dict[NodeKind, str | None]:
+    leaders: dict[NodeKind, str | None] = {}
+
+    def refresh_leaders() -> bool:
+        leaders.update(get_leader_servers(cluster))
+        return all(leaders.values())
+
+    wait_until(refresh_leaders, "etcd and the controllers have leaders")
+    return leaders
+
+
+def start_cpu_meter(pid: int) -> Callable[[], float]:
+    """Return a function that gives the mean number of cores that process `pid` has used since this call."""
+    process = psutil.Process(pid)
+    start_time, start_cpu_s = time.monotonic(), sum(process.cpu_times()[:2])
+    return lambda: (sum(process.cpu_times()[:2]) - start_cpu_s) / (time.monotonic() - start_time)
+
+
 def move_leaders(cluster: SimulatedCluster, servers: Collection[str]) -> None:
     """Force elections until the etcd leader and the active controller are on `servers`."""
     for _ in range(MAX_ELECTION_COUNT):
-        wait_until(lambda: all(get_leader_servers(cluster).values()), "etcd and the controllers have leaders")
-        misplaced = [(kind, name) for kind, name in get_leader_servers(cluster).items() if name not in servers]
+        misplaced = [(kind, name) for kind, name in wait_for_leaders(cluster).items() if name not in servers]
         if not misplaced:
             return
         if misplaced[0][1]:
@@ -103,11 +123,16 @@ def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) ->
     with start_experiment(settings.config, settings.parent_directory) as experiment:
         failure = plan_failure(experiment, settings.generator)
         fault_delay_s = settings.generator.uniform(0, FAULT_WINDOW_FRACTION * experiment.spec.dump.duration_s)
+        controllers = {
+            item.server: item.pid for item in experiment.cluster.list_processes() if item.kind == NodeKind.CONTROLLER
+        }
         with StatusPollers(experiment.client.settings) as pollers:
             experiment.start_run()
-            slots, leaders = experiment.get_slots(), get_leader_servers(experiment.cluster)
+            slots, leaders = experiment.get_slots(), wait_for_leaders(experiment.cluster)
+            measure_controller_cores = start_cpu_meter(controllers[leaders[NodeKind.CONTROLLER]])
             dump = experiment.start_dump()
             experiment.sleep_until(dump.accepted_tick + to_ticks(fault_delay_s))
+            controller_cores = measure_controller_cores()
             fault_time = experiment.cluster.inject_fault(failure.kind, failure.target)
             dump_state = experiment.wait_for_dump()
             experiment.stop_run()
@@ -118,6 +143,7 @@ def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) ->
         orphaned = {slot for slot, info in slots.items() if failure.is_owner_lost(info)}
         return conclude_trial(experiment, after_fault, pollers, slots, orphaned) | {
             "resume_s": compute_resume_time(saves, fault_time, affected, experiment.spec.grid_ticks),
+            "controller_cores": controller_cores,
             "affected_slots": len(affected),
             "lookback_peak_unsaved_age_s": lookback.peak_unsaved_age_s,
             "lookback_min_ring_headroom_s": lookback.min_ring_headroom_s,

@@ -43,6 +43,7 @@ WORST_SELECTORS: dict[str, Callable[[list[float]], float]] = {
     "peak_unsaved_age_s": max,
     "min_ring_headroom_s": min,
     "resume_s": max,
+    "controller_cores": max,
     "lookback_peak_unsaved_age_s": max,
     "lookback_min_ring_headroom_s": min,
     "status_p99_s": max,
