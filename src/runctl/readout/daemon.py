@@ -102,8 +102,10 @@ class Readout:
         self._reconcile_slots()
 
     def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> None:
-        self._alert_windows = request.windows
-        self._reconcile_slots()
+        # The agent repeats the windows every second, and reconciling causes an extra read and flush.
+        if request.windows != self._alert_windows:
+            self._alert_windows = request.windows
+            self._reconcile_slots()
 
     def _rebalance_replicas(self, _connection: Connection, _message: RebalanceReplicas) -> None:
         for capture in self.captures.values():
