@@ -8,15 +8,22 @@ from runctl.model.spec import ServerSpec
 CONTROL_ROLES = frozenset({NodeKind.CONTROLLER, NodeKind.ETCD, NodeKind.API})
 MAX_SERVERS_PER_SHARED_CORE = 8
 CONTROL_CORE_FRACTION = 0.2
+MIN_CONTROL_CORE_COUNT = 4
 
 
-def select_cores(server: ServerSpec | None, server_count: int, available_cores: Set[int]) -> set[int]:
-    """In a large cluster, keep some of `available_cores` free for the servers that have a control role.
+def has_control_role(server: ServerSpec | None) -> bool:
+    """`server` is None for a front-end."""
+    return server is not None and not CONTROL_ROLES.isdisjoint(server.roles)
+
+
+def select_cores(is_control_plane: bool, server_count: int, available_cores: Set[int]) -> set[int]:
+    """In a large cluster, divide `available_cores` between the control plane and all other machines.
 
     A real controller has its own machine. Here it would share its core with the hundreds of processes that its own
-    messages wake. `server` is None for a front-end.
+    messages wake.
     """
-    has_control_role = server is not None and not CONTROL_ROLES.isdisjoint(server.roles)
-    if has_control_role or server_count <= MAX_SERVERS_PER_SHARED_CORE * len(available_cores):
-        return set(available_cores)
-    return set(sorted(available_cores)[int(CONTROL_CORE_FRACTION * len(available_cores)) :])
+    cores = sorted(available_cores)
+    control_core_count = int(CONTROL_CORE_FRACTION * len(cores))
+    if control_core_count < MIN_CONTROL_CORE_COUNT or server_count <= MAX_SERVERS_PER_SHARED_CORE * len(cores):
+        return set(cores)
+    return set(cores[:control_core_count] if is_control_plane else cores[control_core_count:])

@@ -18,7 +18,7 @@ from runctl.model.identifiers import Address
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.sim.faults import FRONTEND_KIND, select_servers
 from runctl.sim.host import programs
-from runctl.sim.host.cores import select_cores
+from runctl.sim.host.cores import has_control_role, select_cores
 from runctl.sim.host.forking import fork_process
 from runctl.sim.host.init import Init, InitSettings
 from runctl.sim.host.network import PrivateNetwork
@@ -76,6 +76,7 @@ class Machines:
         self._intercepts_disk_calls = intercepts_disk_calls
         self._frontend_directories: dict[Address, Path] = {}
         self._process_table = ProcessTable(())
+        self._cores = os.sched_getaffinity(0)
 
     def list_machines(self) -> list[Machine]:
         return [*self.frontends.values(), *self.servers.values()]
@@ -100,6 +101,8 @@ class Machines:
                 program = partial(programs.run_agent_program, self.layout, server.name)
                 self.servers[server.name] = self._start_machine(server.name, server.host, directory, server, program)
         self._process_table = ProcessTable(machine.init_pid for machine in self.list_machines())
+        # On the other cores, this process would take seconds to inject a fault.
+        os.sched_setaffinity(0, select_cores(True, len(spec.servers), self._cores))
         return [machine for machine in self.list_machines() if machine not in existing_machines]
 
     def resolve_target(self, target: str) -> list[Selection]:
@@ -162,7 +165,7 @@ class Machines:
             program_title=f"runctl agent agent-{name}" if server else f"runctl {FRONTEND_KIND} {name}",
             program=program,
             log_path=self.layout.logs_directory / f"{name}.log",
-            cores=select_cores(server, len(self.spec.servers), os.sched_getaffinity(0)),
+            cores=select_cores(has_control_role(server), len(self.spec.servers), self._cores),
             namespace_fd=self.network.namespace_fds[host] if self.network else None,
             disk_directory=directory if server and self._intercepts_disk_calls else None,
         )
