@@ -6,6 +6,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 
 STALL_TOLERANCE_S = 0.25
+MIN_FLUSH_INTERVAL_S = 0.1
 # The heartbeat rate that one controller absorbs with about a tenth of a core.
 HEARTBEATS_PER_SECOND = 6000
 CAPTURE_KINDS = (NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER)
@@ -35,8 +36,8 @@ class Timing(Struct, frozen=True, kw_only=True):
 
 
 def derive_scrub_read_interval(spec: ClusterSpec) -> float:
-    """Return the least time between two reads of a storage node's scrub. Up to the lab's size, there is none."""
-    return min(0.25, max(0, len(spec.servers) - 140) / 2000)
+    """Return the least time between two reads of a storage node's scrub. It is 0 up to 40 servers."""
+    return min(0.25, max(0, len(spec.servers) - 40) / 2000)
 
 
 def derive_timing(spec: ClusterSpec) -> Timing:
@@ -45,7 +46,7 @@ def derive_timing(spec: ClusterSpec) -> Timing:
     heartbeat_interval_s = max(0.015, server_count / HEARTBEATS_PER_SECOND)
     # One interval precedes a stall, two heartbeats may be lost, and the rest is for scheduling delay.
     failure_timeout_s = STALL_TOLERANCE_S + 3 * heartbeat_interval_s + min(0.1, 2.5 * heartbeat_interval_s)
-    flush_interval_s = min(0.4, max(0.1, server_count / 3000))
+    flush_interval_s = min(0.5, max(MIN_FLUSH_INTERVAL_S, server_count / 2000))
     recovery_s = failure_timeout_s + flush_interval_s
     if 2 * recovery_s > spec.ring_depth_s:
         raise ValueError(
@@ -59,8 +60,13 @@ def derive_timing(spec: ClusterSpec) -> Timing:
         agent_timeout_s=max(2.0, 20 * heartbeat_interval_s),
         flush_interval_s=flush_interval_s,
         # Longer than one TCP retransmission, yet early enough that replica changes reach etcd before the takeovers do.
-        append_timeout_s=max(STALL_TOLERANCE_S, failure_timeout_s - 1.5 * flush_interval_s),
+        append_timeout_s=max(STALL_TOLERANCE_S, failure_timeout_s - 1.5 * MIN_FLUSH_INTERVAL_S),
         progress_interval_s=max(0.25, server_count / 700),
         seal_timeout_s=3 * failure_timeout_s,
         lag_timeout_s=max(1.5, 4 * failure_timeout_s),
     )
+
+
+def derive_commit_interval(spec: ClusterSpec) -> float:
+    """Return the least time between two small data commits of a storage node. It is 0 up to 200 servers."""
+    return (derive_timing(spec).flush_interval_s - MIN_FLUSH_INTERVAL_S) / 4

@@ -20,6 +20,10 @@ ResultT = TypeVar("ResultT")
 # Bounds the time that a fence waits for the commit in progress.
 MAX_COMMIT_BYTES = 32 * 2**20
 MAX_QUEUED_BYTES = 512 * 2**20
+# A small commit costs the same CPU time for one append as for several, so it waits for `commit_interval_s`. It does
+# so in steps, between which fences are committed.
+MAX_DEFERRED_BYTES = 2**20
+DEFERRAL_STEP_COUNT = 4
 OVERLOADED = "overloaded"
 STUCK_COMMIT_S = 1.0
 LATENCY_WINDOW_S = 30.0
@@ -45,6 +49,8 @@ class GroupCommitter:
         self._write_start_time: float | None = None
         # The end time and the duration of the latest commits.
         self._latencies: deque[tuple[float, float]] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self.commit_interval_s = 0.0
+        self._next_commit_time = 0.0
         self.is_disk_failed = False
         # Called after each commit, before its requests are answered.
         self.on_commit: Callable[[], None] = lambda: None
@@ -79,6 +85,11 @@ class GroupCommitter:
             # Fences and checkpoints overtake appends that are not admitted yet. Their commit has no chunk data, so it
             # is quick, and a damaged chunk cannot make it look torn.
             while queue := self._metadata_writes or self._data_writes:
+                if queue is self._data_writes and self.commit_interval_s:
+                    if self._queued_bytes < MAX_DEFERRED_BYTES and self._loop.time() < self._next_commit_time:
+                        await asyncio.sleep(self.commit_interval_s / DEFERRAL_STEP_COUNT)
+                        continue
+                    self._next_commit_time = self._loop.time() + self.commit_interval_s
                 writes = []
                 payload_bytes = 0
                 while queue and payload_bytes < MAX_COMMIT_BYTES:
