@@ -18,10 +18,10 @@ from tests.support.waiting import wait_until
 
 def test_killed_readout_process_loses_nothing(cluster):
     initial_slots = start_capturing(cluster)
-    victim = initial_slots[0]
-    os.kill(victim.pid, signal.SIGKILL)
+    target_slot = initial_slots[0]
+    os.kill(target_slot.pid, signal.SIGKILL)
     wait_for_capture(cluster)
-    orphans = list_owned_slots(initial_slots, [victim.server])
+    orphans = list_owned_slots(initial_slots, [target_slot.server])
     assert list_moved_slots(cluster, initial_slots) == orphans
     check_promises(cluster, initial_slots, movable_slots=orphans)
 
@@ -48,15 +48,15 @@ def test_silently_lost_rack_loses_nothing_and_moves_each_orphan_once(start_clust
 
 def test_owner_that_wakes_after_15_s_is_rejected_by_storage(cluster):
     initial_slots = start_capturing(cluster)
-    victim = initial_slots[0]
-    orphans = list_owned_slots(initial_slots, [victim.server])
-    cluster.inject_fault("pause", f"process/{victim.process}")
+    target_slot = initial_slots[0]
+    orphans = list_owned_slots(initial_slots, [target_slot.server])
+    cluster.inject_fault("pause", f"process/{target_slot.process}")
     wait_for_capture(cluster, 15)
     assert list_moved_slots(cluster, initial_slots) == orphans
     replaced_slots = cluster.client.list_slots()
     stale_write_count = cluster.client.get_status().stale_write_count
 
-    cluster.restore(f"process/{victim.process}")
+    cluster.restore(f"process/{target_slot.process}")
     wait_until(lambda: cluster.client.get_status().stale_write_count > stale_write_count)
     wait_for_capture(cluster)
     check_promises(cluster, replaced_slots)

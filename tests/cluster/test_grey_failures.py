@@ -63,10 +63,10 @@ def test_slots_leave_a_flapping_rack_once(dumping_cluster):
 def test_frozen_controller_that_wakes_changes_nothing(dumping_cluster):
     cluster = dumping_cluster
     frozen_server = cluster.client.get_status().active_controller
-    victim = cluster.client.list_slots()[0]
+    target_slot = cluster.client.list_slots()[0]
     cluster.inject_fault("pause", f"process/controller-{frozen_server}")
     # The report of this exit waits in the frozen controller's socket, and prompts it to give orders when it wakes.
-    cluster.inject_fault("kill", f"process/{victim.process}")
+    cluster.inject_fault("kill", f"process/{target_slot.process}")
     wait_for_capture(cluster, 2)
     status, slots = cluster.client.get_status(), cluster.client.list_slots()
     assert status.active_controller not in (None, frozen_server)

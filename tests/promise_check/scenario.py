@@ -74,7 +74,7 @@ class Scenario:
 
     def exhaust_capacity(self):
         self._stop_races()
-        servers = select_capacity_victims(self._client.get_json("/servers"), len(self._record["slots"]))
+        servers = select_capacity_targets(self._client.get_json("/servers"), len(self._record["slots"]))
         targets = [f"server/{server['name']}" for server in servers]
         with self._inject_fault("kill", *targets, is_tolerated=False):
             time.sleep(LONG_FAULT_S)
@@ -168,20 +168,20 @@ class Scenario:
         self._run_command("sim", "restore", *targets)
 
 
-def select_capacity_victims(servers, slot_count):
+def select_capacity_targets(servers, slot_count):
     """Return servers whose loss leaves too little readout capacity, but a control plane and two storage racks."""
     etcd_count = sum("etcd" in server["roles"] for server in servers)
     min_rack_counts = {"etcd": etcd_count // 2 + 1, "controller": 1, "api": 1, "storage": 2}
-    victims = []
-    for victim in sorted(servers, key=lambda server: len(server["roles"])):
-        survivors = [server for server in servers if server not in [*victims, victim]]
-        if victim["slot_capacity"] and all(
-            len({server["rack"] for server in survivors if role in server["roles"]}) >= rack_count
+    target_servers = []
+    for target_server in sorted(servers, key=lambda server: len(server["roles"])):
+        remaining_servers = [server for server in servers if server not in [*target_servers, target_server]]
+        if target_server["slot_capacity"] and all(
+            len({server["rack"] for server in remaining_servers if role in server["roles"]}) >= rack_count
             for role, rack_count in min_rack_counts.items()
         ):
-            victims.append(victim)
-            if sum(server["slot_capacity"] for server in survivors) < slot_count:
-                return victims
+            target_servers.append(target_server)
+            if sum(server["slot_capacity"] for server in remaining_servers) < slot_count:
+                return target_servers
     raise ScenarioError(f"no set of servers leaves a capacity below slot_count={slot_count}")
 
 

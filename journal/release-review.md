@@ -1,0 +1,70 @@
+# Release review
+
+The packages were written in parallel, so the risks were repeated logic, assumptions that nobody had looked up, and pages
+that disagree. A model that had written none of the code did this review.
+
+## Linux
+
+Checked against man-pages 6.03, and for the second row against the kernel's `errseq_sample`. This was reading: no test
+cuts the power of a real disk, and the simulated power loss does not undo directory changes.
+
+| Assumption | Source | Result |
+|---|---|---|
+| A synced file can be found after a power loss | fsync(2): only if its directory is synced too | **Three mismatches, fixed.** An archiver did not sync the entry of its own directory, or that of `released.jsonl`. The client configuration was renamed with no sync at all. Storage was right. |
+| Syncing a new descriptor reports the write errors of HDF5's own | fsync(2) promises that only for descriptors that were open at the time. `errseq_sample` also gives a new one any error that nobody has seen; its first version did not. | Holds on the supported kernels. Archivers also read the file back. |
+| `fdatasync` makes an append's new size durable; `O_DIRECT` alone does not | fsync(2), open(2) | Holds; every commit is synced. |
+| A file system without `O_DIRECT` gives `EINVAL`; direct I/O from private memory must not overlap a fork | open(2) | Holds; a storage node never forks. |
+| `POSIX_FADV_DONTNEED` makes the read-back come from the disk | posix_fadvise(2): it is advice, and skips dirty pages | The file is synced first. Eviction stays best effort. |
+| Preallocated blocks cannot give `ENOSPC` | posix_fallocate(3) | Holds, and a second `ENOSPC` is handled anyway. |
+| A rename replaces its target atomically | rename(2) | Holds. |
+| The parent-death signal follows the parent process | prctl(2): it follows the forking *thread*, is not sent if that has already exited, and is cleared by a set-user-ID program | Holds: both callers fork in the main thread and then check `getppid`. |
+| A subreaper inherits every orphan | prctl(2): the attribute is not inherited by a fork | Holds; the monitor sets it again under the reaper. |
+| An abstract socket's address is freed with its last descriptor, and has no permissions | unix(7) | Holds; both ends check `SO_PEERCRED`. |
+| A pidfd becomes readable at exit, also for a process that is not a child | pidfd_open(2) | Holds from Linux 5.3, the documented minimum. |
+| Ignored signals stay ignored across `exec` | execve(2) | Handled for `SIGPIPE`, `SIGXFSZ` and `SIGCHLD`. |
+| CPU and I/O priority are per thread | getpriority(2), ioprio_set(2) | Holds; the archiver sets both before it starts threads. |
+| The heartbeat socket gets the 4 MiB that it asks for | socket(7): `net.core.rmem_max` is the limit | **Mismatch.** An unprivileged process cannot raise it, so the deployment guide now does. |
+
+## HDF5
+
+Checked by experiment with h5py 3.16 and HDF5 2.0.
+
+| Assumption | Result |
+|---|---|
+| HDF5 1.10 reads the files | `h5dump` 1.10.1 read the sample, and extracted an identical 11 MB chunked payload from a new file. |
+| Closing a file does not sync it | `strace` shows no `fsync` or `fdatasync`. The archiver and `export` sync after the close. |
+| `locking=False` takes no lock | `strace` shows no `flock`. h5py's documentation says that `HDF5_USE_FILE_LOCKING` overrides it. |
+| A run's record fits in an attribute | A string of 300,000 characters was written, and read by 1.10.1. |
+
+## Other findings
+
+- The configuration accepts IPv6 hosts, but the heartbeat sockets were IPv4 only. They now follow the address. Only the
+  sockets are tested; the simulator has no IPv6.
+- The token cache had no format version, and the archive manifest had no sample. Both now do. The sample of the etcd keys
+  has no directives, restart or recovery record.
+- The quorum size, the parent-death signal and the version header of state files each existed two to four times. vulture
+  found one dead function; its other reports were callbacks and commands that are registered by name.
+- Left alone: the client builds a default request ID in two ways, which differ for an empty ID (one refuses it, the other
+  generates one). The polling loops of the tests, the benchmarks and the promise check stay separate, because they raise
+  different errors and the promise check must import nothing from the product.
+
+## Two checks that were changed after a failure
+
+**The audit's exception for a bridge was less strict than it needed to be.** A later owner links an inherited spool through
+a segment of its own, higher epoch, so the old rule, that segment epochs never decrease, was wrong. The exception required
+older epochs of the bridge's fragments, but accepted any gap record. So the segment of a stale owner could follow that of
+a later owner that had written only `no_capacity` records, which the old rule caught. A real bridge's gap records carry the
+epoch of the segment before them, so the exception now requires an older epoch of every record. A unit test has both cases.
+A segment with no stored copy still passes this rule; unless it is trimmed or declared lost, it is reported as `missing`.
+
+**The ring-outage test is as strict.** It reads the acknowledged ticks half a ring after the fault. Gap records are
+acknowledged too, so a sample taken after a whole ring can lie inside the gap. The comparison with the gap's start is
+still exact: a gap record written in the first half of the ring, or data saved after it, makes the two differ. The first
+version of the test was never committed, so this is a judgement of the present one.
+
+## Installation
+
+As an unprivileged user with Python 3.11.2 and an empty cache, the demo passed from a fresh clone (`make demo`), from a
+wheel, and from `pip install git+file://...`. About 70 commands from the manual, with names adapted, succeeded on one `small`
+cluster. The deployment guide's root and systemd commands, `store recover`, `declare-lost`, the benchmarks and the audit on
+separate machines were not among them.
