@@ -6,7 +6,9 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ServerSpec
 
 CONTROL_ROLES = frozenset({NodeKind.CONTROLLER, NodeKind.ETCD, NodeKind.API})
-MAX_SERVERS_PER_SHARED_CORE = 8
+MAX_SERVERS_PER_SHARED_CORE = 3
+# Up to this many servers per core, the other cores have idle time, and the control plane may use them too.
+MAX_SERVERS_PER_IDLE_CORE = 8
 CONTROL_CORE_FRACTION = 0.2
 MIN_CONTROL_CORE_COUNT = 4
 
@@ -25,5 +27,7 @@ def select_cores(is_control_plane: bool, server_count: int, available_cores: Set
     cores = sorted(available_cores)
     control_core_count = int(CONTROL_CORE_FRACTION * len(cores))
     if control_core_count < MIN_CONTROL_CORE_COUNT or server_count <= MAX_SERVERS_PER_SHARED_CORE * len(cores):
+        return set(cores)
+    if is_control_plane and server_count <= MAX_SERVERS_PER_IDLE_CORE * len(cores):
         return set(cores)
     return set(cores[:control_core_count] if is_control_plane else cores[control_core_count:])
