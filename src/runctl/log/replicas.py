@@ -76,7 +76,11 @@ class ReplicaSelector:
     def should_replace(self, replicas: tuple[Replica, ...]) -> bool:
         if self.selection is None or self.selection == replicas:
             return False
-        return len(replicas) != self._replica_count or self._compute_cost(self.selection) < self._compute_cost(replicas)
+        cost_change = self._compute_cost(self.selection) - self._compute_cost(replicas)
+        # All writers converge on the last nodes with space for runs. Once those have only their dump reserve too, the
+        # writers must return to their preferred nodes, or the next dump would be limited to the bandwidth of these.
+        is_on_reserve = self.get_min_priority(replicas) is Priority.DUMP
+        return len(replicas) != self._replica_count or cost_change < 0 or (cost_change == 0 and is_on_reserve)
 
     def get_min_priority(self, replicas: tuple[Replica, ...]) -> Priority:
         nodes = [self.nodes[replica.node] for replica in replicas if replica.node in self.nodes]
