@@ -48,7 +48,7 @@ Checked by experiment with h5py 3.16 and HDF5 2.0.
   generates one). The polling loops of the tests, the benchmarks and the promise check stay separate, because they raise
   different errors and the promise check must import nothing from the product.
 
-## Two checks that were changed after a failure
+## Checks that were changed after a failure
 
 **The audit's exception for a bridge was less strict than it needed to be.** A later owner links an inherited spool through
 a segment of its own, higher epoch, so the old rule, that segment epochs never decrease, was wrong. The exception required
@@ -61,6 +61,34 @@ A segment with no stored copy still passes this rule; unless it is trimmed or de
 acknowledged too, so a sample taken after a whole ring can lie inside the gap. The comparison with the gap's start is
 still exact: a gap record written in the first half of the ring, or data saved after it, makes the two differ. The first
 version of the test was never committed, so this is a judgement of the present one.
+
+**The slow-disk test's grant count is as strict about the controller.** It subtracts only the grants that an operator
+requested, and still demands exactly one other. With the slow-disk exception of the eviction policy disabled, it fails on
+all five seeds, including the one whose operator moves the slot.
+
+**The 10 s age limit of the compound faults was too wide for two of the three scripts.** The slow-store scripts peak at 3.7 s,
+and now have the usual 5 s. The slow-disk script keeps 10 s, the bound of P5. Its peaks are 4.1 to 9.8 s, so one seed is
+0.2 s from breaking the promise, and other seeds may break it.
+
+**The rollback test's allowance for `alert_late` had no bound**, so it would have accepted the loss of ticks that a run had
+asked for. It now also requires that no such gap overlaps a dump, or a run outside its pauses, as recorded before the
+rollback. All 30 seeds pass.
+
+**The chaos growth limits are looser, and were fitted to the runs that they judge.** Medians are a better baseline than
+minima, and connection pools and retained buffers do grow. But the storage nodes' memory allowance applies to every kind
+of daemon. The check finds a fast leak only, and is no evidence against a slow one. It is unchanged.
+
+## An open failure
+
+At a load average of about 150, the ring-outage test failed once with "a healthy slot changed owner". 5.5 s after one module's
+generator was paused, 11 of the other module's 12 slots were moved because their owners "did not keep up", and the active
+controller was replaced within the same 40 ms. The test stopped before its audit, so it does not say whether those slots
+lost data. It was not changed or repeated.
+
+The cause is not known. A stall of every disk moved no slot in 5 cluster trials, nor, with the store's commits stalled too,
+in 36 simulated ones. Two candidates come from reading the eviction policy. A front-end that is slow, but answers the clock
+poll, counts against the owners of its slots. And a stuck commit is reported after 1 to 2 s, while an owner is evicted
+about 1.8 s into the stall at the earliest.
 
 ## Installation
 

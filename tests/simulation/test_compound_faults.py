@@ -70,18 +70,18 @@ async def kill_replica_while_store_reads_are_slow(world, operator):
 
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize(
-    "play_script",
+    ("play_script", "max_age_s"),
     [
-        kill_owner_while_all_disks_are_slow,
-        kill_owner_while_store_commits_are_slow,
-        kill_replica_while_store_reads_are_slow,
+        (kill_owner_while_all_disks_are_slow, RESUME_BOUND_S),
+        (kill_owner_while_store_commits_are_slow, scenario.MAX_TOLERATED_AGE_S),
+        (kill_replica_while_store_reads_are_slow, scenario.MAX_TOLERATED_AGE_S),
     ],
 )
-def test_compound_fault_loses_nothing(play_script, seed):
+def test_compound_fault_loses_nothing(play_script, max_age_s, seed):
     replacement = patch.multiple(
         scenario,
         inject_single_faults=lambda world, operator, _: play_script(world, operator),
-        MAX_TOLERATED_AGE_S=RESUME_BOUND_S,
+        MAX_TOLERATED_AGE_S=max_age_s,
     )
     result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start)
     assert not result.failure, result.failure

@@ -21,6 +21,16 @@ def read_start_ticks(world):
     return {key: record.start_tick for table in (RUNS, DUMPS) for key, record in world.read_table(table).items()}
 
 
+def count_requested_ticks(gap, record):
+    """Return how many ticks of `gap` the run or dump `record` was capturing."""
+    start_tick, end_tick = max(gap.start_tick, record.start_tick), min(gap.end_tick, record.stop_tick)
+    paused_ticks = sum(
+        max(0, min(end_tick, pause_end_tick) - max(start_tick, pause_start_tick))
+        for pause_start_tick, pause_end_tick in getattr(record, "pauses", ())
+    )
+    return max(0, end_tick - start_tick) - paused_ticks
+
+
 async def play_rollback(world, oracle, faults, _is_tolerated):
     operator, random = Operator(world), world.random
     await world.boot()
@@ -43,6 +53,7 @@ async def play_rollback(world, oracle, faults, _is_tolerated):
     await asyncio.sleep(0.5)
 
     epochs, start_ticks, term = read_epochs(world), read_start_ticks(world), world.read_table(TERM)[TERM.prefix].term
+    captures = [record for table in (RUNS, DUMPS) for record in world.read_table(table).values()]
     # The oracle's checks of single transactions assume one history. Its checks of the stored data still apply.
     oracle._check_transaction = lambda _: oracle._listed_segment_ids.update(
         chain.open_segment.id for record in world.read_table(SLOTS).values() for chain in record.chains.values()
@@ -68,7 +79,9 @@ async def play_rollback(world, oracle, faults, _is_tolerated):
     await oracle.check_stored_logs(operator)
     # If no controller remembers that a run has stopped, it is open again, and its idle ticks count as requested late.
     expected_reasons = {GapReason.ALERT_LATE} if are_controllers_restarted else set()
-    assert {loss.reason for loss in world.read_table(LOSSES).values()} <= expected_reasons
+    losses = world.read_table(LOSSES).values()
+    assert {loss.reason for loss in losses} <= expected_reasons
+    assert [loss for loss in losses if any(count_requested_ticks(loss, record) for record in captures)] == []
     assert operator.started_run_numbers == sorted(operator.started_run_numbers)
     assert world.read_table(TERM)[TERM.prefix].term > term
     assert are_controllers_restarted or start_ticks.items() <= read_start_ticks(world).items()
