@@ -1,6 +1,8 @@
 """The entry point: builds the Typer application for the invoked command, and maps errors to exit codes."""
 
+import atexit
 import functools
+import gc
 import importlib
 import inspect
 import os
@@ -26,6 +28,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
     # httpx imports its own optional command line if it can, which is a fifth of this command's start-up time.
     sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]
+    # The interpreter would otherwise traverse every imported object several times while it exits.
+    atexit.register(gc.freeze)
     GLOBAL_OPTIONS.config_path, GLOBAL_OPTIONS.is_json = None, False
     try:
         build_application(_select_commands(arguments))(args=arguments, prog_name="runctl")
