@@ -42,6 +42,7 @@ from runctl.etcd.store import (
     validate_transaction,
 )
 from runctl.model.spec import ClusterSpec
+from runctl.model.timing import MIN_FLUSH_INTERVAL_S, derive_timing
 from runctl.node.context import NodeContext
 
 # A request that is unanswered for this long makes the monitor probe fast.
@@ -60,7 +61,10 @@ UNREACHED_WRITE = {"request_delete_range": {"key": RECEIPT_PREFIX.encode()}}
 
 
 class EtcdStore:
-    def __init__(self, gateway: Gateway, monitor: MemberMonitor) -> None:
+    def __init__(
+        self, gateway: Gateway, monitor: MemberMonitor, late_timeout_s: float = LATE_REQUEST_TIMEOUT_S
+    ) -> None:
+        self._late_timeout_s = late_timeout_s
         self.gateway = gateway
         self.monitor = monitor
         self._idle_receipts: list[Receipt] = []
@@ -219,10 +223,10 @@ class EtcdStore:
 
         tasks.append(asyncio.create_task(follow_routes()))
         try:
-            await asyncio.wait([answer], timeout=min(LATE_REQUEST_TIMEOUT_S, timeout_s))
+            await asyncio.wait([answer], timeout=min(self._late_timeout_s, timeout_s))
             if not answer.done():
                 with self.monitor.probe_fast():
-                    await asyncio.wait([answer], timeout=timeout_s - LATE_REQUEST_TIMEOUT_S)
+                    await asyncio.wait([answer], timeout=timeout_s - self._late_timeout_s)
         finally:
             for task in tasks:
                 task.cancel()
@@ -238,7 +242,7 @@ class EtcdStore:
         In 3.4 it can hang for 5 s after an election, and its own retry after 0.5 s can return stale data.
         """
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + LATE_REQUEST_TIMEOUT_S
+        deadline = loop.time() + self._late_timeout_s
         with suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout_at(deadline):
                 response = await self.call("kv/txn", {"success": reads}, TxnResponse, timeout_s)
@@ -316,11 +320,13 @@ async def connect_store(
 ) -> AsyncIterator[EtcdStore]:
     """Return at once, whether or not etcd is reachable."""
     urls = {server.name: get_client_url(server) for server in list_member_servers(spec)}
+    # In a large cluster, a request is usually late because of the caller's own event loop.
+    late_timeout_s = LATE_REQUEST_TIMEOUT_S * derive_timing(spec).flush_interval_s / MIN_FLUSH_INTERVAL_S
     async with open_gateway(credentials_directory) as gateway:
         monitor = MemberMonitor(gateway, urls, probe_interval_s)
         task = asyncio.create_task(monitor.run())
         try:
-            yield EtcdStore(gateway, monitor)
+            yield EtcdStore(gateway, monitor, late_timeout_s)
         finally:
             task.cancel()
             await asyncio.wait([task])
