@@ -6,8 +6,8 @@ from runctl.sim.host.cores import select_cores
 
 
 def test_control_plane_of_a_large_cluster_has_its_own_cores():
-    assert select_cores(True, 1080, set(range(32))) == set(range(6))
-    assert select_cores(False, 1080, set(range(32))) == set(range(6, 32))
+    assert select_cores(True, 1080, set(range(32))) == set(range(8))
+    assert select_cores(False, 1080, set(range(32))) == set(range(8, 32))
 
 
 @pytest.mark.parametrize(("server_count", "core_count"), [(14, 32), (140, 2), (1080, 8)])

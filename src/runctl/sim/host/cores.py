@@ -10,6 +10,7 @@ MAX_SERVERS_PER_SHARED_CORE = 3
 # Up to this many servers per core, the other cores have idle time, and the control plane may use them too.
 MAX_SERVERS_PER_IDLE_CORE = 8
 CONTROL_CORE_FRACTION = 0.2
+PINNED_CONTROL_CORE_FRACTION = 0.25
 MIN_CONTROL_CORE_COUNT = 4
 
 
@@ -25,9 +26,10 @@ def select_cores(is_control_plane: bool, server_count: int, available_cores: Set
     messages wake.
     """
     cores = sorted(available_cores)
-    control_core_count = int(CONTROL_CORE_FRACTION * len(cores))
+    is_pinned = server_count > MAX_SERVERS_PER_IDLE_CORE * len(cores)
+    control_core_count = int((PINNED_CONTROL_CORE_FRACTION if is_pinned else CONTROL_CORE_FRACTION) * len(cores))
     if control_core_count < MIN_CONTROL_CORE_COUNT or server_count <= MAX_SERVERS_PER_SHARED_CORE * len(cores):
         return set(cores)
-    if is_control_plane and server_count <= MAX_SERVERS_PER_IDLE_CORE * len(cores):
+    if is_control_plane and not is_pinned:
         return set(cores)
     return set(cores[:control_core_count] if is_control_plane else cores[control_core_count:])
