@@ -32,6 +32,7 @@ costs about 0.25 ms per wake-up, probably because 3,000 interpreters share one 3
 | 2 | A heartbeat every 64 messages; no resignation after an own stall; storage maps in batches; a higher garbage collection threshold; a paced scrub. Also gRPC commits and election backoff, made for other reasons | 46 s, 1 term | 26 | Detected after 6 s; no grant within 45 s |
 | 3 | Flush every 0.5 s, not 0.36 s; commits 0.1 s apart; repeated alert windows ignored; append timeout 0.74 s, not 0.35 s; control plane pinned to 6 cores | under 40 s | 19 to 22 | Peak age 32 s, 121 healthy moves, no loss, controller 0.38 cores |
 | 4 | 8 pinned cores; an etcd request is late after 0.2 s, not 0.04 s; trims answered from an index | about 45 s | 18 to 23 | Peak age 4.2 s, no healthy move, no loss, controller 0.59 cores |
+| 5 | None; other tests used about 14 cores | about 80 s | 14 to 23 | Stopped after 150 s, before any fault was logged |
 
 - **Term changes.** One iteration of the event loop reads thousands of sockets, and the heartbeat timer waited behind
   them. Each new term made every daemon redial and report, so the successor stalled too. Heartbeats during the greeting
