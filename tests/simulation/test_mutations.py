@@ -7,9 +7,9 @@ from functools import partial
 
 import pytest
 
-from runctl.controller.chains import ChainService
-from runctl.controller.leases import LeaseReconciler
 from runctl.controller.runs import SaveTracker
+from runctl.controller.slots.chains import ChainService
+from runctl.controller.slots.leases import LeaseReconciler
 from runctl.log import chain, recovery
 from runctl.log.slot_log import SlotLog
 from runctl.log.writer import SegmentWriter

@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from runctl.controller import assignments
+from runctl.controller.slots import assignments
 from tests.simulation import scenario
 
 

@@ -95,7 +95,9 @@ def test_rollback_loses_no_data_and_reuses_no_number(seed, monkeypatch):
 
 def test_recovery_that_ignores_the_inventories_is_caught(monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_rollback)
-    monkeypatch.setattr("runctl.controller.chain_rebuilder.rebuild_log", lambda _, start_tick, __: ([], [], start_tick))
+    monkeypatch.setattr(
+        "runctl.controller.store.chain_rebuilder.rebuild_log", lambda _, start_tick, __: ([], [], start_tick)
+    )
     assert any(
         "P1" in (failure := scenario.run_seed(seed, is_tolerated=True).failure) or "P2" in failure for seed in range(5)
     )

@@ -5,21 +5,21 @@ from collections.abc import Callable
 from typing import Protocol
 
 from runctl.controller.alarms import AlarmReconciler
-from runctl.controller.archive import ArchiveReconciler
-from runctl.controller.assignments import AssignmentPublisher
-from runctl.controller.chains import ChainService
+from runctl.controller.archive.reconciler import ArchiveReconciler
 from runctl.controller.context import ActiveContext
-from runctl.controller.drain import DrainReconciler
 from runctl.controller.history_retention import HistoryPruner
-from runctl.controller.leases import LeaseReconciler
-from runctl.controller.processes import ProcessReconciler
+from runctl.controller.processes.reconciler import ProcessReconciler
 from runctl.controller.queries import add_query_handlers
-from runctl.controller.repair import RepairReconciler
 from runctl.controller.runs import RunReconciler
-from runctl.controller.store_health import StoreHealthReconciler
-from runctl.controller.store_recovery import StoreRecovery
-from runctl.controller.trims import TrimReconciler
-from runctl.controller.witness import StoreWitness
+from runctl.controller.segments.repair import RepairReconciler
+from runctl.controller.segments.trims import TrimReconciler
+from runctl.controller.servers.drain import DrainReconciler
+from runctl.controller.slots.assignments import AssignmentPublisher
+from runctl.controller.slots.chains import ChainService
+from runctl.controller.slots.leases import LeaseReconciler
+from runctl.controller.store.health import StoreHealthReconciler
+from runctl.controller.store.recovery import StoreRecovery
+from runctl.controller.store.witness import StoreWitness
 from runctl.protocol.membership import GetMarks, MarksReport
 
 

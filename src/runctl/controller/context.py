@@ -8,10 +8,10 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from runctl.controller.batching import BatchCommitter
-from runctl.controller.log_index import LogIndex, LossIndex
-from runctl.controller.membership import Member, Membership
-from runctl.controller.progress import ProgressTable
-from runctl.controller.transition_reports import TransitionReports
+from runctl.controller.processes.transition_reports import TransitionReports
+from runctl.controller.segments.log_index import LogIndex, LossIndex
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.progress import ProgressTable
 from runctl.etcd.keys import DIRECTIVES, EVENTS, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TRIMS, build_event_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult

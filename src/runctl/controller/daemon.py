@@ -7,8 +7,8 @@ import logging
 from runctl.controller.active import run_reconcilers
 from runctl.controller.context import ActiveContext
 from runctl.controller.election import HANDICAP_S, Election, PeerReport
-from runctl.controller.membership import Membership
-from runctl.controller.witness import WITNESS_FILE, StoreWitness, WitnessState, load_witness_state
+from runctl.controller.servers.membership import Membership
+from runctl.controller.store.witness import WITNESS_FILE, StoreWitness, WitnessState, load_witness_state
 from runctl.etcd.client import open_store
 from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TermRecord
 from runctl.etcd.mirror import Mirror

@@ -3,8 +3,8 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from runctl.controller.capacity import SpareCapacityCheck
 from runctl.controller.context import ActiveContext
+from runctl.controller.slots.capacity import SpareCapacityCheck
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import SlotSpec

@@ -5,10 +5,10 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from runctl.controller.capacity import SpareCapacityCheck, list_captured_slots
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
-from runctl.controller.storage_health import list_disk_conditions, list_disks
+from runctl.controller.segments.storage_health import list_disk_conditions, list_disks
+from runctl.controller.slots.capacity import SpareCapacityCheck, list_captured_slots
 from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
 from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import Tick

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from runctl.controller.alerts import AlertRecorder
 from runctl.controller.context import ActiveContext
-from runctl.controller.progress import ProgressTable
-from runctl.controller.transition_reports import ProcessFailure
+from runctl.controller.processes.transition_reports import ProcessFailure
+from runctl.controller.slots.progress import ProgressTable
 from runctl.etcd.keys import SPEC
 from runctl.etcd.store import Outcome
 from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState

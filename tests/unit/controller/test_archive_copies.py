@@ -3,10 +3,10 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from runctl.controller.archive_catalogue import Catalogue
-from runctl.controller.archive_copies import ABSENCE_TOLERANCE_S, CopyReconciler
-from runctl.controller.archivers import ArchiverPool, ArchiverView
-from runctl.controller.membership import Membership
+from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
+from runctl.controller.archive.catalogue import Catalogue
+from runctl.controller.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
+from runctl.controller.servers.membership import Membership
 from runctl.etcd.keys import LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.model.archive import ArchiveFile, Extent, FileState

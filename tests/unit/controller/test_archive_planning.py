@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.archive_planning import FilePlanner, LogBacklog, Span
+from runctl.controller.archive.planning import FilePlanner, LogBacklog, Span
 from runctl.model.archive import Extent, iterate_log_ranges
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream

@@ -1,5 +1,5 @@
-from runctl.controller.detector import ObserverClock, Probation, SilenceDetector
 from runctl.controller.election import Election, PeerReport
+from runctl.controller.servers.detector import ObserverClock, Probation, SilenceDetector
 from runctl.etcd.keys import TermRecord
 from runctl.protocol.membership import ControllerHeartbeat
 

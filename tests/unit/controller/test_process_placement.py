@@ -2,7 +2,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from runctl.controller.process_placement import ProcessSnapshot, plan_processes
+from runctl.controller.processes.placement import ProcessSnapshot, plan_processes
 from runctl.model.processes import ReplicaRecord
 from runctl.model.spec import ClusterSpec, PlacementSpec, ProcessSpec, ServerSpec
 

@@ -3,7 +3,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.replication import Copy, Replication
+from runctl.controller.segments.replication import Copy, Replication
 from runctl.model.identifiers import Address
 from runctl.model.segments import Replica, Segment
 from runctl.protocol.leases import StorageNode

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from runctl.controller.witness import load_witness_state
+from runctl.controller.store.witness import load_witness_state
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.format import FORMAT, FORMAT_VERSION, StoreFormatError
 from runctl.etcd.keys import SLOTS, Table
@@ -19,7 +19,7 @@ SAMPLE_DIRECTORY = Path(__file__).parent / "samples"
 def list_tables():
     packages = map(importlib.import_module, ("runctl.etcd", "runctl.runs", "runctl.controller"))
     names = [
-        item.name for package in packages for item in pkgutil.iter_modules(package.__path__, f"{package.__name__}.")
+        item.name for package in packages for item in pkgutil.walk_packages(package.__path__, f"{package.__name__}.")
     ]
     return {
         value for name in names for value in vars(importlib.import_module(name)).values() if isinstance(value, Table)

@@ -4,7 +4,7 @@ import contextlib
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from runctl.controller.archive_catalogue import CATALOGUE
+from runctl.controller.archive.catalogue import CATALOGUE
 from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, SEGMENTS, SLOTS, SPEC, TRIMS, Table, ValueT, parse_log_key
 from runctl.etcd.store import Entry, Store, compute_prefix_end
 from runctl.model.archive import ArchiveFile

@@ -1,0 +1,1 @@
+"""Copies saved data to the surface."""

@@ -1,0 +1,160 @@
+"""What the active controller knows of each archiver. Copies are observed by polling, and are never stored in etcd."""
+
+import asyncio
+import itertools
+import logging
+from dataclasses import dataclass, field
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Member
+from runctl.model.archive import ArchiveFile
+from runctl.model.identifiers import NodeKind
+from runctl.node.signals import Signal
+from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, FileCopy, PollArchiver, WriteTask
+from runctl.transport.connection import Connection
+from runctl.transport.errors import TransportError
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_S = 0.5
+_POLL_TIMEOUT_S = 30.0
+_MAX_NAMES_PER_POLL = 50
+
+
+@dataclass(eq=False)
+class ArchiverView:
+    member: Member
+    # When the archiver last answered, or else when this term began.
+    heard_time: float
+    # The last complete inventory. `report` is None until there is one.
+    copies: dict[str, FileCopy] = field(default_factory=dict)
+    report: ArchiverReport | None = None
+    # Whether the archiver answers, and `copies` follows its disk.
+    is_current: bool = False
+    is_draining: bool = False
+    # The task that it runs, or that the next poll gives it.
+    task: WriteTask | CopyTask | None = None
+    is_task_sent: bool = True
+    publish_names: set[str] = field(default_factory=set)
+    delete_names: set[str] = field(default_factory=set)
+    release_names: set[str] = field(default_factory=set)
+    order_added: Signal = field(default_factory=Signal)
+
+    @property
+    def free_bytes(self) -> int:
+        return self.report.free_bytes if self.report else 0
+
+    @property
+    def has_failed_recently(self) -> bool:
+        return bool(self.report and self.report.error)
+
+    def has_intact_copy(self, file: ArchiveFile) -> bool:
+        copy = self.copies.get(file.name)
+        is_published = copy is not None and copy.state is CopyState.PUBLISHED and copy.file.sha256 == file.sha256
+        return is_published and file.name not in self.delete_names
+
+    def assign_task(self, task: WriteTask | CopyTask) -> None:
+        self.task, self.is_task_sent = task, False
+        self.order_added.notify()
+
+    def add_order(self, names: set[str], name: str) -> None:
+        """Add `name` to `publish_names`, `delete_names` or `release_names`."""
+        if self.is_current and name not in names:
+            names.add(name)
+            self.order_added.notify()
+
+
+class ArchiverPool:
+    """Call `run` in a task."""
+
+    def __init__(self, context: ActiveContext, unsettled_names: set[str]) -> None:
+        self._context = context
+        self._unsettled_names = unsettled_names
+        self._session_numbers = itertools.count()
+        self.views: dict[str, ArchiverView] = {}
+        self.changed = Signal()
+        # The limit for all archivers together.
+        self.max_bytes_per_s = 1e6
+
+    def list_holders(self, file: ArchiveFile) -> list[ArchiverView]:
+        """Return the archivers, current or not, whose last inventory has an intact copy of `file`."""
+        return [view for view in self.views.values() if view.has_intact_copy(file)]
+
+    def has_all_inventories(self) -> bool:
+        members = self._context.membership.list_members(NodeKind.ARCHIVER)
+        return all(member.node.name in self.views and self.views[member.node.name].report for member in members)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for member in self._context.membership.list_members(NodeKind.ARCHIVER):
+                    if member.node.name not in self.views:
+                        view = self.views[member.node.name] = ArchiverView(member, asyncio.get_running_loop().time())
+                        group.create_task(self._follow_archiver(view))
+                for view in self.views.values():
+                    if view.is_draining != (view.member.node.server.name in self._context.directives.draining_servers):
+                        view.is_draining = not view.is_draining
+                        self._unsettled_names.update(view.copies)
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _follow_archiver(self, view: ArchiverView) -> None:
+        while self._is_declared(view):
+            if view.member.connection and view.member.is_reachable:
+                try:
+                    await self._run_session(view, view.member.connection)
+                except TransportError as error:
+                    logger.info("%s stopped answering: %s", view.member.node.name, error)
+                view.is_current, view.task, view.is_task_sent = False, None, True
+                for names in (view.publish_names, view.delete_names, view.release_names):
+                    names.clear()
+                self._unsettled_names.update(view.copies)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        del self.views[view.member.node.name]
+        self._unsettled_names.update(view.copies)
+
+    def _is_declared(self, view: ArchiverView) -> bool:
+        return self._context.membership.members.get(view.member.node.name) is view.member
+
+    async def _run_session(self, view: ArchiverView, connection: Connection) -> None:
+        session = f"{self._context.term}.{next(self._session_numbers)}"
+        copies: dict[str, FileCopy] = {}
+        while self._is_declared(view):
+            poll = self._build_poll(view, session)
+            view.is_task_sent = True
+            report = await connection.call(poll, _POLL_TIMEOUT_S)
+            view.heard_time = asyncio.get_running_loop().time()
+            view.publish_names.difference_update(poll.publish_names)
+            view.delete_names.difference_update(poll.delete_names)
+            view.release_names.difference_update(poll.release_names)
+            if report.is_reset:
+                copies, view.is_current = {}, False
+            for name, copy in report.changes.items():
+                if copy:
+                    copies[name] = copy
+                else:
+                    copies.pop(name, None)
+            self._unsettled_names.update(report.changes)
+            if report.has_more_changes:
+                continue
+            if not view.is_current:
+                self._unsettled_names.update(view.copies, copies)
+            if report.changes or not view.is_current or view.task != report.running_task:
+                self.changed.notify()
+            view.copies, view.report, view.is_current = copies, report, True
+            if view.is_task_sent:
+                view.task = report.running_task
+            if not (view.task or view.delete_names or view.release_names):
+                await view.order_added.wait(_POLL_INTERVAL_S)
+
+    def _build_poll(self, view: ArchiverView, session: str) -> PollArchiver:
+        busy_count = sum(other.task is not None for other in self.views.values())
+        return PollArchiver(
+            session=session,
+            max_bytes_per_s=self.max_bytes_per_s / max(1, busy_count),
+            disk_capacity_bytes=view.member.node.server.disk_capacity_bytes,
+            task_wait_s=0.0 if view.publish_names else _POLL_INTERVAL_S,
+            task=None if view.is_task_sent else view.task,
+            publish_names=sorted(view.publish_names),
+            delete_names=sorted(view.delete_names)[:_MAX_NAMES_PER_POLL],
+            release_names=sorted(view.release_names)[:_MAX_NAMES_PER_POLL],
+        )

@@ -1,0 +1,153 @@
+"""The file catalogue and the spans of all runs and dumps, as the active controller holds them in memory.
+
+Only the active controller writes the catalogue, so its copy needs no watch. A key exists only while its file does, so
+the catalogue's size follows the surface's contents and not the cluster's age.
+"""
+
+import asyncio
+from bisect import bisect_left, insort
+from collections.abc import AsyncIterator, Mapping
+
+from runctl.controller.archive.planning import Span, build_spans
+from runctl.controller.context import ActiveContext
+from runctl.etcd.keys import HISTORY_PREFIX, Table, ValueT
+from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, Store, StoreUnavailableError, Transaction
+from runctl.model.archive import ArchiveFile, FileState
+from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import MAX_TICK, Tick
+from runctl.runs.tables import CONTROL, DUMPS, RUNS
+
+# Keyed by file name.
+CATALOGUE = Table(HISTORY_PREFIX + "catalogue/", ArchiveFile)
+# Small transactions do not delay the commits of a failover.
+KEYS_PER_TRANSACTION = 100
+_PAGE_SIZE = 200
+_RETRY_INTERVAL_S = 0.5
+
+
+async def _iterate_entries(store: Store, table: Table[ValueT], start_key: str) -> AsyncIterator[Entry]:
+    while True:
+        entries = (await store.get_range(start_key, table.prefix_end, limit=_PAGE_SIZE)).entries
+        for entry in entries:
+            yield entry
+        if len(entries) < _PAGE_SIZE:
+            return
+        start_key = entries[-1].key + "\0"
+
+
+class Catalogue:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._revisions: dict[str, int] = {}
+        self._names_by_end_tick: list[tuple[Tick, str]] = []
+        self.files: dict[str, ArchiveFile] = {}
+        # The files of which some part may still be on the storage nodes.
+        self.untrimmed_files: dict[str, ArchiveFile] = {}
+        # The names whose entry or copies may need an action.
+        self.unsettled_names: set[str] = set()
+        self.loaded = asyncio.Event()
+        # Held from a decision about the catalogue or the trims until its commit.
+        self.lock = asyncio.Lock()
+
+    async def load_files(self) -> None:
+        while not self.loaded.is_set():
+            try:
+                async for entry in _iterate_entries(self._context.store, CATALOGUE, CATALOGUE.prefix):
+                    self._apply_entry(entry)
+                self.loaded.set()
+            except StoreUnavailableError:
+                await asyncio.sleep(_RETRY_INTERVAL_S)
+
+    async def commit_files(self, files: Mapping[str, ArchiveFile | None]) -> None:
+        """Write or, for None, delete entries. Return only when the catalogue in memory is known to match etcd."""
+        values = {CATALOGUE.build_key(name): CATALOGUE.encode(file) if file else None for name, file in files.items()}
+        puts = {key: value for key, value in values.items() if value is not None}
+        while any(self.files.get(name) != file for name, file in files.items()):
+            compares = {key: self._revisions.get(key, ABSENT_REVISION) for key in values}
+            result = await self._context.commit(Transaction(compares, puts, [key for key in values if key not in puts]))
+            if result.outcome is Outcome.APPLIED:
+                for key, value in values.items():
+                    self._apply_entry(Entry(key, value, result.revision))
+                return
+            for entry in result.current:
+                if entry.key in values:
+                    self._apply_entry(entry)
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+
+    def list_untrimmed_files(self) -> list[ArchiveFile]:
+        """Return the files that, with the trimmed prefixes, hold every archived tick."""
+        return [file for file in self.untrimmed_files.values() if file.state is not FileState.WITHDRAWN]
+
+    def locate_tick(self, slot: SlotId, stream: Stream, tick: Tick) -> tuple[ArchiveFile | None, Tick]:
+        """Return the stored file that holds `tick`, and the first tick from `tick` on that a stored file holds."""
+        next_tick = MAX_TICK
+        for _, name in self._names_by_end_tick[bisect_left(self._names_by_end_tick, (tick + 1, "")) :]:
+            file = self.files[name]
+            extent = file.find_extent(slot) if file.stream is stream and file.state is FileState.STORED else None
+            if extent and extent.end_tick > tick:
+                if extent.start_tick <= tick:
+                    return file, tick
+                next_tick = min(next_tick, extent.start_tick)
+        return None, next_tick
+
+    def _apply_entry(self, entry: Entry) -> None:
+        name = entry.key.removeprefix(CATALOGUE.prefix)
+        if old_file := self.files.pop(name, None):
+            del self._names_by_end_tick[bisect_left(self._names_by_end_tick, (old_file.end_tick, name))]
+            del self._revisions[entry.key]
+            self.untrimmed_files.pop(name, None)
+        if entry.value is not None:
+            file = self.files[name] = self.untrimmed_files[name] = CATALOGUE.decode(entry.value)
+            self._revisions[entry.key] = entry.revision
+            insort(self._names_by_end_tick, (file.end_tick, name))
+        self.unsettled_names.add(name)
+
+
+class SpanHistory:
+    def __init__(self, context: ActiveContext) -> None:
+        self._store = context.store
+        self._control = context.mirror.get_view(CONTROL)
+        self._control_revision = -1
+        self._spans_by_key: dict[str, list[Span]] = {}
+        self._last_numbers = {RUNS.prefix: 0, DUMPS.prefix: 0}
+        # The keys in RUNS and DUMPS of the records that may still change.
+        self.unsettled_keys: set[str] = set()
+        # Sorted by stop_tick.
+        self.spans: list[Span] = []
+
+    def get_spans(self, key: str) -> list[Span] | None:
+        return self._spans_by_key.get(key)
+
+    async def refresh_spans(self) -> None:
+        """Read the records that are new or were unsettled. Raise StoreUnavailableError if etcd does not answer."""
+        revision = self._control.get_revision()
+        if revision == self._control_revision:
+            return
+        keys = sorted(self.unsettled_keys)
+        for index in range(0, len(keys), KEYS_PER_TRANSACTION):
+            for entry in (await self._store.get_keys(keys[index : index + KEYS_PER_TRANSACTION])).entries:
+                self._apply_entry(entry)
+        async for entry in _iterate_entries(self._store, RUNS, RUNS.build_key(self._last_numbers[RUNS.prefix] + 1)):
+            self._apply_entry(entry)
+        async for entry in _iterate_entries(self._store, DUMPS, DUMPS.build_key(self._last_numbers[DUMPS.prefix] + 1)):
+            self._apply_entry(entry)
+        spans = (span for spans in self._spans_by_key.values() for span in spans)
+        self.spans = sorted(spans, key=lambda span: span.stop_tick)
+        self._control_revision = revision
+
+    def is_dump_capturing(self) -> bool:
+        return any(not dump.is_closed for dump in (self._control.get() or ControlRecord()).dumps.values())
+
+    def _apply_entry(self, entry: Entry) -> None:
+        self.unsettled_keys.discard(entry.key)
+        if entry.value is None:
+            return
+        record: CaptureRecord = (
+            RUNS.decode(entry.value) if entry.key.startswith(RUNS.prefix) else DUMPS.decode(entry.value)
+        )
+        prefix = DUMPS.prefix if isinstance(record, DumpRecord) else RUNS.prefix
+        self._last_numbers[prefix] = max(self._last_numbers[prefix], record.number)
+        self._spans_by_key[entry.key] = build_spans(record)
+        if not record.is_settled:
+            self.unsettled_keys.add(entry.key)

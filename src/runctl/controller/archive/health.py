@@ -1,0 +1,111 @@
+"""The archive's part of `get storage`, and its conditions. None of them is `degraded`, so none refuses a run."""
+
+from collections.abc import Iterator
+
+from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
+from runctl.controller.archive.copies import CopyReconciler
+from runctl.controller.context import ActiveContext
+from runctl.model.health import Condition, Health, format_names
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import to_seconds
+from runctl.protocol.maintenance import DiskState, DiskStatus
+
+# Beyond the duration of one file, which is the backlog's normal age.
+_BACKLOG_TOLERANCE_FILES = 5
+_FILLING_FREE_FRACTION = 0.15
+
+
+class ArchiveHealth:
+    def __init__(self, context: ActiveContext, pool: ArchiverPool, copies: CopyReconciler) -> None:
+        self._context = context
+        self._pool = pool
+        self._copies = copies
+        self._backlog_bytes = 0
+        self._backlog_age_s = 0.0
+        context.condition_sources.append(self._list_conditions)
+        context.disk_sources.append(self._list_disks)
+
+    def set_backlog(self, byte_count: float, age_ticks: int) -> None:
+        self._backlog_bytes, self._backlog_age_s = round(byte_count), to_seconds(max(0, age_ticks))
+
+    def _list_disks(self) -> Iterator[DiskStatus]:
+        context = self._context
+        members = context.membership.list_members(NodeKind.ARCHIVER)
+        capture_rate = sum(map(context.progress.get_rate, context.slot_records))
+        for member in members:
+            server, view = member.node.server, self._pool.views.get(member.node.name)
+            report = view.report if view else None
+            # Files arrive in bursts, so a disk's rate and backlog are its expected share of the cluster's.
+            share = min(1.0, context.spec.replica_count / len(members))
+            yield DiskStatus(
+                server=server.name,
+                site=server.site,
+                rack=server.rack,
+                kind=NodeKind.ARCHIVER,
+                state=_classify_disk(view) if member.is_alive else DiskState.DOWN,
+                capacity_bytes=report.capacity_bytes if report else 0,
+                used_bytes=report.used_bytes if report else 0,
+                free_bytes=report.free_bytes if report else 0,
+                backlog_bytes=round(share * self._backlog_bytes),
+                write_bytes_per_s=share * capture_rate,
+            )
+
+    def _list_conditions(self) -> Iterator[Condition]:
+        replica_count = self._context.spec.replica_count
+        archiver_count = len(self._context.membership.list_members(NodeKind.ARCHIVER))
+        if self._backlog_age_s > _BACKLOG_TOLERANCE_FILES * self._context.spec.archive.file_duration_s:
+            yield Condition(
+                key="archive_backlog",
+                health=Health.HEALTHY,
+                cause=f"about {self._backlog_bytes / 1e6:,.0f} MB of data, up to {self._backlog_age_s:.0f} s old, "
+                f"is not archived on {replica_count} servers, so its underground space is not freed",
+                remedy=f"declare at least {replica_count} archivers"
+                if archiver_count < replica_count
+                else self._suggest_backlog_remedy(),
+            )
+        reports = [view.report for view in self._pool.views.values() if view.report]
+        free_bytes = sum(report.free_bytes for report in reports)
+        if reports and free_bytes <= _FILLING_FREE_FRACTION * sum(report.capacity_bytes for report in reports):
+            yield Condition(
+                key="surface_filling",
+                health=Health.HEALTHY,
+                cause=f"the archivers have only {free_bytes / 1e6:,.0f} MB free",
+                remedy="copy files off site (`runctl get files`), then free them with `runctl release`",
+            )
+        if self._pool.has_all_inventories():
+            yield from self._list_missing_copies()
+
+    def _suggest_backlog_remedy(self) -> str:
+        views = self._pool.views.values()
+        if silent := [view.member.node.server.name for view in views if not view.is_current]:
+            return f"restore the surface link, or the archivers on {format_names(silent)}"
+        if errors := [view.report.error for view in views if view.report and view.report.error]:
+            return f"resolve this error: {errors[0]}"
+        return "see `runctl get storage`; after a dump, the backlog shrinks by itself"
+
+    def _list_missing_copies(self) -> Iterator[Condition]:
+        files = self._copies.endangered_files
+        lost_names = [file.name for file in files if not self._pool.list_holders(file)]
+        if lost_names:
+            yield Condition(
+                key="archive_file_lost",
+                health=Health.AT_RISK,
+                cause=f"no intact copy remains of {format_names(lost_names)}",
+                remedy="use the off-site copy if there is one, and give the file up with `runctl release NAME`",
+            )
+        if len(files) > len(lost_names):
+            yield Condition(
+                key="archive_copy_missing",
+                health=Health.AT_RISK,
+                cause=f"{len(files) - len(lost_names)} archive files have fewer than "
+                f"{self._context.spec.replica_count} copies, and their data is no longer underground",
+                remedy="the copies are restored automatically if another archiver is up and has space",
+            )
+
+
+def _classify_disk(view: ArchiverView | None) -> DiskState:
+    if view and view.is_draining:
+        return DiskState.DRAINING
+    if view and view.report and view.free_bytes <= _FILLING_FREE_FRACTION * view.report.capacity_bytes:
+        return DiskState.FILLING if view.free_bytes else DiskState.FULL
+    return DiskState.READY

@@ -1,0 +1,175 @@
+"""Archives saved data at the surface, and trims it underground.
+
+Invariant: a log's trimmed tick passes only ticks that are in a catalogued file, which either has verified copies on
+`replica_count` archivers that are answering, or was released by an operator.
+"""
+
+import asyncio
+import contextlib
+import functools
+import math
+
+from runctl.controller.archive.archivers import ArchiverPool
+from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
+from runctl.controller.archive.copies import CopyReconciler
+from runctl.controller.archive.health import ArchiveHealth
+from runctl.controller.archive.planning import FilePlanner, LogBacklog, collect_log_ranges
+from runctl.controller.archive.requests import CatalogueService
+from runctl.controller.archive.tasks import TaskAssigner
+from runctl.controller.context import ActiveContext
+from runctl.etcd.keys import TRIMS
+from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
+from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
+from runctl.model.blocks import LogId
+from runctl.model.identifiers import NodeKind, SlotId, Stream
+from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
+from runctl.protocol.archive import WriteTask
+from runctl.protocol.membership import StorageReport
+
+# A new controller first deals with the failure that made it active.
+_START_DELAY_S = 1.0
+_PASS_INTERVAL_S = 1.0
+_PLANNED_LOGS_PER_S = 1200
+_LOGS_PER_STEP = 100
+# A file is at most this fraction of the underground's or one archiver's capacity, so small disks are freed in time.
+_CAPACITY_FRACTION_PER_FILE = 1 / 32
+_MIN_FILE_BYTES = 2**18
+# The archivers' joint write rate per copy, as a multiple of the capture rate and at least.
+_RATE_FACTOR, _MIN_BYTES_PER_S = 1.5, 50e6
+_DUMP_RATE_FACTOR, _DUMP_MIN_BYTES_PER_S = 0.05, 5e6
+
+
+class ArchiveReconciler:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._catalogue = Catalogue(context)
+        self._history = SpanHistory(context)
+        self._pool = ArchiverPool(context, self._catalogue.unsettled_names)
+        self._copies = CopyReconciler(context, self._catalogue, self._pool)
+        self._assigner = TaskAssigner(self._pool, context.term)
+        self._health = ArchiveHealth(context, self._pool, self._copies)
+        self._service = CatalogueService(context, self._catalogue, self._history, self._pool, self._copies)
+        # The last non-zero rate of each log that declares none.
+        self._measured_rates: dict[LogId, float] = {}
+
+    async def run(self) -> None:
+        await asyncio.sleep(_START_DELAY_S)
+        await self._catalogue.load_files()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._pool.run())
+            await self._reconcile_forever()
+
+    async def _reconcile_forever(self) -> None:
+        loop = asyncio.get_running_loop()
+        next_planning_time = 0.0
+        while True:
+            await self._pool.changed.wait(_PASS_INTERVAL_S)
+            with contextlib.suppress(StoreUnavailableError):
+                async with self._catalogue.lock:
+                    await self._history.refresh_spans()
+                    await self._copies.reconcile_copies()
+                    if loop.time() >= next_planning_time:
+                        next_planning_time = loop.time() + 2 * len(self._context.slot_records) / _PLANNED_LOGS_PER_S
+                        await self._commit_trims(await self._plan_files())
+                        self._forget_trimmed_files()
+                        self._pool.max_bytes_per_s = self._compute_rate_limit()
+                    self._assigner.assign_tasks(self._copies.underreplicated_files, self._compute_file_bytes())
+
+    async def _plan_files(self) -> dict[LogId, Tick]:
+        """Plan the next files, and return the logs' new trimmed ticks."""
+        context, spec = self._context, self._context.spec
+        present_tick = context.clock.get_present_tick()
+        if present_tick is None:
+            return {}
+        settled_tick = floor_to_grid(
+            present_tick - to_ticks(1 + 2 * context.timing.progress_interval_s), spec.grid_ticks
+        )
+        file_ticks = ceil_to_grid(to_ticks(spec.archive.file_duration_s), spec.grid_ticks)
+        planner = FilePlanner(self._history.spans, settled_tick, file_ticks, self._compute_file_bytes())
+        assigned = collect_log_ranges(self._list_assigned())
+        untrimmed_files = self._catalogue.untrimmed_files.values()
+        protected = collect_log_ranges(file for file in untrimmed_files if self._copies.is_protected(file))
+        trims = {}
+        logs = [(slot, stream) for slot, record in context.slot_records.items() for stream in record.chains]
+        for index, log in enumerate(logs):
+            if index % _LOGS_PER_STEP == 0:
+                await asyncio.sleep(0)
+            trimmed_tick, saved_tick = (
+                self._copies.trimmed_ticks.get(log, MIN_TICK),
+                context.progress.get_saved_tick(*log),
+            )
+            if saved_tick <= trimmed_tick:
+                continue
+            unprotected = subtract_ranges([(trimmed_tick, saved_tick)], protected.get(log, ()))
+            if (protected_tick := unprotected[0][0] if unprotected else saved_tick) > trimmed_tick:
+                trims[log] = protected_tick
+            if unprotected:
+                unassigned = subtract_ranges(unprotected, assigned[log]) if log in assigned else unprotected
+                skipped = context.progress.list_skipped(*log)
+                planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, skipped))
+        self._assigner.planned_files = planner.list_due_files()
+        self._health.set_backlog(planner.backlog_bytes, present_tick - planner.oldest_backlog_tick)
+        return trims
+
+    def _list_assigned(self) -> list[ArchiveFile | WriteTask]:
+        """Return the untrimmed files, the staged files that await the catalogue, and the running tasks."""
+        catalogue, views = self._catalogue, self._pool.views.values()
+        new_names = catalogue.unsettled_names - catalogue.files.keys()
+        return [
+            *catalogue.list_untrimmed_files(),
+            *(view.copies[name].file for name in new_names for view in views if name in view.copies),
+            *(view.task for view in views if isinstance(view.task, WriteTask)),
+        ]
+
+    async def _commit_trims(self, trims: dict[LogId, Tick]) -> None:
+        revisions = self._context.mirror.get_view(TRIMS).revisions
+        logs = sorted(trims)
+        for index in range(0, len(logs), KEYS_PER_TRANSACTION):
+            puts = {
+                TRIMS.build_key(*log): TRIMS.encode(trims[log])
+                for log in logs[index : index + KEYS_PER_TRANSACTION]
+                if trims[log] > self._copies.trimmed_ticks.get(log, MIN_TICK)
+            }
+            compares = {key: revisions.get(key, ABSENT_REVISION) for key in puts}
+            if puts and (await self._context.commit(Transaction(compares, puts))).outcome is not Outcome.APPLIED:
+                return
+
+    def _forget_trimmed_files(self) -> None:
+        @functools.cache
+        def get_lowest_trim(stream: Stream, slot_ranges: SlotRanges) -> Tick:
+            return min(self._copies.trimmed_ticks.get((slot, stream), MIN_TICK) for slot in expand_slots(slot_ranges))
+
+        for file in list(self._catalogue.untrimmed_files.values()):
+            if all(extent.end_tick <= get_lowest_trim(file.stream, extent.slot_ranges) for extent in file.extents):
+                del self._catalogue.untrimmed_files[file.name]
+
+    def _estimate_rate(self, slot: SlotId, stream: Stream) -> float:
+        spec = self._context.spec.slots_by_id.get(slot)
+        if spec and (declared_rate := spec.raw_bytes_per_s if stream is Stream.RAW else spec.reduced_bytes_per_s):
+            return declared_rate
+        report = self._context.progress.reports.get(slot)
+        for progress in report.streams if report else ():
+            if progress.bytes_per_s:
+                self._measured_rates[slot, progress.stream] = progress.bytes_per_s
+        return self._measured_rates.get((slot, stream), 0.0)
+
+    def _list_storage_reports(self) -> list[StorageReport]:
+        members = self._context.membership.list_members(NodeKind.STORAGE)
+        return [member.storage_report for member in members if member.storage_report and member.is_serving_storage]
+
+    def _compute_file_bytes(self) -> float:
+        spec = self._context.spec
+        underground_bytes = sum(report.capacity_bytes for report in self._list_storage_reports()) / spec.replica_count
+        capacities = [view.member.node.server.disk_capacity_bytes for view in self._pool.views.values()]
+        capacity_bytes = min(filter(None, [underground_bytes, *capacities]), default=math.inf)
+        return min(spec.archive.file_bytes, max(_MIN_FILE_BYTES, capacity_bytes * _CAPACITY_FRACTION_PER_FILE))
+
+    def _compute_rate_limit(self) -> float:
+        """Archiving yields to a dump, unless the dump needs the space that archiving frees."""
+        context = self._context
+        capture_rate = sum(map(context.progress.get_rate, context.slot_records))
+        has_room = all(report.free_bytes > 2 * report.dump_reserve_bytes for report in self._list_storage_reports())
+        if self._history.is_dump_capturing() and has_room:
+            return context.spec.replica_count * max(_DUMP_MIN_BYTES_PER_S, _DUMP_RATE_FACTOR * capture_rate)
+        rate = context.spec.archive.max_bytes_per_s or max(_MIN_BYTES_PER_S, _RATE_FACTOR * capture_rate)
+        return context.spec.replica_count * rate

@@ -1,0 +1,158 @@
+"""Answers requests about the file catalogue, and releases files."""
+
+import asyncio
+import math
+
+from msgspec.structs import replace
+
+from runctl.controller.archive.archivers import ArchiverPool
+from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
+from runctl.controller.archive.copies import CopyReconciler
+from runctl.controller.archive.planning import Span, collect_log_ranges, list_overlapping_spans
+from runctl.controller.context import ActiveContext
+from runctl.etcd.store import StoreUnavailableError
+from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import MIN_TICK, subtract_ranges, to_seconds
+from runctl.protocol.archive import (
+    CopyLocation,
+    FileLocation,
+    FileLocationList,
+    FileSelection,
+    GetArchiveFiles,
+    LocateArchivedTick,
+    ReleaseArchiveFiles,
+    ReleasedFiles,
+    TickLocation,
+)
+from runctl.runs.dumps import MAX_TRIGGER_AGE_S
+from runctl.runs.tables import DUMPS, RUNS
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
+
+_PAGE_SIZE = 500
+
+
+class CatalogueService:
+    def __init__(
+        self,
+        context: ActiveContext,
+        catalogue: Catalogue,
+        history: SpanHistory,
+        pool: ArchiverPool,
+        copies: CopyReconciler,
+    ) -> None:
+        self._context = context
+        self._catalogue = catalogue
+        self._history = history
+        self._pool = pool
+        self._copies = copies
+        context.router.add(LocateArchivedTick, self._locate_tick)
+        context.router.add(GetArchiveFiles, self._list_files)
+        context.router.add(ReleaseArchiveFiles, self._release_files)
+
+    async def _locate_tick(self, _: Connection, request: LocateArchivedTick) -> TickLocation:
+        await self._catalogue.loaded.wait()
+        file, next_tick = self._catalogue.locate_tick(request.slot, request.stream, request.tick)
+        return TickLocation(self._locate_file(file) if file else None, next_tick)
+
+    async def _list_files(self, _: Connection, request: GetArchiveFiles) -> FileLocationList:
+        await self._catalogue.loaded.wait()
+        files = await self._select_files(request.selection) if request.selection else self._catalogue.files
+        names = sorted(
+            name for name, file in files.items() if name > request.after_name and file.state is FileState.STORED
+        )
+        return FileLocationList([self._locate_file(files[name]) for name in names[:_PAGE_SIZE]])
+
+    def _locate_file(self, file: ArchiveFile) -> FileLocation:
+        copies = []
+        for view in self._pool.list_holders(file):
+            assert view.report
+            node = view.member.node
+            copies.append(
+                CopyLocation(node.server.name, node.address, f"{view.report.directory}/{file.name}", view.is_current)
+            )
+        return FileLocation(file, copies)
+
+    async def _select_spans(self, selection: FileSelection) -> list[Span]:
+        records = [("run", number, RUNS.build_key(number)) for number in selection.run_numbers]
+        records += [("dump", number, DUMPS.build_key(number)) for number in selection.dump_numbers]
+        try:
+            await self._history.refresh_spans()
+        except StoreUnavailableError as error:
+            raise RefusedError(f"cannot read the run records from etcd: {error}", "unavailable") from error
+        selected: list[Span] = []
+        for kind, number, key in records:
+            spans = self._history.get_spans(key)
+            if spans is None:
+                raise RefusedError(f"there is no {kind} {number}; see `runctl get {kind}s`", "not_found")
+            selected += spans
+        return selected
+
+    async def _select_files(self, selection: FileSelection) -> dict[str, ArchiveFile]:
+        spans = await self._select_spans(selection)
+        files = self._catalogue.files
+        for name in selection.names:
+            if name not in files:
+                raise RefusedError(f"the catalogue has no file {name[:200]!r}; see `runctl get files`", "not_found")
+        selected = {name: files[name] for name in selection.names}
+        if spans:
+            selected |= {name: file for name, file in files.items() if list_overlapping_spans(file, spans)}
+        return selected
+
+    async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
+        await self._catalogue.loaded.wait()
+        if not self._context.is_store_reachable:
+            raise RefusedError("etcd has no quorum, so no file can be released; try again later", "unavailable")
+        async with self._catalogue.lock:
+            for span in await self._select_spans(request.selection):
+                self._check_archived(span)
+            result = ReleasedFiles([], {})
+            for name, file in sorted((await self._select_files(request.selection)).items()):
+                if reason := self._find_reason_to_keep(file, request.selection):
+                    result.kept[name] = reason
+                elif file.state is not FileState.WITHDRAWN:
+                    result.released.append(replace(file, state=FileState.RELEASED))
+                await asyncio.sleep(0)
+            for index in range(0, 0 if request.is_dry_run else len(result.released), KEYS_PER_TRANSACTION):
+                batch = {file.name: file for file in result.released[index : index + KEYS_PER_TRANSACTION]}
+                await self._catalogue.commit_files(batch)
+                message = f"released {', '.join(batch)}: {request.reason}"
+                self._context.record_event("files_released", message, actor=request.operator)
+            return result
+
+    def _check_archived(self, span: Span) -> None:
+        """Refuse to release a run or dump to which files will still be added."""
+        label = _describe_span(span)
+        if (
+            DUMPS.build_key(span.number) if span.is_dump else RUNS.build_key(span.number)
+        ) in self._history.unsettled_keys:
+            raise RefusedError(f"{label} has not ended, or has pending ticks; wait, or release its files by name")
+        archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
+        for slot in sorted(span.slots):
+            log = (slot, span.stream)
+            start_tick = max(span.start_tick, self._copies.trimmed_ticks.get(log, MIN_TICK))
+            end_tick = min(span.stop_tick, self._context.progress.get_saved_tick(*log))
+            skipped = [(gap.start_tick, gap.end_tick) for gap in self._context.progress.list_skipped(*log)]
+            if start_tick < end_tick and subtract_ranges([(start_tick, end_tick)], [*archived.get(log, ()), *skipped]):
+                raise RefusedError(
+                    f"slot {slot} of {label} is not archived yet; see `runctl get storage`, and try again"
+                )
+
+    def _find_reason_to_keep(self, file: ArchiveFile, selection: FileSelection) -> str:
+        if file.name not in selection.names:
+            for span in list_overlapping_spans(file, self._history.spans):
+                if span.number not in (selection.dump_numbers if span.is_dump else selection.run_numbers):
+                    return f"it also holds {_describe_span(span)}; release both together, or release it by name"
+        spec = self._context.spec
+        present_tick = self._context.clock.get_present_tick() or file.stop_tick
+        lookback_s = max(MAX_TRIGGER_AGE_S, spec.ring_depth_s) + spec.dump.pretrigger_s
+        remaining_s = lookback_s - to_seconds(present_tick - file.stop_tick)
+        slots = (spec.slots_by_id.get(item.slot) for item in iterate_log_ranges(file.stream, file.extents))
+        if remaining_s > 0 and any(slot and slot.resolve_stream(Stream.RAW) is file.stream for slot in slots):
+            return f"the look-back of a late alert can reach it for another {math.ceil(remaining_s)} s"
+        return ""
+
+
+def _describe_span(span: Span) -> str:
+    return f"{'dump' if span.is_dump else 'run'} {span.number}"

@@ -1,0 +1,112 @@
+"""Everything that the active controller does for supervised processes, and their status and health."""
+
+import asyncio
+from collections.abc import Iterator
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.processes.replicas import ReplicaReconciler
+from runctl.controller.processes.transitions import TransitionReconciler
+from runctl.controller.servers.agents import AgentTable
+from runctl.controller.servers.rolling_restart import RestartReconciler
+from runctl.model.health import Condition, Health, format_names
+from runctl.model.identifiers import NodeKind
+from runctl.model.names import describe_unknown_name
+from runctl.model.processes import list_replica_names
+from runctl.model.spec import ProcessSpec
+from runctl.protocol.processes import GetProcesses, ProcessState, ProcessStatus, ProcessStatusList, RestartProcess
+from runctl.runs.transitions import get_partition_spec
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
+
+
+class ProcessReconciler:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._agents = AgentTable(context)
+        self._replicas = ReplicaReconciler(context, self._agents)
+        self._transitions = TransitionReconciler(context, self._agents)
+        self._restart = RestartReconciler(context, self._agents)
+        # Health is asked for far more often than processes change. The key is the spec's and the plan's generation.
+        self._conditions: dict[tuple[int, int], list[Condition]] = {}
+        self._agents.report_listeners.append(lambda _: self._conditions.clear())
+        context.membership.change_listeners.append(lambda _: self._conditions.clear())
+        context.condition_sources.append(self._list_conditions)
+        context.router.add(GetProcesses, self._get_processes)
+        context.router.add(RestartProcess, self._restart_process)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for reconciler in (self._replicas, self._transitions, self._restart):
+                group.create_task(reconciler.run())
+
+    def _list_daemon_statuses(self) -> list[ProcessStatus]:
+        nodes = self._context.spec.nodes_by_name.values()
+        return [self._agents.get_daemon_status(node) for node in nodes if node.kind is not NodeKind.AGENT]
+
+    def _list_statuses(self) -> list[ProcessStatus]:
+        declared_names = [name for process in self._context.spec.processes for name in list_replica_names(process)]
+        names = dict.fromkeys([*declared_names, *self._agents.replicas])
+        return [*self._list_daemon_statuses(), *map(self._agents.get_replica_status, names)]
+
+    def _get_status(self, name: str) -> ProcessStatus:
+        if name in self._agents.replicas:
+            return self._agents.get_replica_status(name)
+        statuses = {status.name: status for status in self._list_statuses()}
+        if name not in statuses:
+            raise RefusedError(describe_unknown_name("process", name, statuses), "not_found")
+        return statuses[name]
+
+    def _get_processes(self, _: Connection, request: GetProcesses) -> ProcessStatusList:
+        return ProcessStatusList(self._list_statuses() if request.name is None else [self._get_status(request.name)])
+
+    def _restart_process(self, _: Connection, request: RestartProcess) -> None:
+        server = self._get_status(request.name).server
+        if server is None or not self._agents.is_reachable(server):
+            raise RefusedError(f"the agent of process {request.name} is unreachable; see `runctl get servers`")
+        self._agents.send_message(server, request)
+
+    def _list_conditions(self) -> list[Condition]:
+        key = self._context.spec.generation, self._replicas.planned_generation
+        if key not in self._conditions:
+            self._conditions = {key: list(self._compute_conditions())}
+        return self._conditions[key]
+
+    def _compute_conditions(self) -> Iterator[Condition]:
+        for process in self._context.spec.processes:
+            if condition := self._check_process(process):
+                yield condition
+        if crashing := [status for status in self._list_daemon_statuses() if status.state is ProcessState.BACKOFF]:
+            cause, remedy = describe_outage(crashing)
+            yield Condition(key="daemons_crashing", health=Health.HEALTHY, cause=f"daemon {cause}", remedy=remedy)
+
+    def _check_process(self, process: ProcessSpec) -> Condition | None:
+        """An optional process is only a notice, and not even that while it starts or while its server is down."""
+        spec = self._context.spec
+        states = set(ProcessState) - {ProcessState.RUNNING} if process.required else {ProcessState.BACKOFF}
+        if self._replicas.planned_generation == spec.generation:
+            states.add(ProcessState.UNPLACED)
+        statuses = map(self._agents.get_replica_status, list_replica_names(process))
+        if not (failing := [status for status in statuses if status.state in states]):
+            return None
+        cause, remedy = describe_outage(failing)
+        return Condition(
+            key=f"process_down/{process.name}",
+            health=Health.DEGRADED if process.required else Health.HEALTHY,
+            cause=f"{'required' if process.required else 'optional'} process {cause}",
+            remedy=remedy,
+            modules=get_partition_spec(spec, process.partition).modules if process.partition else None,
+        )
+
+
+def describe_outage(statuses: list[ProcessStatus]) -> tuple[str, str]:
+    """Return a cause that names all of `statuses` and explains the first, and the remedy for that one."""
+    first = statuses[0]
+    subject = f"{format_names([status.name for status in statuses])} is not running"
+    if first.state is ProcessState.UNPLACED:
+        return f"{subject}: it has no server", "restore a server that meets its placement and resources, or relax them"
+    if first.state is ProcessState.UNKNOWN:
+        return f"{subject}: the agent of server {first.server} is unreachable", f"restore server {first.server}"
+    detail = f"state={first.state}, restart_count={first.restart_count}"
+    if first.last_error:
+        detail += f", last error: {first.last_error}"
+    return f"{subject}: {detail}", f"read its output with `runctl logs {first.name}`"

@@ -1,0 +1,178 @@
+"""The replica reconciler: every declared replica has a record in etcd, and its server's agent knows it."""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.health import list_live_servers
+from runctl.controller.processes.placement import ProcessPlan, ProcessSnapshot, matches_placement, plan_processes
+from runctl.controller.servers.agents import AgentTable
+from runctl.controller.servers.membership import Member
+from runctl.etcd.keys import DIRECTIVES, SPEC
+from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.store import Outcome, Transaction
+from runctl.model.health import format_names
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import ReplicaRecord, find_followed_partition
+from runctl.node.signals import Signal
+from runctl.protocol.processes import ProcessState, ReplicaAssignment
+
+# Epochs count from the term times this number, so they rise across failovers and restores without being stored.
+EPOCHS_PER_TERM = 10**9
+SCAN_INTERVAL_S = 0.25
+# The first placement waits this long for missing agents, so that replicas do not crowd on the first servers to boot.
+BOOT_SETTLE_S = 3.0
+# How long after an agent's timeout its replicas move. While another daemon of the server is alive, they still run.
+AGENT_RESTART_GRACE_S = 2.0
+LIVE_SERVER_GRACE_S = 30.0
+# A replica that was replaced must work for this long before a rollout goes on.
+MIN_READY_S = 1.0
+
+
+class ReplicaReconciler:
+    def __init__(self, context: ActiveContext, agents: AgentTable) -> None:
+        self._context = context
+        self._agents = agents
+        self._clock = context.membership.clock
+        self._view = context.mirror.get_view(REPLICAS)
+        self._epochs = itertools.count(context.term * EPOCHS_PER_TERM + 1)
+        self._changed = Signal()
+        self._changed_servers: set[str] = set()
+        self._arrival_time = self._clock.time
+        # For each replica placed in this term and not yet proven: its PID, and since when it has worked.
+        self._unproven: dict[str, tuple[int | None, float]] = {}
+        self.planned_generation = 0
+        self._view.listeners.append(self._record_change)
+        context.mirror.get_view(SPEC).listeners.append(self._changed.notify)
+        context.mirror.get_view(DIRECTIVES).listeners.append(self._changed.notify)
+        context.membership.change_listeners.append(self._check_member)
+        context.drain_blocker_sources.append(self._list_drain_blockers)
+        self._replicas_by_server: defaultdict[str, dict[str, ReplicaRecord]] = defaultdict(dict)
+        for record in agents.replicas.values():
+            self._replicas_by_server[record.server][record.name] = record
+        context.greeting_listeners.append(self._greet_agent)
+
+    async def run(self) -> None:
+        while True:
+            needs_scan = True
+            if self._is_ready_to_place():
+                self._track_unproven_replicas()
+                snapshot = self._build_snapshot()
+                plan = plan_processes(snapshot)
+                await self._commit_plan(plan)
+                self.planned_generation = snapshot.spec.generation
+                used_servers = (server for server, replicas in self._replicas_by_server.items() if replicas)
+                are_reachable = all(server in snapshot.reachable_servers for server in used_servers)
+                needs_scan = not (plan.is_converged and are_reachable) or bool(self._unproven)
+            for server in sorted(self._changed_servers):
+                self._send_assignment(server)
+            self._changed_servers.clear()
+            await self._changed.wait(SCAN_INTERVAL_S if needs_scan else None)
+            # Merges the registrations of a booting cluster, and stays out of the first moments of a failover.
+            await asyncio.sleep(self._context.timing.flush_interval_s)
+
+    def _check_member(self, member: Member) -> None:
+        if member.node.kind is NodeKind.AGENT:
+            self._arrival_time = self._clock.time
+            self._changed.notify()
+
+    def _greet_agent(self, member: Member) -> None:
+        if member.node.kind is NodeKind.AGENT and self._context.mirror.get_view(SPEC).get():
+            self._send_assignment(member.node.server.name)
+
+    def _send_assignment(self, server: str) -> None:
+        self._agents.send_message(server, ReplicaAssignment(list(self._replicas_by_server[server].values())))
+
+    def _record_change(self, _key: str, old: ReplicaRecord | None, new: ReplicaRecord | None) -> None:
+        if old:
+            del self._replicas_by_server[old.server][old.name]
+            self._unproven.pop(old.name, None)
+        if new:
+            self._replicas_by_server[new.server][new.name] = new
+        if old and new:
+            self._unproven[new.name] = (None, self._clock.time)
+        self._changed_servers.update(record.server for record in (old, new) if record)
+        self._changed.notify()
+
+    def _is_ready_to_place(self) -> bool:
+        """A new term waits for the agents' reports, because a rollout replaces every replica that does not work."""
+        context = self._context
+        if context.mirror.get_view(SPEC).get() is None:
+            return False
+        servers = [server.name for server in context.spec.servers]
+        awaited_servers = filter(self._agents.is_reachable, servers) if self._agents.replicas else servers
+        is_settled = self._clock.time - self._arrival_time > BOOT_SETTLE_S
+        return is_settled or all(map(self._agents.has_reported, awaited_servers))
+
+    def _build_snapshot(self) -> ProcessSnapshot:
+        context = self._context
+        agents = context.membership.list_members(NodeKind.AGENT)
+        live_servers = list_live_servers(context)
+        lost_servers = set()
+        for agent in agents:
+            grace_s = LIVE_SERVER_GRACE_S if agent.node.server.name in live_servers else AGENT_RESTART_GRACE_S
+            if self._clock.time - agent.heard_time > context.timing.agent_timeout_s + grace_s:
+                lost_servers.add(agent.node.server.name)
+        return ProcessSnapshot(
+            spec=context.spec,
+            replicas=self._agents.replicas,
+            reachable_servers={agent.node.server.name for agent in agents if agent.is_reachable},
+            lost_servers=lost_servers,
+            draining_servers=context.directives.draining_servers,
+            is_dump_in_progress=self._context.control.is_dump_in_progress,
+            is_available=lambda name: name not in self._unproven and self._is_working(name),
+        )
+
+    def _is_working(self, name: str) -> bool:
+        return self._agents.get_replica_status(name).state is ProcessState.RUNNING
+
+    def _track_unproven_replicas(self) -> None:
+        for name, (pid, ready_time) in list(self._unproven.items()):
+            status = self._agents.get_replica_status(name)
+            partition = find_followed_partition(self._context.spec, self._agents.replicas[name].process)
+            has_replayed = (
+                partition is None or status.run_state == self._context.control.get_partition(partition).target
+            )
+            if not (self._is_working(name) and has_replayed and status.pid == pid):
+                self._unproven[name] = (status.pid, self._clock.time)
+            elif self._clock.time - ready_time >= MIN_READY_S:
+                del self._unproven[name]
+
+    async def _commit_plan(self, plan: ProcessPlan) -> None:
+        changes: list[tuple[str, str, ReplicaRecord | None]] = [(name, "", None) for name in plan.removals]
+        for process, index, server, cause in plan.placements:
+            placed = ReplicaRecord(process=process, index=index, server=server, epoch=next(self._epochs))
+            changes.append((placed.name, cause, placed))
+        outcomes = await asyncio.gather(*(self._submit_change(name, record) for name, _, record in changes))
+        descriptions: defaultdict[str, list[str]] = defaultdict(list)
+        for (name, cause, record), outcome in zip(changes, outcomes, strict=True):
+            if outcome is Outcome.APPLIED:
+                descriptions[cause].append(f"{name} on {record.server}" if record else name)
+        for cause, items in descriptions.items():
+            if cause:
+                self._context.record_event("processes_placed", f"started each of {format_names(items)} because {cause}")
+            else:
+                self._context.record_event("processes_removed", f"stopped {format_names(items)}: no longer declared")
+
+    def _submit_change(self, name: str, record: ReplicaRecord | None) -> asyncio.Future[Outcome]:
+        key = REPLICAS.build_key(name)
+        compares = {key: self._view.get_revision(name)}
+        transaction = (
+            Transaction(compares, {key: REPLICAS.encode(record)}) if record else Transaction(compares, {}, [key])
+        )
+        return self._context.batches.submit(transaction)
+
+    def _list_drain_blockers(self, server: str) -> Iterator[str]:
+        """A replica that no other server may run does not block: it stops with the reboot, and then starts again."""
+        spec = self._context.spec
+        placements = {process.name: process.placement for process in spec.processes}
+        names = [
+            name
+            for name, replica in self._replicas_by_server[server].items()
+            if (placement := placements.get(replica.process.name))
+            and any(other.name != server and matches_placement(other, placement) for other in spec.servers)
+        ]
+        if names:
+            yield f"it runs the declared processes {format_names(names)}"

@@ -1,0 +1,1 @@
+"""Repairs and trims the sealed segments on the storage nodes."""

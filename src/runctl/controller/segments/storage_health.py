@@ -1,0 +1,146 @@
+"""The state of each storage disk, and the conditions about disks and copies. One cause gives one condition."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.segments.inventory import InventoryTracker
+from runctl.controller.segments.replication import Replication, count_writable_domains
+from runctl.controller.servers.membership import Member
+from runctl.controller.slots.assignments import build_storage_map
+from runctl.model.health import Condition, Health, format_names, format_slots
+from runctl.model.identifiers import NodeKind
+from runctl.model.segments import SegmentId
+from runctl.protocol.maintenance import DiskState, DiskStatus, DiskStatusList
+from runctl.protocol.membership import StorageReport
+from runctl.protocol.storage import Priority
+
+# A disk is filling when the node has used this fraction of the space that runs can get,
+FILLING_USED_FRACTION = 0.75
+# or when other programs have left less than this fraction of the capacity.
+FILLING_FREE_FRACTION = 0.02
+SPACE_REMEDY = "restore archiving or add disk space; see `runctl get storage`"
+DISK_CONDITIONS = {
+    DiskState.FAILED: (
+        Health.AT_RISK,
+        "are out of service after a failed write or sync",
+        "replace or repair each disk and restart its storage process; until then, `runctl declare-lost` the server",
+    ),
+    DiskState.FULL: (Health.AT_RISK, "are full, and take neither runs nor dumps", SPACE_REMEDY),
+    DiskState.RESERVE: (Health.AT_RISK, "are using their dump reserve, and take no run data", SPACE_REMEDY),
+    DiskState.FILLING: (Health.HEALTHY, "are filling up", SPACE_REMEDY),
+    DiskState.SLOW: (Health.HEALTHY, "sync slowly", "check each disk and what else writes to it, or `runctl drain` it"),
+}
+
+
+def classify_disk(context: ActiveContext, member: Member) -> DiskState:
+    report = member.storage_report
+    if member.node.name in context.directives.lost_nodes:
+        return DiskState.LOST
+    if not member.is_alive or report is None:
+        return DiskState.DOWN
+    if report.is_disk_failed:
+        return DiskState.FAILED
+    if member.node.server.name in context.directives.draining_servers:
+        return DiskState.DRAINING
+    if report.min_priority is not Priority.RUN:
+        return DiskState.RESERVE if report.min_priority is Priority.DUMP else DiskState.FULL
+    available_bytes = report.free_bytes - report.dump_reserve_bytes
+    if (
+        report.used_bytes > FILLING_USED_FRACTION * (report.used_bytes + available_bytes)
+        or available_bytes < FILLING_FREE_FRACTION * report.capacity_bytes
+    ):
+        return DiskState.FILLING
+    return DiskState.SLOW if report.sync_latency_s > context.timing.flush_interval_s else DiskState.READY
+
+
+def describe_disk(context: ActiveContext, member: Member) -> DiskStatus:
+    server, report = member.node.server, member.storage_report or StorageReport(min_priority=Priority.RUN)
+    return DiskStatus(
+        server=server.name,
+        site=server.site,
+        rack=server.rack,
+        kind=NodeKind.STORAGE,
+        state=classify_disk(context, member),
+        capacity_bytes=report.capacity_bytes,
+        used_bytes=report.used_bytes,
+        free_bytes=report.free_bytes,
+        dump_reserve_bytes=report.dump_reserve_bytes,
+        backlog_bytes=report.backlog_bytes,
+        write_bytes_per_s=report.write_bytes_per_s if member.is_alive else 0.0,
+        sync_latency_s=report.sync_latency_s if member.is_alive else None,
+    )
+
+
+def list_disks(context: ActiveContext) -> DiskStatusList:
+    disks = [describe_disk(context, member) for member in context.membership.list_members(NodeKind.STORAGE)]
+    return DiskStatusList(disks + [disk for source in context.disk_sources for disk in source()])
+
+
+def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
+    spec, members = context.spec, context.membership.list_members(NodeKind.STORAGE)
+    domain_count = count_writable_domains(build_storage_map(context).nodes)
+    if domain_count < spec.replica_count:
+        yield Condition(
+            key="storage_insufficient",
+            health=Health.DEGRADED,
+            cause=f"storage takes run data in {domain_count} racks, and replica_count is {spec.replica_count}",
+            remedy=f"restore or undrain storage servers; if they are full, {SPACE_REMEDY}",
+        )
+    states = {member.node.server.name: classify_disk(context, member) for member in members}
+    for state, (health, description, remedy) in DISK_CONDITIONS.items():
+        if servers := [server for server in states if states[server] is state]:
+            cause = f"the storage disks of servers {format_names(servers)} {description}"
+            yield Condition(key=f"storage_{state}", health=health, cause=cause, remedy=remedy)
+    undersized_servers = [
+        member.node.server.name
+        for member in members
+        if member.storage_report and 0 < member.storage_report.capacity_bytes < 2 * spec.dump_reserve_bytes
+    ]
+    if undersized_servers:
+        yield Condition(
+            key="storage_undersized",
+            health=Health.HEALTHY,
+            cause=f"the storage disks of servers {format_names(undersized_servers)} cannot reserve room for two dumps",
+            remedy=f"give each at least {2 * spec.dump_reserve_bytes} bytes, or add storage servers",
+        )
+
+
+def list_copy_conditions(context: ActiveContext, tracker: InventoryTracker) -> Iterator[Condition]:
+    if unavailable := [item for item in tracker.unsettled.values() if item.unavailable]:
+        condition = Condition(
+            key="storage_unreadable",
+            health=Health.AT_RISK,
+            cause="have ticks with no readable copy",
+            remedy="restore those servers; if their data is gone for good, `runctl declare-lost` them",
+        )
+        yield _name_segments(context, condition, unavailable, [])
+    incomplete = [item for item in tracker.unsettled.values() if item.is_copy_missing and not item.unavailable]
+    unverified = tracker.list_unverified_copies()
+    if incomplete or unverified:
+        condition = Condition(
+            key="storage_copy_missing",
+            health=Health.AT_RISK,
+            cause="lack a copy",
+            remedy="none while the count falls: repair is automatic if another rack has storage space",
+        )
+        yield _name_segments(context, condition, incomplete, unverified)
+
+
+def _name_segments(
+    context: ActiveContext,
+    condition: Condition,
+    replications: list[Replication],
+    unverified: list[tuple[SegmentId, str]],
+) -> Condition:
+    """Return `condition` with the affected segments, slots and servers added."""
+    segment_ids = {item.segment.id for item in replications} | {segment_id for segment_id, _ in unverified}
+    nodes = {copy.replica.node for item in replications for copy in item.copies if copy not in item.intact_copies}
+    nodes |= {node for _, node in unverified}
+    slots = tuple(sorted({segment_id.slot for segment_id in segment_ids}))
+    modules = {spec.module for slot in slots if (spec := context.spec.slots_by_id.get(slot))}
+    cause = f"{len(segment_ids)} segments of slots {format_slots(slots)} {condition.cause}"
+    if servers := sorted(node.removeprefix(f"{NodeKind.STORAGE}-") for node in nodes):
+        cause += f": the copies on servers {format_names(servers)} are unreachable, incomplete or damaged"
+    return replace(condition, cause=cause, modules=tuple(sorted(modules)), slots=slots)

@@ -1,0 +1,97 @@
+"""The active controller's dealings with agents: it gives them the spec, and keeps their process reports."""
+
+from collections.abc import Callable
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Member
+from runctl.etcd.keys import SPEC
+from runctl.etcd.process_tables import REPLICAS
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import ReplicaRecord
+from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.node.spec_codec import compute_spec_digest, pack_spec
+from runctl.protocol.base import Message
+from runctl.protocol.processes import GetSpec, PackedSpec, ProcessReport, ProcessState, ProcessStatus, SpecVersion
+from runctl.transport.connection import Connection
+
+
+class AgentTable:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._version: SpecVersion | None = None
+        self._packed_spec: PackedSpec | None = None
+        # Both are keyed by server name. A connection is kept until its server has been told of its removal.
+        self._statuses: dict[str, dict[str, ProcessStatus]] = {}
+        self._connections: dict[str, Connection] = {}
+        self.replicas: dict[str, ReplicaRecord] = {}
+        self.report_listeners: list[Callable[[list[ProcessStatus]], None]] = []
+        replica_view = context.mirror.get_view(REPLICAS)
+        replica_view.listeners.append(self._index_replica)
+        self.replicas.update((record.name, record) for record in replica_view.values.values())
+        spec_view = context.mirror.get_view(SPEC)
+        # The context's own listener greets the members, so the version must be current before it runs.
+        spec_view.listeners.insert(0, lambda _key, _old, spec: self._set_spec(spec))
+        self._set_spec(spec_view.get())
+        context.greeting_listeners.append(self._greet_agent)
+        context.router.add(GetSpec, self._get_spec)
+        context.router.add(ProcessReport, self._record_report)
+
+    def find_agent(self, server: str) -> Member | None:
+        return self._context.membership.members.get(f"{NodeKind.AGENT}-{server}")
+
+    def is_reachable(self, server: str) -> bool:
+        agent = self.find_agent(server)
+        return agent is not None and agent.is_reachable
+
+    def has_reported(self, server: str) -> bool:
+        return server in self._statuses
+
+    def send_message(self, server: str, message: Message) -> None:
+        if connection := self._connections.get(server):
+            connection.send(message)
+
+    def get_daemon_status(self, node: NodeSpec) -> ProcessStatus:
+        return self._get_status(node.name, node.kind, node.server.name, None)
+
+    def get_replica_status(self, name: str) -> ProcessStatus:
+        if record := self.replicas.get(name):
+            return self._get_status(name, NodeKind.DECLARED, record.server, record.epoch)
+        return ProcessStatus(name=name, kind=NodeKind.DECLARED, server=None, state=ProcessState.UNPLACED)
+
+    def _get_status(self, name: str, kind: NodeKind, server: str, epoch: int | None) -> ProcessStatus:
+        agent, status = self.find_agent(server), self._statuses.get(server, {}).get(name)
+        is_alive = agent is not None and agent.is_alive
+        if is_alive and status and status.epoch == epoch:
+            return status
+        state = ProcessState.STARTING if is_alive else ProcessState.UNKNOWN
+        return ProcessStatus(name=name, kind=kind, server=server, state=state, epoch=epoch)
+
+    def _index_replica(self, _key: str, old: ReplicaRecord | None, new: ReplicaRecord | None) -> None:
+        if new:
+            self.replicas[new.name] = new
+        elif old:
+            del self.replicas[old.name]
+
+    def _set_spec(self, spec: ClusterSpec | None) -> None:
+        if spec is None:
+            return
+        self._version, self._packed_spec = SpecVersion(spec.generation, compute_spec_digest(spec)), None
+        for server in [server for server in self._connections if server not in spec.servers_by_name]:
+            self._connections.pop(server).send(self._version)
+            self._statuses.pop(server, None)
+
+    def _greet_agent(self, member: Member) -> None:
+        if member.node.kind is NodeKind.AGENT and member.connection:
+            self._connections[member.node.server.name] = member.connection
+            if self._version:
+                member.connection.send(self._version)
+
+    def _get_spec(self, _connection: Connection, _request: GetSpec) -> PackedSpec:
+        self._packed_spec = self._packed_spec or PackedSpec(pack_spec(self._context.spec))
+        return self._packed_spec
+
+    def _record_report(self, connection: Connection, report: ProcessReport) -> None:
+        if member := self._context.membership.find_member(connection):
+            self._statuses[member.node.server.name] = {status.name: status for status in report.processes}
+            for listener in self.report_listeners:
+                listener(report.processes)

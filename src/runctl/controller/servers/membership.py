@@ -1,0 +1,190 @@
+"""What every controller, active or standby, knows about the daemons. It is kept in memory only."""
+
+import logging
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from statistics import median_low
+
+from runctl.controller.servers.detector import ObserverClock, Probation, SilenceDetector
+from runctl.model.identifiers import Incarnation, NodeKind
+from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.model.timing import CAPTURE_KINDS, derive_timing
+from runctl.protocol.membership import Heartbeat, HighWaterMarks, NodeExit, Register, StorageReport
+from runctl.transport.connection import Connection
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Member:
+    node: NodeSpec
+    incarnation: Incarnation | None = None
+    pid: int | None = None
+    is_alive: bool = False
+    # Its agent has reported the exit of this incarnation.
+    has_exited: bool = False
+    connection: Connection | None = None
+    marks: HighWaterMarks = field(default_factory=HighWaterMarks)
+    storage_report: StorageReport | None = None
+    heartbeat: Heartbeat | None = None
+    heard_time: float = 0.0
+    past_incarnations: deque[Incarnation | None] = field(default_factory=lambda: deque(maxlen=8))
+
+    @property
+    def is_reachable(self) -> bool:
+        return self.is_alive and self.connection is not None and not self.connection.is_closed
+
+    @property
+    def is_serving_storage(self) -> bool:
+        return self.is_alive and self.storage_report is not None and not self.storage_report.is_disk_failed
+
+
+class Membership:
+    """Times are on `clock`. The api and etcd daemons send no heartbeats, so they are never alive here."""
+
+    def __init__(self, spec: ClusterSpec) -> None:
+        self.clock = ObserverClock()
+        self.members: dict[str, Member] = {}
+        self.probations: defaultdict[str, Probation] = defaultdict(Probation)
+        # Called when a member registers, returns, fails or restarts, or its disk changes state.
+        self.change_listeners: list[Callable[[Member], None]] = []
+        self._lag_times: dict[str, float] = {}
+        self._detectors = {kind: SilenceDetector() for kind in NodeKind}
+        self._members_by_connection: dict[Connection, Member] = {}
+        # For each writer, when a storage node last admitted its appends, and the schedule version that it followed.
+        self._writer_activity: dict[Incarnation | None, tuple[float, int]] = {}
+        self.set_spec(spec)
+
+    def set_spec(self, spec: ClusterSpec) -> None:
+        self.spec = spec
+        self.timing = derive_timing(spec)
+        self.members = {name: self.members.get(name) or Member(node) for name, node in spec.nodes_by_name.items()}
+        self.alive_count = sum(member.is_alive for member in self.members.values())
+        self._members_by_kind: dict[NodeKind, list[Member]] = {kind: [] for kind in NodeKind}
+        for name, member in self.members.items():
+            member.node = spec.nodes_by_name[name]
+            self._members_by_kind[member.node.kind].append(member)
+
+    def list_members(self, kind: NodeKind) -> list[Member]:
+        return self._members_by_kind[kind]
+
+    def find_member(self, connection: Connection) -> Member | None:
+        return self._members_by_connection.get(connection)
+
+    def is_on_probation(self, server: str) -> bool:
+        return self.probations[server].is_active(self.clock.time)
+
+    def has_lagged(self, server: str) -> bool:
+        """Return whether `server` has recently lost a slot for not keeping up, which its heartbeats do not show."""
+        return self.clock.time - self._lag_times.get(server, float("-inf")) < self.spec.ring_depth_s
+
+    def record_lag(self, server: str) -> None:
+        self._lag_times[server] = self.clock.time
+        if not self.is_on_probation(server):
+            self.probations[server].record_failure(self.clock.time)
+            self.probations[server].record_return(self.clock.time)
+
+    def is_suspected(self, member: Member) -> bool:
+        """The servers of a lost rack expire a few milliseconds apart, and none should get another's slots."""
+        return self.clock.time - member.heard_time > self.timing.failure_timeout_s / 2
+
+    def hears_majority(self) -> bool:
+        """If this is false, it may be this controller that is cut off."""
+        members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
+        return 2 * sum(map(self.is_suspected, members)) < len(members)
+
+    def compute_typical_sync_latency(self) -> float:
+        """Return the median over the storage nodes that have synced recently."""
+        reports = [member.storage_report for member in self.list_members(NodeKind.STORAGE)]
+        return median_low([report.sync_latency_s for report in reports if report and report.sync_latency_s] or [0.0])
+
+    def is_writing(self, member: Member, schedule_version: int, after_time: float) -> bool:
+        """Return whether storage has seen `member` keep up with `schedule_version`, recently and after `after_time`."""
+        time, version = self._writer_activity.get(member.incarnation, (0.0, -1))
+        is_recent = self.clock.time - time < self.timing.failure_timeout_s + self.timing.flush_interval_s
+        return is_recent and time > after_time and version == schedule_version and not member.has_exited
+
+    def record_registration(self, connection: Connection, registration: Register) -> Member | None:
+        member = self.members.get(registration.node)
+        if member is None or not self._adopt_incarnation(member, registration.incarnation):
+            connection.close(f"node={registration.node} is not in the spec, or has been restarted")
+            return None
+        if member.connection and member.connection is not connection:
+            self._disconnect(member)
+        member.connection, member.pid, member.marks = connection, registration.pid, registration.marks
+        self._members_by_connection[connection] = member
+        self._mark_heard(member)
+        return member
+
+    def record_heartbeat(self, heartbeat: Heartbeat) -> None:
+        member = self.members.get(heartbeat.node)
+        if member is None or not self._adopt_incarnation(member, heartbeat.incarnation):
+            return
+        if member.heartbeat and heartbeat.sequence <= member.heartbeat.sequence:
+            return
+        member.heartbeat = heartbeat
+        for writer in heartbeat.writers:
+            self._writer_activity[writer.incarnation] = (self.clock.time, writer.schedule_version)
+        self._mark_heard(member)
+
+    def record_exit(self, _: Connection, report: NodeExit) -> None:
+        member = self.members.get(report.node)
+        if member and member.pid == report.pid and not member.has_exited:
+            member.has_exited = True
+            self._mark_failed(member)
+
+    def record_storage_report(self, connection: Connection, report: StorageReport) -> None:
+        if member := self.find_member(connection):
+            old, member.storage_report = member.storage_report, report
+            if old is None or (old.min_priority, old.is_disk_failed) != (report.min_priority, report.is_disk_failed):
+                self.notify_change(member)
+
+    def expire_silent_members(self) -> None:
+        for kind, detector in self._detectors.items():
+            for name in detector.expire_nodes(self.clock.time, self.timing.get_failure_timeout(kind)):
+                if (member := self.members.get(name)) and member.is_alive:
+                    logger.warning("%s went silent", name)
+                    self._mark_failed(member)
+
+    def notify_change(self, member: Member) -> None:
+        for listener in self.change_listeners:
+            listener(member)
+
+    def _adopt_incarnation(self, member: Member, incarnation: Incarnation) -> bool:
+        """Return False for a delayed message of a process that has ended."""
+        if incarnation == member.incarnation:
+            return not member.has_exited
+        if incarnation in member.past_incarnations:
+            return False
+        if member.is_alive:
+            self._mark_failed(member)
+        self._disconnect(member)
+        self._writer_activity.pop(member.incarnation, None)
+        member.past_incarnations.append(member.incarnation)
+        member.incarnation, member.has_exited = incarnation, False
+        member.pid = member.heartbeat = member.storage_report = None
+        return True
+
+    def _disconnect(self, member: Member) -> None:
+        if member.connection:
+            del self._members_by_connection[member.connection]
+            member.connection.close()
+            member.connection = None
+
+    def _mark_heard(self, member: Member) -> None:
+        member.heard_time = self.clock.time
+        self._detectors[member.node.kind].record_heartbeat(member.node.name, member.heard_time)
+        if not member.is_alive:
+            member.is_alive = True
+            self.alive_count += 1
+            if member.node.kind is NodeKind.READOUT:
+                self.probations[member.node.server.name].record_return(self.clock.time)
+            self.notify_change(member)
+
+    def _mark_failed(self, member: Member) -> None:
+        self.alive_count -= member.is_alive
+        member.is_alive = False
+        if member.node.kind is NodeKind.READOUT:
+            self.probations[member.node.server.name].record_failure(self.clock.time)
+        self.notify_change(member)

@@ -1,0 +1,1 @@
+"""Gives each slot an owner, and follows its log."""

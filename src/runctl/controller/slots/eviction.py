@@ -1,0 +1,168 @@
+"""Decides which slots need a new owner, and says why."""
+
+from dataclasses import dataclass
+from enum import Enum
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Member
+from runctl.controller.slots.capacity import compute_slot_capacity, list_captured_slots
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.segments import SlotRecord
+from runctl.protocol.leases import CaptureState
+
+ISOLATION_CRASH_COUNT = 3
+CRASH_MEMORY_S = 60.0
+MAX_LAG_BACKOFF = 32
+# The unsaved age, as a fraction of the ring, beyond which a slot that is capturing counts as falling behind.
+MAX_LAG_FRACTION = 0.3
+# A takeover syncs a fence, a spool, a tail, a chain change and new data, and each can wait for a sync in progress.
+TAKEOVER_SYNC_COUNT = 10
+
+
+class Cause(Enum):
+    UNOWNED = "it had no owner"
+    EXITED = "its owner exited"
+    SILENT = "its owner went silent"
+    REMOVED = "its owner left the configuration"
+    NO_CAPACITY = "it had no capacity"
+    LAGGING = "its owner did not keep up"
+    DRAINING = "its server is draining"
+    OVER_CAPACITY = "its server's capacity was lowered"
+    OPERATOR = "an operator asked"
+
+    @property
+    def is_owner_gone(self) -> bool:
+        return self in (Cause.UNOWNED, Cause.EXITED, Cause.SILENT, Cause.REMOVED)
+
+
+@dataclass(slots=True)
+class SlotHistory:
+    # When the slot was last granted, or was last seen to keep up or to be blocked by something other than its owner.
+    healthy_time: float
+    grant_time: float
+    lag_backoff: int = 1
+    crash_count: int = 0
+    crash_time: float = float("-inf")
+
+
+class EvictionPolicy:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._clock = context.membership.clock
+        self._histories: dict[SlotId, SlotHistory] = {}
+        self._lagging_slots: set[SlotId] = set()
+        self._scan_time = self._clock.time
+
+    def find_cause(self, slot: SlotId) -> Cause | None:
+        context = self._context
+        record = context.slot_records.get(slot)
+        if record is None or record.owner is None:
+            return Cause.UNOWNED
+        member = context.membership.members.get(record.owner.node)
+        if member is None:
+            return Cause.REMOVED
+        if member.has_exited or member.incarnation not in (record.owner.incarnation, None):
+            return Cause.EXITED
+        # Busy storage relays a dead writer's last appends late, so only the most recent flush counts as evidence.
+        relay_delay_s = context.timing.failure_timeout_s - 1.5 * context.timing.flush_interval_s
+        if not member.is_alive and not self._is_writing(member, member.heard_time + relay_delay_s):
+            return Cause.SILENT
+        if member.node.server.name in context.directives.draining_servers:
+            return Cause.DRAINING
+        if record.is_gap_only:
+            return Cause.NO_CAPACITY
+        capacity = compute_slot_capacity(member.node)
+        if (
+            len(context.slots_by_node[member.node.name]) > capacity
+            and slot in list_captured_slots(context, member)[capacity:]
+        ):
+            return Cause.OVER_CAPACITY
+        return Cause.LAGGING if slot in self._lagging_slots else None
+
+    def record_grant(self, slot: SlotId, cause: Cause) -> None:
+        history, now = self._get_history(slot), self._clock.time
+        history.healthy_time = history.grant_time = now
+        self._lagging_slots.discard(slot)
+        if cause is Cause.LAGGING:
+            history.lag_backoff = min(2 * history.lag_backoff, MAX_LAG_BACKOFF)
+        elif cause is Cause.EXITED:
+            history.crash_count = 1 + (history.crash_count if now - history.crash_time < CRASH_MEMORY_S else 0)
+            history.crash_time = now
+
+    def list_isolated_slots(self) -> set[SlotId]:
+        return {
+            slot
+            for slot, history in self._histories.items()
+            if history.crash_count >= ISOLATION_CRASH_COUNT and self._clock.time - history.crash_time < CRASH_MEMORY_S
+        }
+
+    def find_lagging_slots(self) -> set[SlotId]:
+        """Call this periodically. It returns the slots that have been behind through their owner's fault."""
+        context, now = self._context, self._clock.time
+        storage_members = context.membership.list_members(NodeKind.STORAGE)
+        storage_racks = {member.node.server.rack for member in storage_members if member.is_serving_storage}
+        can_save = len(storage_racks) >= context.spec.replica_count and context.is_store_reachable
+        sync_latency_s = context.membership.compute_typical_sync_latency()
+        self._lagging_slots = set()
+        elapsed_s, self._scan_time = now - self._scan_time, now
+        for slot, record in context.slot_records.items():
+            history = self._get_history(slot)
+            if not can_save or not self._is_owner_at_fault(record, sync_latency_s):
+                history.healthy_time = now
+                if now - history.grant_time > context.spec.ring_depth_s:
+                    history.lag_backoff = 1
+            elif slot in context.progress.pending_changes:
+                # The time that an owner waits for etcd is not its own, and a grant would invalidate its change.
+                history.healthy_time = min(now, history.healthy_time + elapsed_s)
+            # The first two moves are prompt, because the second owner may share the first one's fault.
+            elif now - history.healthy_time > context.timing.lag_timeout_s * max(1, history.lag_backoff // 2):
+                self._lagging_slots.add(slot)
+        return self._lagging_slots
+
+    def _is_owner_at_fault(self, record: SlotRecord, sync_latency_s: float) -> bool:
+        context, slot = self._context, record.slot
+        spec = context.spec.slots_by_id.get(slot)
+        if record.owner is None or record.is_gap_only or spec is None:
+            return False
+        report = context.progress.reports.get(slot)
+        if (
+            report is None
+            or report.epoch != record.epoch
+            or self._clock.time - context.progress.report_times[slot] > 2 * context.timing.progress_interval_s
+        ):
+            member = context.membership.members.get(record.owner.node)
+            has_taken_over = any(chain.open_segment.id.epoch == record.epoch for chain in record.chains.values())
+            return not (member and has_taken_over and self._is_writing(member, 0.0))
+        version, version_time = context.progress.schedule_versions[slot]
+        is_version_stuck = self._clock.time - version_time > context.timing.progress_interval_s
+        if context.schedule and version != context.schedule.version and is_version_stuck:
+            return True
+        # While most disks are slow, another owner would be no faster, and would have to repeat the takeover.
+        if (
+            sync_latency_s > context.timing.flush_interval_s
+            and report.unsaved_age_s < TAKEOVER_SYNC_COUNT * sync_latency_s
+            and report.state is not CaptureState.FRONTEND_UNREACHABLE
+        ):
+            return False
+        match report.state:
+            case CaptureState.CAPTURING:
+                return report.unsaved_age_s > MAX_LAG_FRACTION * context.spec.ring_depth_s
+            case CaptureState.FRONTEND_UNREACHABLE:
+                return spec.frontend not in context.clock.unreachable
+            case CaptureState.SPOOLING:
+                segments = [segment for chain in record.chains.values() for segment in chain.unlinked]
+                members = [
+                    context.membership.members.get(item.node) for segment in segments for item in segment.replicas
+                ]
+                return all(member and member.is_serving_storage for member in members)
+            case state:
+                return state in (CaptureState.RECOVERING, CaptureState.STORAGE_UNREACHABLE)
+
+    def _is_writing(self, member: Member, after_time: float) -> bool:
+        schedule = self._context.schedule
+        return schedule is not None and self._context.membership.is_writing(member, schedule.version, after_time)
+
+    def _get_history(self, slot: SlotId) -> SlotHistory:
+        if slot not in self._histories:
+            self._histories[slot] = SlotHistory(self._clock.time, self._clock.time)
+        return self._histories[slot]

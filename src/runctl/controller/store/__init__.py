@@ -1,0 +1,1 @@
+"""Monitors etcd, and recovers from its rollback."""

@@ -1,0 +1,98 @@
+"""Turns the inventories of fenced storage nodes into the transactions that replace the slots' records."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+from runctl.controller.batching import merge_transactions
+from runctl.controller.context import ActiveContext
+from runctl.controller.store.witness import WitnessState
+from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, TRIMS, build_segment_key, parse_log_key
+from runctl.etcd.store import Transaction
+from runctl.log.chain import select_skipped
+from runctl.log.rebuild import StoredCopy, rebuild_log
+from runctl.model.blocks import LogId
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import Epoch, Incarnation, SlotId, Stream
+from runctl.model.segments import Chain, Replica, Segment, SegmentId, SlotRecord
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.protocol.storage import Inventory
+from runctl.runs.coverage import compute_coverage, compute_gaps
+
+# No node has this boot ID, so only the longest of all replicas proves where a segment ends (S5).
+UNKNOWN_BOOT_ID = Incarnation(0)
+
+
+class ChainRebuilder:
+    def __init__(self, context: ActiveContext, inventories: Mapping[str, Inventory], seen: WitnessState) -> None:
+        self._context = context
+        self._seen_segments = seen.segments
+        self._replicas = [Replica(node, inventory.boot_id) for node, inventory in inventories.items()]
+        self._copies: defaultdict[LogId, list[StoredCopy]] = defaultdict(list)
+        self._trimmed_ticks: defaultdict[LogId, list[Tick]] = defaultdict(list)
+        self._seen_losses: defaultdict[LogId, list[Gap]] = defaultdict(list)
+        for replica, inventory in zip(self._replicas, inventories.values(), strict=True):
+            for copy in inventory.segments:
+                self._copies[copy.segment_id.slot, copy.segment_id.stream].append((replica, copy))
+            for trim in inventory.trims:
+                self._trimmed_ticks[trim.slot, trim.stream].append(trim.tick)
+        for key, loss in seen.losses.items():
+            self._seen_losses[parse_log_key(LOSSES, key)].append(loss)
+
+    def build_transaction(self, slot: SlotId, epoch: Epoch) -> Transaction:
+        """Leave `slot` unowned in `epoch`, with all that storage holds in its chains."""
+        old_record = self._context.slot_records.get(slot)
+        chains = dict(old_record.chains) if old_record else {}
+        transactions = []
+        for stream in Stream:
+            if stream in chains or (slot, stream) in self._copies:
+                chains[stream], transaction = self._rebuild_chain(SegmentId(slot, stream, epoch, 0), chains.get(stream))
+                transactions.append(transaction)
+        key, record = SLOTS.build_key(slot), SlotRecord(slot, epoch, None, chains=chains)
+        transactions.append(Transaction({key: self._context.slots.get_revision(slot)}, {key: SLOTS.encode(record)}))
+        return merge_transactions(transactions)
+
+    def _rebuild_chain(self, open_id: SegmentId, old_chain: Chain | None) -> tuple[Chain, Transaction]:
+        """The sealed segments before `old_chain` are final, so only the ticks after them are rebuilt."""
+        context, log = self._context, (open_id.slot, open_id.stream)
+        trimmed_tick = max([context.get_trimmed_tick(*log), *self._trimmed_ticks[log]])
+        start_tick = max(trimmed_tick, old_chain.linked_segment.start_tick if old_chain else MIN_TICK)
+        seen_segments = self._list_seen_segments(log, start_tick)
+        segments, gaps, end_tick = rebuild_log(self._copies[log], start_tick, seen_segments)
+        if len(segments) > len(seen_segments):
+            # The next owner recovers the last segment as in any takeover, which replicates its tail (S2).
+            last = segments.pop()
+            replicas = tuple(Replica(replica.node, UNKNOWN_BOOT_ID) for replica in last.replicas)
+            open_segment = Segment(last.id, replicas, last.start_tick)
+        else:
+            # Nobody writes this segment. Any one of its nodes proves to the next owner that it is empty.
+            open_segment = Segment(open_id, self._select_replicas(), end_tick)
+        puts = {build_segment_key(segment): SEGMENTS.encode(segment) for segment in segments}
+        if trimmed_tick:
+            puts[TRIMS.build_key(*log)] = TRIMS.encode(trimmed_tick)
+        losses = [
+            *self._seen_losses[log],
+            *(gap for gap in gaps if gap.reason.is_loss),
+            *self._list_late_requests(log, gaps),
+        ]
+        chain = Chain(open_segment, (), tuple(select_skipped([*(old_chain.skipped if old_chain else ()), *gaps])))
+        return chain, merge_transactions([Transaction({}, puts), context.losses.build_insertion(*log, losses)])
+
+    def _list_seen_segments(self, log: LogId, start_tick: Tick) -> list[Segment]:
+        segments = []
+        while segment := self._seen_segments.get(SEGMENTS.build_key(*log, start_tick)):
+            segments.append(segment)
+            start_tick = segment.end_tick
+        return segments
+
+    def _list_late_requests(self, log: LogId, gaps: list[Gap]) -> list[Gap]:
+        """Return the `not_requested` ticks that an unsettled run or dump requests."""
+        slot, stream = log
+        skipped = [gap for gap in gaps if not gap.reason.is_loss]
+        records = self._context.control.list_records()
+        coverages = filter(None, (compute_coverage(record, slot).get(stream) for record in records))
+        return [gap for coverage in coverages for gap in compute_gaps(coverage, (), skipped, MAX_TICK, MAX_TICK)]
+
+    def _select_replicas(self) -> tuple[Replica, ...]:
+        spec = self._context.spec
+        replicas_by_rack = {spec.nodes_by_name[replica.node].server.rack: replica for replica in self._replicas}
+        return tuple(replicas_by_rack.values())[: spec.replica_count]
