@@ -73,7 +73,8 @@ class Oracle:
                 self._saved_gaps[log].append(Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason))
             elif is_saved:
                 # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.
-                if stream.code == 0 and chunk.epoch == segment.id.epoch:
+                # A woken owner may count ticks that its successor saved long before.
+                if stream.code == 0 and chunk.start_tick not in self._saved_epochs[log]:
                     self.peak_age_s = max(
                         self.peak_age_s, to_seconds(self._world.get_present_tick() - chunk.start_tick)
                     )

@@ -42,8 +42,12 @@ class ReplicaSelector:
         previous_nodes = self.nodes
         self.nodes = {node.name: node for node in interleave_nodes(storage_map.nodes)}
         self._replica_count = storage_map.replica_count
+        # An old suspicion must not keep a writer on a node that has run out of space.
+        has_filled = any(
+            node.min_priority > previous_nodes.get(node.name, node).min_priority for node in storage_map.nodes
+        )
         for name in list(self._suspicion_times):
-            if self.nodes.get(name) != previous_nodes.get(name):
+            if has_filled or self.nodes.get(name) != previous_nodes.get(name):
                 del self._suspicion_times[name]
         self._select_replicas()
 
@@ -65,8 +69,10 @@ class ReplicaSelector:
 
     def expire_suspicions(self, now: float) -> None:
         for name, time in list(self._suspicion_times.items()):
-            # When every choice includes a suspect, the others are tried again soon.
-            is_short_of_nodes = self.selection is None or not self.are_working(self.selection)
+            # When every choice includes a suspect or a full node, the others are tried again soon.
+            is_short_of_nodes = (
+                self.selection is None or self._compute_cost(self.selection) >= SPACE_COSTS[Priority.DUMP]
+            )
             if now - time > (SUSPICION_DURATION_S / 10 if is_short_of_nodes else SUSPICION_DURATION_S):
                 self.clear_suspicion(name)
 

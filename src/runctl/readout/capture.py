@@ -210,7 +210,9 @@ class SlotCapture:
     def _get_min_priority(self, writer: SegmentWriter) -> Priority:
         if self.log.record.is_gap_only:
             return Priority.ESSENTIAL
-        return self._services.replicator.selector.get_min_priority(writer.segment.replicas)
+        # Ticks must not be given up as `storage_full` just before the writer moves to nodes that have space.
+        selector, replicas = self._services.replicator.selector, writer.segment.replicas
+        return min(map(selector.get_min_priority, (replicas, selector.selection or replicas)))
 
     def _find_next_read(self, stream: Stream, writer: SegmentWriter) -> TickRange | None:
         return find_next_range(
