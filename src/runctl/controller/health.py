@@ -35,7 +35,11 @@ SLOT_CONDITIONS = {
         "are saving to a spool because the replicas of their previous segment are down",
         "restore those storage servers, or `runctl declare-lost` them",
     ),
-    CaptureState.RECOVERING: (Health.AT_RISK, "are changing owner", "none, unless it lasts more than a few seconds"),
+    CaptureState.RECOVERING: (
+        Health.AT_RISK,
+        "are changing owner or replicas",
+        "none, unless it lasts more than a few seconds",
+    ),
 }
 MONITORED_KINDS = (NodeKind.AGENT, NodeKind.CONTROLLER, NodeKind.STORAGE, NodeKind.READOUT)
 

@@ -18,6 +18,9 @@ from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress, S
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
 
+# An owner that has just lost a replica is replacing it, which must not make health `degraded` and refuse a run.
+REPLICA_CHANGE_TIMEOUT_S = 1.0
+
 
 class ProgressTable:
     def __init__(
@@ -31,6 +34,7 @@ class ProgressTable:
         # The latest report of each slot, which may be from a former owner, and its time on the observer's clock.
         self.reports: dict[SlotId, SlotProgress] = {}
         self.report_times: dict[SlotId, float] = {}
+        self.state_change_times: dict[SlotId, float] = {}
         # The schedule version that each slot's owner follows, and when it first reported that version.
         self.schedule_versions: dict[SlotId, tuple[int, float]] = {}
         # The owners' chain changes that are waiting for etcd.
@@ -57,7 +61,12 @@ class ProgressTable:
             return CaptureState.UNOWNED
         if record.is_gap_only:
             return CaptureState.NO_CAPACITY
-        return report.state if report and report.epoch == record.epoch else CaptureState.RECOVERING
+        if report is None or report.epoch != record.epoch:
+            return CaptureState.RECOVERING
+        is_recent = self._clock.time - self.state_change_times[slot] < REPLICA_CHANGE_TIMEOUT_S
+        return (
+            CaptureState.RECOVERING if is_recent and report.state is CaptureState.STORAGE_UNREACHABLE else report.state
+        )
 
     def get_rate(self, slot: SlotId) -> float:
         report = self.reports.get(slot)
@@ -86,6 +95,8 @@ class ProgressTable:
             previous = self.reports.get(progress.slot)
             if previous and previous.epoch > progress.epoch:
                 continue
+            if previous is None or previous.state is not progress.state:
+                self.state_change_times[progress.slot] = self._clock.time
             self.reports[progress.slot] = progress
             self.report_times[progress.slot] = self._clock.time
             if self.schedule_versions.get(progress.slot, (-1,))[0] != report.schedule_version:
