@@ -15,6 +15,7 @@ WINDOW_BYTES = 2**19
 MIN_SCRUB_BYTES_PER_S = 2**19
 MAX_PASS_DURATION_S = 7 * 86_400
 PASS_INTERVAL_S = 5.0
+STARTUP_SCRUB_BYTES = 128 * 2**20
 
 
 async def run_scrub(log: LogFiles, pacer: FailoverPacer, read_interval_s: float = 0.0) -> None:
@@ -25,6 +26,12 @@ async def run_scrub(log: LogFiles, pacer: FailoverPacer, read_interval_s: float 
         await asyncio.sleep(max(min_delay_s, byte_count / bytes_per_s))
         await pacer.wait_until_quiet()
 
+    # A restart often follows a disk fault, so the newest data is verified at once.
+    remaining_bytes = STARTUP_SCRUB_BYTES
+    for file in reversed(list(log.files.values())):
+        remaining_bytes -= file.log_size
+        if remaining_bytes >= 0:
+            await scrub_file(log, file, lambda _: asyncio.sleep(0))
     while True:
         await asyncio.sleep(PASS_INTERVAL_S)
         extent_count = sum(len(file.extents) for file in log.files.values())
