@@ -1,0 +1,61 @@
+# The `noise` benchmark
+
+The target is 0 slots moved. **Commit 4bb703d misses it: 120 slot moves in 30 minutes, in five of six trials.** No tick
+was lost, and every audit passed.
+
+## Method
+
+Six consecutive runs of `runctl bench noise --duration 5m --json`, each on a new `lab` cluster (140 servers, 600 slots,
+1,119 processes, 50 status clients) with the default failure timeout of 0.378 s. The machine was a virtual one with 32
+AMD EPYC cores and ext4. It ran nothing else, but its host had other tenants.
+
+- The target specifies one trial of 30 minutes. That machine limited a run to 15 minutes, so these trials cannot show an
+  effect that takes more than 5 minutes to develop. They contain 12 dumps, where one long trial has 10.
+- The first access to a new virtual machine's memory is slow, so 24 GiB were written before the trials with
+  `python3 -c "b=b'x'*24*2**30"`. The trials alternated between two checkouts of the commit, and that command ran once
+  after each checkout's installation. There was no warm-up trial, and no trial was discarded.
+
+## Results
+
+| Trial | Seed | Slot moves | Controller changes | Stalls | Over 0.3 s | Longest stall, s | Peak unsaved age, s | Least ring headroom, s | Status p99, s | CPU, s | `vcpu_wait_s` |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 3025952047 | 29 | 4 | 575 | 35 | 0.810 | 1.599 | 4.594 | 0.260 | 3,874 | 6.78 |
+| 2 | 1194338521 | 15 | 0 | 569 | 35 | 0.825 | 2.126 | 4.588 | 0.242 | 3,867 | 4.12 |
+| 3 | 143196249 | 0 | 0 | 584 | 32 | 0.539 | 2.007 | 4.023 | 0.245 | 3,684 | 1.96 |
+| 4 | 1287600288 | 8 | 1 | 573 | 23 | 0.575 | 1.389 | 3.946 | 0.259 | 3,844 | 3.01 |
+| 5 | 1060524243 | 39 | 3 | 578 | 38 | 0.968 | 1.632 | 4.493 | 0.297 | 4,065 | 4.64 |
+| 6 | 1265190435 | 29 | 0 | 586 | 26 | 0.621 | 2.579 | 4.367 | 0.245 | 3,787 | 2.80 |
+
+Each trial took 320 to 325 s and used about 12 cores on average. `vcpu_wait_s` is the time for which the virtual CPUs
+waited for the host's. No status request failed.
+
+## Diagnosis
+
+A trial reports its first five `slots_moved` events. That gave 20 events, which cover 103 of the 120 moves.
+
+- All 20 have the cause "its owner went silent", which is the failure timeout, and each names one source server. Seven
+  name a controller's server; those three servers receive a little over a quarter of the stalls.
+- Ten occurred 22.3 to 26.9 s into a trial and ten at 184.3 to 188.2 s. The 20 s dumps start at the beginning and at 161
+  to 165 s, so every reported move came within about 7 s of the end of a dump.
+- The injected stalls exceeded their specified 0.25 s: 189 of 3,465 lasted over 0.3 s, and every trial's longest
+  exceeded the failure timeout. A duration runs from before the first SIGSTOP to after the last SIGCONT, so it is an
+  upper bound for any one process.
+- `vcpu_wait_s` is under 0.2% of the CPU time, and other tenants would not follow the dumps' schedule. It is lowest in
+  the trial without moves, however, and a total cannot exclude a short burst.
+
+The probable cause is a load peak after each dump, which delays the benchmark's SIGCONT, the resumed server's next
+heartbeat, or both, by more than the 0.128 s between a stall and the timeout. When a dump closes, the archivers' rate
+limit rises about tenfold, which fits the timing. The injecting thread also runs in the same interpreter as the thread
+that decodes the acknowledgement traces.
+
+This is not proven. Stalls were not recorded with their server and time, so no move is matched to a stall, and nothing
+was profiled. A move after a stall that really exceeded 0.378 s is correct behaviour and a defect of the benchmark; a
+move after one of 0.25 s is a defect of the system. These figures do not separate the two, and do not explain the eight
+controller changes.
+
+## Not yet tried
+
+1. Inject stalls from a dedicated process, and report the source server's last stall beside each move.
+2. Repeat with a low `archive.max_bytes_per_s`, to test whether archiving causes the peak.
+3. Repeat on a later commit. Since 4bb703d, the simulator keeps cores free for the control plane on `lab` (cba6a6d), and
+   a busy controller keeps sending heartbeats (a8b9f11).
