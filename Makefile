@@ -1,7 +1,7 @@
 PYTHON ?= python3
 VENV := .venv
-# A simulated cluster needs about two cores.
-TEST_WORKERS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n > 0 ? n : 1)))
+# A simulated cluster and its audit need about three cores, and timers need slack.
+TEST_WORKERS ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n > 0 ? n : 1)))
 
 .PHONY: install demo test lint
 

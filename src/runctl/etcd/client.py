@@ -47,6 +47,10 @@ from runctl.node.context import NodeContext
 
 # A request that is unanswered for this long makes the monitor probe fast.
 LATE_REQUEST_TIMEOUT_S = 0.04
+# Reads are frequent, so treating them as late too soon adds the load that makes them late.
+LATE_READ_TIMEOUT_S = 0.2
+# Abandoning a read closes its connection, and costs etcd a TLS handshake.
+READ_PATH_RETRY_INTERVAL_S = 5.0
 # A request is resent on an unchanged route after this long, in case its connection is dead. The interval doubles.
 RESEND_INTERVAL_S = 1.0
 # The delay after an attempt has failed. It doubles up to MAX_RETRY_DELAY_S.
@@ -69,6 +73,7 @@ class EtcdStore:
         self.monitor = monitor
         self._idle_receipts: list[Receipt] = []
         self._is_format_checked = False
+        self._read_path_retry_time = 0.0
 
     async def get_keys(self, keys: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
         all_keys = [FORMAT.build_key(), *keys]
@@ -195,6 +200,7 @@ class EtcdStore:
         answer: asyncio.Future[ResponseT] = asyncio.get_running_loop().create_future()
         tasks: list[asyncio.Task[None]] = []
         errors: list[str] = []
+        late_timeout_s = self._late_timeout_s if "compare" in request else LATE_READ_TIMEOUT_S
 
         async def send_until_answered(route: Route) -> None:
             for failure_count in itertools.count():
@@ -223,10 +229,10 @@ class EtcdStore:
 
         tasks.append(asyncio.create_task(follow_routes()))
         try:
-            await asyncio.wait([answer], timeout=min(self._late_timeout_s, timeout_s))
+            await asyncio.wait([answer], timeout=min(late_timeout_s, timeout_s))
             if not answer.done():
                 with self.monitor.probe_fast():
-                    await asyncio.wait([answer], timeout=timeout_s - self._late_timeout_s)
+                    await asyncio.wait([answer], timeout=timeout_s - late_timeout_s)
         finally:
             for task in tasks:
                 task.cancel()
@@ -237,18 +243,20 @@ class EtcdStore:
         raise StoreUnavailableError(errors[-1] if errors else f"etcd did not answer within {timeout_s:.3g} s")
 
     async def _read_linearizably(self, reads: list[JsonObject], timeout_s: float) -> TxnResponse:
-        """Use etcd's read path, which needs no sync, only if it answers at once.
+        """Use etcd's read path, which needs no sync, only while it answers at once.
 
         In 3.4 it can hang for 5 s after an election, and its own retry after 0.5 s can return stale data.
         """
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._late_timeout_s
-        with suppress(StoreUnavailableError, TimeoutError):
-            async with asyncio.timeout_at(deadline):
-                response = await self.call("kv/txn", {"success": reads}, TxnResponse, timeout_s)
-            # After a pause of this process, a late response can be handled before the timer.
-            if loop.time() < deadline:
-                return response
+        if loop.time() >= self._read_path_retry_time:
+            deadline = loop.time() + LATE_READ_TIMEOUT_S
+            with suppress(StoreUnavailableError, TimeoutError):
+                async with asyncio.timeout_at(deadline):
+                    response = await self.call("kv/txn", {"success": reads}, TxnResponse, timeout_s)
+                # After a pause of this process, a late response can be handled before the timer.
+                if loop.time() < deadline:
+                    return response
+            self._read_path_retry_time = loop.time() + READ_PATH_RETRY_INTERVAL_S
         return await self.call("kv/txn", {"success": reads, "failure": [UNREACHED_WRITE]}, TxnResponse, timeout_s)
 
     async def _check_format(self, timeout_s: float) -> None:

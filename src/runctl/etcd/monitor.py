@@ -15,7 +15,9 @@ from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, NoAnswer
 from runctl.node.signals import Broadcast
 
 PROBE_INTERVAL_S = 0.25
-FAST_PROBE_INTERVAL_S = 0.015
+# For a voting member that requests do not use.
+SPARE_PROBE_INTERVAL_S = 0.8
+FAST_PROBE_INTERVAL_S = 0.03
 # An outage that lasts longer than this is not an election, and is not probed fast.
 FAST_PROBE_DURATION_S = 3.0
 PROBE_TIMEOUT_S = 1.0
@@ -24,6 +26,7 @@ SILENCE_TIMEOUT_S = 0.08
 # Every member may have restarted from an older disk while no leader was observed for this long.
 CONTINUITY_TIMEOUT_S = 1.5
 REFRESH_INTERVAL_S = 5.0
+WARM_INTERVAL_S = 60.0
 WARM_CONNECTION_COUNT = 4
 
 
@@ -126,18 +129,29 @@ class MemberMonitor:
                     warm_time = -math.inf
                 else:
                     self._answered_probe_time = max(self._answered_probe_time, member.probe_time)
-                    if member.probe_time > warm_time + REFRESH_INTERVAL_S and not self._should_probe_fast():
+                    if member.probe_time > warm_time + WARM_INTERVAL_S and not self._should_probe_fast():
                         # Concurrent probes leave that many idle connections, so a failover needs no TLS handshake.
                         warm_time = member.probe_time
                         group.create_task(self._warm_commit_connection(member))
                         for _ in range(WARM_CONNECTION_COUNT):
                             group.create_task(self._fetch_status(member))
+                round_trip_s = self._loop.time() - member.probe_time
                 member.probe_time = math.inf
                 self._update_route()
                 if self.route and self.route.url == member.url and member.status:
                     self._check_continuity(member.status)
-                await asyncio.sleep(self._get_min_probe_interval())
-                await self.changed.wait_until(self._should_probe_fast, self._interval_s)
+                # Slow answers mean that the processors are busy, and more probes would keep them so.
+                await asyncio.sleep(max(self._get_min_probe_interval(), min(4 * round_trip_s, PROBE_INTERVAL_S)))
+                await self._wait_for_next_probe(member)
+
+    async def _wait_for_next_probe(self, member: ProbedMember) -> None:
+        def is_spare() -> bool:
+            status = member.status
+            return bool(self.route and self.route.url != member.url and status and not status.is_learner)
+
+        await self.changed.wait_until(self._should_probe_fast, self._interval_s)
+        remaining_s = SPARE_PROBE_INTERVAL_S - self._interval_s
+        await self.changed.wait_until(lambda: self._should_probe_fast() or not is_spare(), remaining_s)
 
     async def _warm_commit_connection(self, member: ProbedMember) -> None:
         with suppress(GatewayError):
