@@ -92,6 +92,8 @@ class SlotLog:
             logger.info("took over slot=%d with epoch=%d", self.record.slot, self.record.epoch)
             while True:
                 await self._wait_until(self._needs_change)
+                # Sealing gains nothing until the new replicas can be reached.
+                await self._replicator.connect_selection()
                 # A writer that has asked to seal is blocked until etcd answers, so it first checks that etcd will.
                 if await self._store.check_store() and self._needs_change():
                     await self._change_segments()
