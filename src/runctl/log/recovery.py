@@ -38,9 +38,9 @@ class SegmentEnd:
 
 def decide_segment_end(answers: Sequence[SegmentEnd], replica_count: int) -> SegmentEnd | None:
     """Return None while the replicas' `answers` do not prove where the segment ends."""
-    proofs = [answer for answer in answers if answer.is_authoritative]
-    if len(proofs) >= replica_count - 1:
-        return max(proofs, key=lambda answer: answer.end_tick)
+    for answer in answers:
+        if answer.is_authoritative:
+            return answer
     if len(answers) < replica_count:
         return None
     longest = max(answers, key=lambda answer: answer.end_tick)

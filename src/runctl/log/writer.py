@@ -69,8 +69,6 @@ class SegmentWriter:
             self.is_window_full = True
             return None
         unsent = [queued for queued in self.queue if queued.chunk.start_tick >= position.sent_tick]
-        if not unsent:
-            return None
         segment = self.segment
         entry = AppendEntry(
             segment.id, replica.boot_id, segment.start_tick, self.replicated_tick, unsent[0].priority, []
@@ -97,7 +95,7 @@ class SegmentWriter:
         position = self._positions[replica]
         position.synced_tick = max(position.synced_tick, end_tick)
         position.sent_tick = max(position.sent_tick, end_tick)
-        self.replicated_tick = sorted([position.synced_tick for position in self._positions.values()])[-2]
+        self.replicated_tick = min([position.synced_tick for position in self._positions.values()])
 
     def pop_durable_chunks(self) -> list[Chunk]:
         chunks = []
