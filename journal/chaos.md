@@ -133,3 +133,12 @@ never restarted.
 Open files level off. The step in the middle is at about the time of the backlog of finding 7. The controller and the API
 server still gain about 1.3 MiB a minute, and etcd more. Ten minutes cannot tell history from a slow leak; that needs a trial
 of hours.
+
+## On machines of their own
+
+At commit d9241cf, five runs of 100 faults on `small` (seeds 906 to 909 and 9010), each alone on an 8-core machine, passed
+and lost nothing. Their peak unsaved ages were 2.6, 2.6, 3.4, 2.0 and 1.9 s. `lab` was not repeated.
+
+The wait before a member's removal gave no stall over 0.4 s in seven outages, which does not prove a fix for a fault seen
+in one of nine. In one demo on 2 cores, an owner that was paused just after an etcd server's return was still replaced
+only after 4 s. The cause was not examined.
