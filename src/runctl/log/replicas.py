@@ -79,6 +79,10 @@ class ReplicaSelector:
     def are_working(self, replicas: tuple[Replica, ...]) -> bool:
         return self._compute_cost(replicas) < SUSPECTED_COST
 
+    def are_usable(self, replicas: tuple[Replica, ...]) -> bool:
+        """Return whether the controller reports them as working, whatever this process suspects."""
+        return self._compute_cost(replicas) < UNUSABLE_COST
+
     def should_replace(self, replicas: tuple[Replica, ...]) -> bool:
         if self.selection is None or self.selection == replicas:
             return False

@@ -32,7 +32,6 @@ from runctl.transport.peers import PeerPool
 
 # A late node is suspected much sooner. Its reply is still awaited, because there may be no other node to use.
 CALL_TIMEOUT_S = 10.0
-DIAL_POLL_INTERVAL_S = 0.005
 # An append's timeout includes the time to transfer it, and the appends ahead of it, at this rate.
 MIN_TRANSFER_BYTES_PER_S = 10e6
 MAX_TRANSFER_TIME_S = 1.0
@@ -78,14 +77,6 @@ class Replicator:
         for replica in self.selector.selection or ():
             self._get_connection(replica.node)
         self.changed.notify()
-
-    async def connect_selection(self) -> None:
-        """Wait until the selected nodes are connected, or for the seal timeout. A failed dial changes the selection."""
-        deadline = self._loop.time() + self.get_timing().seal_timeout_s
-        while self._loop.time() < deadline:
-            if None not in [self._get_connection(replica.node) for replica in self.selector.selection or ()]:
-                return
-            await asyncio.sleep(DIAL_POLL_INTERVAL_S)
 
     def schedule_flush(self) -> None:
         if not self._is_flush_scheduled:

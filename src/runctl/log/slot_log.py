@@ -83,6 +83,8 @@ class SlotLog:
         self._recoveries: dict[SegmentId, asyncio.Task[SegmentEnd]] = {}
         self._sequences = itertools.count()
         self._is_fenced = False
+        # The controller has been unreachable, and nothing has become durable since.
+        self._was_cut_off = False
         self._is_rebalance_requested = False
 
     async def run(self) -> None:
@@ -92,10 +94,7 @@ class SlotLog:
             logger.info("took over slot=%d with epoch=%d", self.record.slot, self.record.epoch)
             while True:
                 await self._wait_until(self._needs_change)
-                # Sealing gains nothing until the new replicas can be reached.
-                await self._replicator.connect_selection()
-                # A writer that has asked to seal is blocked until etcd answers, so it first checks that etcd will.
-                if await self._store.check_store() and self._needs_change():
+                if await self._confirm_change():
                     await self._change_segments()
         except LeaseLostError as error:
             logger.warning("slot=%d epoch=%d stands down: %s", self.record.slot, self.record.epoch, error)
@@ -132,7 +131,7 @@ class SlotLog:
         if writer.state is WriterState.UNLISTED:
             self._replicator.changed.notify()
         elif chunks := writer.pop_durable_chunks():
-            self.unsuccessful_change_count = 0
+            self.unsuccessful_change_count, self._was_cut_off = 0, False
             stream = writer.segment.id.stream
             if gaps := list_chunk_gaps(chunks):
                 self._gaps[stream] = merge_gaps([*self._gaps[stream], *gaps])
@@ -197,6 +196,23 @@ class SlotLog:
             or (self._can_link(stream) and self._selector.are_working(self._selector.selection))
             for stream, writer in self.writers.items()
         )
+
+    async def _confirm_change(self) -> bool:
+        """A writer that has asked to seal is blocked until etcd answers, so it first checks that etcd will."""
+        while not await self._store.check_store():
+            self._was_cut_off = True
+            if self._is_fenced or not self._needs_change():
+                return False
+
+        def is_decided() -> bool:
+            are_usable = all(self._selector.are_usable(writer.segment.replicas) for writer in self.writers.values())
+            return not (are_usable and self._was_cut_off)
+
+        # If the controller was unreachable too, the fault was probably here, and the replicas will answer again.
+        if self._was_cut_off:
+            await self._wait_until(is_decided, self._replicator.get_timing().seal_timeout_s)
+            self._was_cut_off = False
+        return self._needs_change()
 
     async def _change_segments(self) -> None:
         linked: dict[Stream, list[Segment]] = {}
