@@ -34,3 +34,10 @@ after `declare-lost` it would have recorded saved, lost ticks as `not_requested`
 The design had agents send heartbeats for their server. Then a killed or frozen agent moves healthy slots, and a frozen
 readout process needs a second timeout inside the agent. Readout and storage now send their own, and agents send at an
 eighth of that rate on `lab`, so the controller's load is about the same.
+
+## An owner that returns from a partition
+
+The `lab` test that expects storage to reject such an owner failed twice: the owner reached the controller first, lost its
+chain change, and stood down without writing. That is safe, but it showed that an owner abandons healthy replicas after a
+fault of its own network. Connecting to the new replicas first did nothing, because they were never fenced. An owner that
+could not reach the controller either now gives its replicas one seal timeout, unless the controller reports them down.

@@ -44,3 +44,14 @@ measured there were 18, and each of the 15 caught by seeds first failed between 
 
 `recovery_waits_for_every_replica` at first survived 400 seeds, because the oracle did not time spools. The time until
 a spool is linked now counts towards the age limit.
+
+## Open failures
+
+Any change to the code gives each seed a new course, so one clean pass proves less than it seems to. At commit 38b2d5a, 3
+of the same 100,000 seeds failed. That commit's own change was later replaced, but nothing suggests that it was the cause.
+Replay them at that commit; none is diagnosed.
+
+| Seed | Failure |
+|---|---|
+| 47502 | A slot is still spooling 15 s after every fault has ended. |
+| 56849, 67093 | With three replicas, after a rolled-back disk and a repair, a listed replica that no fault damaged lacks ticks of a sealed segment. |
