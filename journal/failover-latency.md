@@ -28,6 +28,12 @@ Most rows have few trials, because the machine was seldom idle. Only the gRPC ro
 In that last trial, in seconds from the fault: last owner silent 0.39, assignments received 0.43, segments recovered 0.48,
 tails copied 0.48, chains committed 0.55. The final commits are the largest remaining step.
 
+## Against the baseline
+
+Alternating three times with commit bb03940. The baseline's six `rack-loss` trials gave 0.798, 0.697, 0.743, 0.712, 0.694
+and 0.751 s, none with its fault in the look-back. The 17 comparable trials of bb03940 gave 0.591 to 0.693 s, and the four
+with a fault in the first 0.61 s gave 0.775, 0.788, 1.034 and 1.216 s. Part of the gain is the simulation's core division.
+
 ## What went wrong
 
 - Reading everything through the Raft log made `status` wait for syncs behind the look-back: p99 rose from 0.12 to 0.35 s.
@@ -38,6 +44,8 @@ tails copied 0.48, chains committed 0.55. The final commits are the largest rema
 
 ## Not finished
 
+- Four of 21 `leader-rack-loss` trials resumed after 3.75 to 3.83 s instead of about 0.75 s. The constant suggests one of the
+  3 s timeouts (the watch's, a chain call's, or a connection's), but that is a guess.
 - `noise` moves slots (`noise.md`), so these timers are not validated. One untested suspect is the benchmark's own save
   trace, which a readout process writes to the shared disk from its event loop.
 - Ray was tried beside `peer-rack-loss` only on 8-core machines, where it aborted or timed out in all nine attempts. There
