@@ -41,3 +41,9 @@ In one more, a rebuilt segment lacked ticks on one replica when the scenario end
 A backup is a logical dump, because restoring etcd's own snapshot needs a tool that differs between versions and all
 members stopped. `restore` merges instead of replacing: by the time anyone runs it the cluster has healed its live state,
 and replacing would destroy the records of every run since the backup.
+
+## A stop just before the blackout
+
+One test run lost all of etcd about 0.2 s after a stop, and the run came back open. The likely cause is that the
+controllers wrote their files at most every 0.2 s, so run state is now written at once. The write is still not part of the
+command, so a window of one sync remains.

@@ -66,6 +66,7 @@ class StoreWitness:
         self._chain_version = 0
         self._changed = Signal()
         self._control_changed = Signal()
+        self._run_state_changed = Signal()
         self.state = state
         # Whether this process has seen any controller, itself included, serve a term.
         self.has_seen_active_controller = False
@@ -120,6 +121,7 @@ class StoreWitness:
         if keys := [table.build_key(item) for item in numbers if not (item in records and records[item].is_settled)]:
             stored = [table.decode(value) for _, value, _ in (await self._mirror.store.get_keys(keys)).entries if value]
             _remember_values(records, ((item.number, item) for item in stored if item.is_settled), MAX_RECORD_COUNT)
+            self._run_state_changed.notify()
             self._changed.notify()
 
     async def save_changes(self, path: Path) -> None:
@@ -129,7 +131,8 @@ class StoreWitness:
                 await asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(self.state))
             except OSError as error:
                 logger.warning("cannot write %s: %s", path, error)
-            await asyncio.sleep(SAVE_INTERVAL_S)
+            # Run state does not wait, because a stop that is missing from the file would reopen its run.
+            await self._run_state_changed.wait(SAVE_INTERVAL_S)
 
     def _observe_term(self, _key: str, _old: TermRecord | None, record: TermRecord | None) -> None:
         self.add_marks([HighWaterMarks(term=record.term if record else 0)])
@@ -142,6 +145,7 @@ class StoreWitness:
         if control is None or control.schedule_version < state.control.schedule_version:
             return
         state.control = control
+        self._run_state_changed.notify()
         self._control_changed.notify()
         _remember_values(state.runs, control.runs.items(), MAX_RECORD_COUNT)
         _remember_values(state.dumps, control.dumps.items(), MAX_RECORD_COUNT)
