@@ -79,3 +79,7 @@ The middleware reports it as unknown.
 | Audit's epoch order | Relaxed for a segment that holds only gaps and older fragments, which S6 requires. Sound. |
 | Racing clients | Fewer fault-free operations between faults; the faults and assertions are unchanged. |
 | Freed port, fault inside the dump, soak capacity, role of each route | Equivalent. |
+
+## Repeat
+
+The tool was run again on `lab` at commit 1374056, on an idle machine, and passed.
