@@ -25,6 +25,12 @@ really wrote, and the controller catalogues a staged file only if it overlaps no
 polling, so a wiped disk, a deleted file and a restored store are all the same case: the inventory differs from the
 catalogue. An unknown published file is catalogued, never deleted, because after a restore it may be the only copy.
 
+**A destroyed file has its own record.** At first only status and `verify` knew of a trimmed file with no copy, so `get runs`
+showed no lost ticks. Adding the ticks to the loss index would have been the smallest change, but it cannot be undone: the
+index merges ranges, and an archiver that starts before its disk is mounted looks exactly like a wiped one. Waiting for
+an operator, as `declare-lost` does underground, leaves the answer wrong until somebody acts. So each such file has one
+key, with the reason `pending` or `storage_lost`, which the API adds to the loss index when it reads it.
+
 ## Measurements
 
 One shared 32-core machine with one disk, at load averages of 40 to 200, so the times are upper bounds.

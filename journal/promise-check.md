@@ -57,7 +57,8 @@ that finding 6 is fixed, because the cause of the difference was not identified.
 7. A drill can cost a real alert part of its look-back. `alert --drill`, followed by an alert whose trigger precedes the
    drill by about 3 s, lost 3.1 s per slot that the rings still held. The gap is reported, but the design allows a loss
    only for data that cannot be read. A fix needs a log that can replace a `not_requested` record.
-8. When both archivers are wiped after a trim, status and `verify` report the loss, but `get runs` and `get gaps` do not.
+8. When both archivers were wiped after a trim, status and `verify` reported the loss, but `get runs` and `get gaps` did
+   not. Fixed since; see `archive-and-retention.md`.
 9. `sim processes` has the extra kind `helper`. Power, network and clock faults refuse `process/NAME`, and name the
    server to use instead. `logs` takes a replica's name, not the declared name.
 

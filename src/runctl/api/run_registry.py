@@ -1,15 +1,21 @@
 """Reading runs and dumps, and what is needed to account for their ticks."""
 
+import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from typing import Generic
 
 from runctl.api.context import ApiContext
 from runctl.api.control_commands import fetch_present_tick, get_mirrored_control
 from runctl.api.errors import NotFoundError
-from runctl.etcd.keys import LOSSES, TERM, Table, parse_log_key
+from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, TERM, Table, parse_log_key
 from runctl.etcd.store import Store
+from runctl.model.archive import ArchiveLoss, SlotRanges, expand_slots
+from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
+from runctl.model.gaps import Gap, merge_gaps
+from runctl.model.identifiers import Stream
 from runctl.protocol.runs import GetLogProgress
 from runctl.runs.accounting import CaptureSnapshot, LogGap
 from runctl.runs.restoration import RecordT
@@ -82,6 +88,25 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
         with contextlib.suppress(TransportError):
             progress = (await context.controller.call(GetLogProgress(min(start_ticks)), PROGRESS_TIMEOUT_S)).logs
     present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
-    entries, _ = await context.store.get_range(LOSSES.prefix, LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S)
+    (entries, _), (archive_entries, _) = await asyncio.gather(
+        context.store.get_range(LOSSES.prefix, LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S),
+        context.store.get_range(ARCHIVE_LOSSES.prefix, ARCHIVE_LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S),
+    )
     losses = [LogGap(*parse_log_key(LOSSES, key), LOSSES.decode(value)) for key, value, _ in entries if value]
+    # These come last, so that ticks which were lost before they were archived keep their reason.
+    losses += expand_archive_losses(ARCHIVE_LOSSES.decode(value) for _, value, _ in archive_entries if value)
     return CaptureSnapshot(losses, progress, present_tick)
+
+
+def expand_archive_losses(losses: Iterable[ArchiveLoss]) -> list[LogGap]:
+    """Return the gaps of each log. Consecutive files are joined first, so the cost is not files times slots."""
+    gaps_by_group: defaultdict[tuple[SlotRanges, Stream], list[Gap]] = defaultdict(list)
+    for loss in losses:
+        for extent in loss.extents:
+            gaps_by_group[extent.slot_ranges, loss.stream].append(Gap(extent.start_tick, extent.end_tick, loss.reason))
+    gaps_by_log: defaultdict[LogId, list[Gap]] = defaultdict(list)
+    for (slot_ranges, stream), gaps in gaps_by_group.items():
+        merged = merge_gaps(gaps)
+        for slot in expand_slots(slot_ranges):
+            gaps_by_log[slot, stream] += merged
+    return [LogGap(*log, gap) for log, gaps in gaps_by_log.items() for gap in merge_gaps(gaps)]

@@ -38,11 +38,11 @@ def build_dump_info(dump: DumpRecord, missing: Sequence[LogGap], present_tick: T
         (coverage,) = compute_coverage(dump, slots[0]).values()
         requested_ticks += len(slots) * count_ticks(coverage.requested)
         elapsed_ticks += len(slots) * count_ticks(clip_ranges(coverage.requested, MIN_TICK, present_tick))
-    finished_ticks = requested_ticks if dump.is_settled else elapsed_ticks - counts["pending_ticks"]
+    finished_ticks = (requested_ticks if dump.is_settled else elapsed_ticks) - counts["pending_ticks"]
     if dump.is_closed and counts["lost_ticks"]:
         state = DumpState.INCOMPLETE
     else:
-        state = DumpState.COMPLETE if dump.is_settled else DumpState.CAPTURING
+        state = DumpState.COMPLETE if dump.is_settled and not counts["pending_ticks"] else DumpState.CAPTURING
     fields = {
         "state": state,
         "start_time": convert_tick_to_time(dump.start_tick),

@@ -10,7 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from runctl.etcd.keys import EVENTS, LOSSES, SPEC, Table, parse_log_key
+from runctl.etcd.keys import ARCHIVE_LOSSES, EVENTS, LOSSES, SPEC, Table, parse_log_key
 from runctl.etcd.shift_tables import ALARM_HISTORY, COMMAND_INDEX, COMMANDS, CONFIG_FILES, CONFIGS, LOGBOOK, TOKENS
 from runctl.etcd.store import ABSENT_REVISION, Store, Transaction
 from runctl.model.blocks import LogId
@@ -21,7 +21,7 @@ from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, settle_record
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS
 
 RESTORED_TABLES: tuple[Table[Any], ...] = (
-    *(SPEC, CONTROL, TOKENS, LOSSES, RUNS, DUMPS, ALERTS),
+    *(SPEC, CONTROL, TOKENS, LOSSES, ARCHIVE_LOSSES, RUNS, DUMPS, ALERTS),
     *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX),
 )
 

@@ -8,7 +8,8 @@ from typing import Protocol
 
 from runctl.archive.tables import convert_chunks
 from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, UnreadableRangeError
-from runctl.model.blocks import Block, LogId, LogRange, compute_blocks_checksum
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, compute_blocks_checksum
+from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.ticks import Tick
 from runctl.protocol.archive import FileLocation, LocateArchivedTick, ReadArchivedBlocks
 from runctl.protocol.base import ReplyT, Request
@@ -27,6 +28,17 @@ class ReleasedRangeError(UnreadableRangeError):
     def __init__(self, log_range: LogRange) -> None:
         super().__init__(f"the archive files of {log_range} have been released")
         self.end_tick = log_range.end_tick
+
+
+class LostRangeError(UnreadableRangeError):
+    """The range was trimmed underground, and every copy of its archive file was destroyed."""
+
+    def __init__(self, block: Block, file_name: str | None) -> None:
+        log_range = LogRange(block.slot, block.stream, block.start_tick, block.end_tick)
+        super().__init__(f"{log_range} was lost with archive file {file_name or '(released)'}")
+        # The gap record for a prefix of the range.
+        self.block = block
+        self.is_released = file_name is None
 
 
 class ControllerCaller(Protocol):
@@ -103,10 +115,23 @@ class SavedLog:
         ):
             return location
         located = await self._source.controller.call(LocateArchivedTick(slot, stream, start_tick), QUERY_TIMEOUT_S)
+        if loss := located.next_loss:
+            if loss.start_tick <= start_tick:
+                block = build_gap_block(slot, stream, self._find_first_gap(start_tick, min(loss.end_tick, end_tick)))
+                raise LostRangeError(block, located.location.file.name if located.location else None)
+            end_tick = min(end_tick, loss.start_tick)
         if located.location is None:
             end_tick = min(located.next_stored_tick, self.layout.trimmed_tick, end_tick)
             raise ReleasedRangeError(log_range._replace(end_tick=end_tick))
         return located.location
+
+    def _find_first_gap(self, start_tick: Tick, end_tick: Tick) -> Gap:
+        """In a range that was lost with its file, ticks that had been lost earlier keep their reason."""
+        for gap in clip_gaps(self.layout.losses, start_tick, end_tick):
+            if gap.start_tick == start_tick:
+                return gap
+            end_tick = min(end_tick, gap.start_tick)
+        return Gap(start_tick, end_tick, GapReason.STORAGE_LOST)
 
     async def _read_archive(self, log_range: LogRange) -> list[Block]:
         location = await self._locate_file(log_range)

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from runctl.archive.source import ReleasedRangeError, SavedLog
+from runctl.archive.source import LostRangeError, ReleasedRangeError, SavedLog
 from runctl.archive.tables import get_fragment_table
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import FRAGMENT_ROW, Block, find_corrupt_fragment, mark_requested
@@ -33,6 +33,12 @@ async def verify_log(log: SavedLog, saved_ranges: list[TickRange], grid_ticks: i
             except ReleasedRangeError as error:
                 result.released_ticks += error.end_tick - position
                 position = error.end_tick
+                continue
+            except LostRangeError as error:
+                if not error.is_released and not result.violations:
+                    result.violations.append(str(error))
+                result.lost_ticks += error.block.end_tick - position
+                position = error.block.end_tick
                 continue
             except UnreadableRangeError as error:
                 result.violations.append(str(error))

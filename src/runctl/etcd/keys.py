@@ -9,6 +9,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from runctl.etcd.store import compute_prefix_end
+from runctl.model.archive import ArchiveLoss
 from runctl.model.directives import Directives
 from runctl.model.events import Event
 from runctl.model.gaps import Gap
@@ -62,6 +63,8 @@ SLOTS = Table(LIVE_PREFIX + "slots/", SlotRecord)
 # Sealed segments and the loss index, both keyed by slot, stream and start tick.
 SEGMENTS = Table(LIVE_PREFIX + "segments/", Segment)
 LOSSES = Table(LIVE_PREFIX + "losses/", Gap)
+# Keyed by the name of the archive file.
+ARCHIVE_LOSSES = Table(LIVE_PREFIX + "archive_losses/", ArchiveLoss)
 # Keyed by slot and stream: the tick before which the log is archived. It only rises, and never passes the saved tick.
 TRIMS = Table(LIVE_PREFIX + "trims/", Tick)
 # Keyed by microseconds since the Unix epoch and a random suffix.

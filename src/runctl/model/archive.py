@@ -7,6 +7,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from runctl.model.blocks import LogRange
+from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick, TickRange
 
@@ -50,8 +51,20 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
         return max(extent.end_tick for extent in self.extents)
 
     def find_extent(self, slot: SlotId) -> Extent | None:
-        matches = (extent for extent in self.extents for first, last in extent.slot_ranges if first <= slot <= last)
-        return next(matches, None)
+        return find_extent(self.extents, slot)
+
+
+class ArchiveLoss(Struct, frozen=True):
+    """The ticks of a file that are trimmed underground and have no intact copy at the surface."""
+
+    stream: Stream
+    extents: tuple[Extent, ...]
+    # `pending` or `storage_lost`.
+    reason: GapReason
+
+
+def find_extent(extents: Iterable[Extent], slot: SlotId) -> Extent | None:
+    return next((extent for extent in extents for first, last in extent.slot_ranges if first <= slot <= last), None)
 
 
 def compress_slots(slots: Iterable[int]) -> SlotRanges:

@@ -11,6 +11,7 @@ from msgspec import Struct
 from runctl.model.archive import ArchiveFile, Extent
 from runctl.model.blocks import Block, LogRange
 from runctl.model.chunks import Blob
+from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, SlotId, Stream
 from runctl.model.ticks import Tick
 from runctl.protocol.base import Done, Message, Request
@@ -125,6 +126,8 @@ class TickLocation(Message):
     location: FileLocation | None
     # The first tick of the log, from the requested one on, that a stored file holds; or MAX_TICK.
     next_stored_tick: Tick
+    # The first range of the log that ends after the requested tick and was lost with its archive file.
+    next_loss: Gap | None = None
 
 
 class LocateArchivedTick(Request[TickLocation]):

@@ -97,7 +97,8 @@ def compute_gaps(
     gaps: list[Gap] = []
     for gap in [*losses, *skipped]:
         if overlap := clip_ranges(remaining, gap.start_tick, gap.end_tick):
-            gaps += [Gap(*item, gap.reason if gap.reason.is_loss else GapReason.ALERT_LATE) for item in overlap]
+            reason = gap.reason if gap.reason.is_loss or gap.reason is GapReason.PENDING else GapReason.ALERT_LATE
+            gaps += [Gap(*item, reason) for item in overlap]
             remaining = subtract_ranges(remaining, overlap)
     return gaps + [Gap(*item, GapReason.PENDING) for item in clip_ranges(remaining, saved_tick, end_tick)]
 

@@ -128,6 +128,20 @@ def test_dump_is_readable_from_its_capture_until_its_release(start_cluster, tmp_
     wait_until(lambda: any("no intact copy remains" in alarm.cause for alarm in client.list_alarms()))
     assert files[2].name in run_cli_json(cluster, "verify", "--dump", dump.number, expected_code=1)["violations"][0]
 
+    wait_until(lambda: client.get_dump(dump.number).state == "incomplete")
+    gaps = client.list_gaps(dump_number=dump.number)
+    assert [(gap.slot, gap.reason) for gap in gaps] == [(slot, "storage_lost") for slot in range(24)]
+    assert {(gap.start_tick, gap.end_tick) for gap in gaps} == {
+        (files[2].start_tick, min(files[2].stop_tick, dump.stop_tick))
+    }
+    lost_ticks = sum(gap.end_tick - gap.start_tick for gap in gaps)
+    assert [item.lost_ticks for item in client.list_dumps()] == [lost_ticks]
+    assert client.verify_data(DataSelection(dump=dump.number)).lost_ticks == lost_ticks
+    remaining_records = export_records(dump=dump.number)
+    for gap in gaps:
+        intact = [item for item in expected_records[gap.slot, "raw"] if not gap.start_tick <= item[0] < gap.end_tick]
+        assert remaining_records[gap.slot, "raw"] == sorted([*intact, (gap.start_tick, gap.end_tick, "storage_lost")])
+
 
 def test_release_keeps_what_a_run_a_dump_or_a_late_alert_still_needs(start_cluster):
     cluster = start_cluster("small", {"dump.duration_s": 1, "dump.pretrigger_s": 1})

@@ -6,11 +6,13 @@ from msgspec.structs import replace
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.catalogue import Catalogue
 from runctl.controller.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
+from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.servers.membership import Membership
-from runctl.etcd.keys import LIVE_PREFIX
+from runctl.etcd.keys import ARCHIVE_LOSSES, LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.model.archive import ArchiveFile, Extent, FileState
 from runctl.model.directives import Directives
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.protocol.archive import CopyState, FileCopy
@@ -50,6 +52,7 @@ class Surface:
             drain_blocker_sources=[],
             record_event=lambda *_: None,
         )
+        self.mirror_task = asyncio.create_task(mirror.run())
         self.catalogue = Catalogue(self.context)
         pool = ArchiverPool(self.context, self.catalogue.unsettled_names)
         for member in self.context.membership.list_members(NodeKind.ARCHIVER):
@@ -57,6 +60,7 @@ class Surface:
             pool.views[member.node.name] = ArchiverView(member, now, report=SimpleNamespace(), is_current=True)
         self.views = list(pool.views.values())
         self.reconciler = CopyReconciler(self.context, self.catalogue, pool)
+        self.losses = ArchiveLossRecorder(self.context, self.catalogue, pool, self.reconciler)
 
     async def report_copies(self, file, *states):
         for view, state in zip(self.views, states, strict=False):
@@ -65,6 +69,10 @@ class Surface:
                 view.copies[file.name] = FileCopy(file, state)
         self.catalogue.unsettled_names.add(file.name)
         await self.reconciler.reconcile_copies()
+        await self.losses.reconcile_losses()
+
+    def list_loss_reasons(self):
+        return [loss.reason for loss in self.context.mirror.get_view(ARCHIVE_LOSSES).values.values()]
 
     def trim_file(self, file):
         self.reconciler.trimmed_ticks[0, Stream.RAW] = file.end_tick
@@ -162,3 +170,70 @@ async def test_drain_waits_while_only_draining_servers_hold_a_trimmed_file():
     assert list(list_blockers("a")) == []
     surface.context.directives = Directives(draining_servers=("a", "b"))
     assert list(list_blockers("a")) == ["it holds the only copy of 1 archive files"]
+
+
+async def create_surface_with_trimmed_file():
+    surface = Surface()
+    await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
+    surface.trim_file(FILE)
+    return surface
+
+
+@run_in_loop
+async def test_ticks_are_pending_until_every_archiver_has_reported_no_copy():
+    surface = await create_surface_with_trimmed_file()
+    surface.views[1].is_current = False
+    await surface.report_copies(FILE, None)
+    assert surface.list_loss_reasons() == []
+    surface.views[1].heard_time -= ABSENCE_TOLERANCE_S
+    await surface.report_copies(FILE)
+    assert surface.list_loss_reasons() == [GapReason.PENDING]
+    assert surface.losses.find_next_loss(0, Stream.RAW, 0) is None
+    surface.views[1].is_current = True
+    await surface.report_copies(FILE, None, None)
+    assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
+
+
+@run_in_loop
+async def test_loss_outlasts_a_link_cut_and_is_cancelled_by_an_intact_copy():
+    surface = await create_surface_with_trimmed_file()
+    await surface.report_copies(FILE, None, None)
+    for view in surface.views:
+        view.is_current = False
+    await surface.report_copies(FILE)
+    assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
+    surface.views[0].is_current = True
+    await surface.report_copies(FILE, CopyState.PUBLISHED)
+    assert surface.list_loss_reasons() == []
+
+
+@run_in_loop
+async def test_long_link_cut_records_no_loss():
+    surface = await create_surface_with_trimmed_file()
+    for view in surface.views:
+        view.is_current, view.report = False, None
+        view.heard_time -= ABSENCE_TOLERANCE_S
+    await surface.report_copies(FILE, None, None)
+    assert surface.list_loss_reasons() == []
+
+
+@run_in_loop
+async def test_ticks_of_damaged_copies_are_pending_until_the_file_is_released():
+    surface = await create_surface_with_trimmed_file()
+    await surface.report_copies(FILE, CopyState.DAMAGED, None)
+    assert surface.list_loss_reasons() == [GapReason.PENDING]
+    await surface.catalogue.commit_files({FILE.name: replace(FILE, state=FileState.RELEASED)})
+    surface.trim_file(FILE)
+    await surface.report_copies(FILE, None)
+    assert await surface.read_stored_files() == []
+    assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
+
+
+@run_in_loop
+async def test_only_the_trimmed_ticks_of_a_destroyed_file_are_lost():
+    surface = Surface()
+    await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = 40
+    await surface.report_copies(FILE, None, None)
+    assert surface.losses.find_next_loss(0, Stream.RAW, 0) == Gap(0, 40, GapReason.STORAGE_LOST)
+    assert surface.losses.find_next_loss(0, Stream.RAW, 40) is None

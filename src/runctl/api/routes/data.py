@@ -15,7 +15,7 @@ from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError,
 from runctl.api.read_plans import build_read_plan
 from runctl.api.schemas.data import DataSelection, LogPosition, PlannedLog, ReadPlan, VerificationReport
 from runctl.archive.following import SavedTickWatcher
-from runctl.archive.source import DataSource, ReleasedRangeError, SavedLog
+from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError, SavedLog
 from runctl.archive.verification import LogVerification, verify_log
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import Block, LogRange, encode_blocks
@@ -122,7 +122,10 @@ async def _read_page(log: SavedLog, start_tick: Tick, end_tick: Tick) -> list[Bl
     blocks: list[Block] = []
     try:
         while start_tick < end_tick and sum(block.size_bytes for block in blocks) < _PAGE_BYTES:
-            blocks += await log.read_blocks(start_tick, end_tick)
+            try:
+                blocks += await log.read_blocks(start_tick, end_tick)
+            except LostRangeError as error:
+                blocks.append(error.block)
             start_tick = blocks[-1].end_tick
     except UnreadableRangeError as error:
         if blocks:

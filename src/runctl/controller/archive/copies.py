@@ -16,7 +16,7 @@ from runctl.controller.context import ActiveContext
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.ticks import MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges
 from runctl.protocol.archive import CopyState
 
@@ -47,6 +47,15 @@ class CopyReconciler:
         if file.state is not FileState.STORED:
             return file.state is FileState.RELEASED
         return sum(view.is_current for view in self._pool.list_holders(file)) >= self._context.spec.replica_count
+
+    def has_no_usable_copy(self, file: ArchiveFile) -> bool:
+        views = self._pool.views.values()
+        for view in filter(_is_expected_back, views):
+            copy = view.copies.get(file.name)
+            if view.report is None or view.has_intact_copy(file) or (copy and copy.state is CopyState.STAGED):
+                return False
+        # With every archiver silent, the link is down and the file is not lost.
+        return any(view.is_current for view in views) or not self._context.membership.list_members(NodeKind.ARCHIVER)
 
     async def reconcile_copies(self) -> None:
         underreplicated_files: list[ArchiveFile] = []
@@ -129,12 +138,7 @@ class CopyReconciler:
 
     async def _withdraw_if_lost(self, file: ArchiveFile) -> bool:
         """Have the ticks of a file that has no copy archived again, if the storage nodes still hold them all."""
-        for view in filter(_is_expected_back, self._pool.views.values()):
-            copy = view.copies.get(file.name)
-            if view.report is None or view.has_intact_copy(file) or (copy and copy.state is CopyState.STAGED):
-                return False
-        # With every archiver silent, the link is down and the file is not lost.
-        if not any(view.is_current for view in self._pool.views.values()) or self.is_partly_trimmed(file):
+        if not self.has_no_usable_copy(file) or self.is_partly_trimmed(file):
             return False
         await self._catalogue.commit_files({file.name: replace(file, state=FileState.WITHDRAWN)})
         self._context.record_event("file_withdrawn", f"{file.name} has no intact copy, so its data is archived again")

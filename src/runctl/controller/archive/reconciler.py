@@ -13,6 +13,7 @@ from runctl.controller.archive.archivers import ArchiverPool
 from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
 from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.archive.health import ArchiveHealth
+from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import FilePlanner, LogBacklog, collect_log_ranges
 from runctl.controller.archive.requests import CatalogueService
 from runctl.controller.archive.tasks import TaskAssigner
@@ -48,7 +49,10 @@ class ArchiveReconciler:
         self._copies = CopyReconciler(context, self._catalogue, self._pool)
         self._assigner = TaskAssigner(self._pool, context.term)
         self._health = ArchiveHealth(context, self._pool, self._copies)
-        self._service = CatalogueService(context, self._catalogue, self._history, self._pool, self._copies)
+        self._losses = ArchiveLossRecorder(context, self._catalogue, self._pool, self._copies)
+        self._service = CatalogueService(
+            context, self._catalogue, self._history, self._pool, self._copies, self._losses
+        )
         # The last non-zero rate of each log that declares none.
         self._measured_rates: dict[LogId, float] = {}
 
@@ -68,6 +72,7 @@ class ArchiveReconciler:
                 async with self._catalogue.lock:
                     await self._history.refresh_spans()
                     await self._copies.reconcile_copies()
+                    await self._losses.reconcile_losses()
                     if loop.time() >= next_planning_time:
                         next_planning_time = loop.time() + 2 * len(self._context.slot_records) / _PLANNED_LOGS_PER_S
                         await self._commit_trims(await self._plan_files())

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from runctl.controller.archive.archivers import ArchiverPool
 from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
 from runctl.controller.archive.copies import CopyReconciler
+from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import Span, collect_log_ranges, list_overlapping_spans
 from runctl.controller.context import ActiveContext
 from runctl.etcd.store import StoreUnavailableError
@@ -41,12 +42,14 @@ class CatalogueService:
         history: SpanHistory,
         pool: ArchiverPool,
         copies: CopyReconciler,
+        losses: ArchiveLossRecorder,
     ) -> None:
         self._context = context
         self._catalogue = catalogue
         self._history = history
         self._pool = pool
         self._copies = copies
+        self._losses = losses
         context.router.add(LocateArchivedTick, self._locate_tick)
         context.router.add(GetArchiveFiles, self._list_files)
         context.router.add(ReleaseArchiveFiles, self._release_files)
@@ -54,7 +57,8 @@ class CatalogueService:
     async def _locate_tick(self, _: Connection, request: LocateArchivedTick) -> TickLocation:
         await self._catalogue.loaded.wait()
         file, next_tick = self._catalogue.locate_tick(request.slot, request.stream, request.tick)
-        return TickLocation(self._locate_file(file) if file else None, next_tick)
+        next_loss = self._losses.find_next_loss(request.slot, request.stream, request.tick)
+        return TickLocation(self._locate_file(file) if file else None, next_tick, next_loss)
 
     async def _list_files(self, _: Connection, request: GetArchiveFiles) -> FileLocationList:
         await self._catalogue.loaded.wait()
