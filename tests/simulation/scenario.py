@@ -13,6 +13,7 @@ import traceback
 from collections import Counter
 from random import Random
 from typing import NamedTuple
+from unittest.mock import AsyncMock, patch
 
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import GetSlots
@@ -143,6 +144,17 @@ def run_seed(seed, faults=None, is_tolerated=None, mutate=None):
         result = receiver.recv()
     os.waitpid(pid, 0)
     return result
+
+
+def run_script(play_script, seed=1):
+    """Await `play_script(world, operator)` during a run, without random commands. Assert that nothing is lost."""
+
+    def install_script():
+        patch(f"{__name__}.inject_single_faults", lambda world, operator, _: play_script(world, operator)).start()
+        patch.object(Operator, "send_commands", AsyncMock()).start()
+
+    result = run_seed(seed, is_tolerated=True, mutate=install_script)
+    assert not result.failure, result.failure
 
 
 def add_virtual_origin(record):

@@ -8,7 +8,7 @@ from pathlib import Path
 from crc32c import crc32c
 
 from runctl.controller.daemon import Controller
-from runctl.etcd.keys import SPEC
+from runctl.etcd.keys import SLOTS, SPEC
 from runctl.etcd.store import Transaction
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.identifiers import Address, NodeKind, Stream
@@ -90,6 +90,9 @@ class World:
     def read_table(self, table):
         entries = sorted(self.store.entries.items())
         return {key: table.decode(entry.value) for key, entry in entries if key.startswith(table.prefix)}
+
+    def read_slot_record(self, slot):
+        return self.read_table(SLOTS)[SLOTS.build_key(slot)]
 
     def create_network(self, host):
         return SimulatedNetwork(self.fabric, Process(host, host))

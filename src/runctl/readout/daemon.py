@@ -125,6 +125,8 @@ class Readout:
                 self._start_capture(lease)
             elif slot in self.captures:
                 self.captures[slot].spec = lease.spec
+                # A new controller's first assignment can be older than its predecessor's last, and omit a lease.
+                self._cancel_release(slot)
         for poller in self._pollers.values():
             poller.captures.clear()
         for capture in self.captures.values():
@@ -155,8 +157,11 @@ class Readout:
             del self.captures[slot]
             self._tasks.pop(slot).cancel()
             self._pollers[capture.spec.frontend].captures.remove(capture)
-            if timer := self._release_timers.pop(slot, None):
-                timer.cancel()
+            self._cancel_release(slot)
+
+    def _cancel_release(self, slot: SlotId) -> None:
+        if timer := self._release_timers.pop(slot, None):
+            timer.cancel()
 
     def _get_flush_delay(self) -> float:
         """All pollers of a process share one phase. Processes have different phases, which evens out the load."""

@@ -125,15 +125,14 @@ class EvictionPolicy:
         spec = context.spec.slots_by_id.get(slot)
         if record.owner is None or record.is_gap_only or spec is None:
             return False
-        report = context.progress.reports.get(slot)
-        if (
-            report is None
-            or report.epoch != record.epoch
-            or self._clock.time - context.progress.report_times[slot] > 2 * context.timing.progress_interval_s
-        ):
+        if not self._has_current_report(slot):
+            # A report covers all the slots that its process captures, and so does the evidence from storage.
+            if any(map(self._has_current_report, context.slots_by_node[record.owner.node])):
+                return True
             member = context.membership.members.get(record.owner.node)
             has_taken_over = any(chain.open_segment.id.epoch == record.epoch for chain in record.chains.values())
             return not (member and has_taken_over and self._is_writing(member, 0.0))
+        report = context.progress.reports[slot]
         version, version_time = context.progress.schedule_versions[slot]
         is_version_stuck = self._clock.time - version_time > context.timing.progress_interval_s
         if context.schedule and version != context.schedule.version and is_version_stuck:
@@ -158,6 +157,14 @@ class EvictionPolicy:
                 return all(member and member.is_serving_storage for member in members)
             case state:
                 return state in (CaptureState.RECOVERING, CaptureState.STORAGE_UNREACHABLE)
+
+    def _has_current_report(self, slot: SlotId) -> bool:
+        context, report = self._context, self._context.progress.reports.get(slot)
+        return (
+            report is not None
+            and report.epoch == context.slot_records[slot].epoch
+            and self._clock.time - context.progress.report_times[slot] <= 2 * context.timing.progress_interval_s
+        )
 
     def _is_writing(self, member: Member, after_time: float) -> bool:
         schedule = self._context.schedule

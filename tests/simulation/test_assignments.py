@@ -1,0 +1,41 @@
+"""An owner that gets an outdated assignment, which omits one of its leases.
+
+A deposed controller can forward its successor's grant before the successor's first, older assignment arrives.
+"""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.protocol.queries import MoveSlots
+from runctl.readout.daemon import HANDOVER_TIMEOUT_S
+from tests.simulation.scenario import run_script
+
+
+async def omit_lease(world, operator, duration_s):
+    """Return the number of grants of slot 1 that follow. Its owner keeps saving slot 0 all the time."""
+    record = world.read_slot_record(1)
+    await operator.controller.call(MoveSlots([0], world.nodes[record.owner.node].server.name, "operator"))
+    await asyncio.sleep(0.5)
+    owner = world.daemons[record.owner.node]
+    assignment = owner._assignment
+    assert [lease.record.slot for lease in assignment.leases] == [0, 1]
+    owner._set_assignment(None, replace(assignment, leases=assignment.leases[:1]))
+    await asyncio.sleep(duration_s)
+    owner._set_assignment(None, assignment)
+    await asyncio.sleep(HANDOVER_TIMEOUT_S + world.spec.ring_depth_s)
+    return world.read_slot_record(1).epoch - record.epoch
+
+
+async def restore_lease_before_release(world, operator):
+    assert await omit_lease(world, operator, 0.001) == 0
+
+
+async def restore_lease_after_release(world, operator):
+    assert await omit_lease(world, operator, HANDOVER_TIMEOUT_S + 0.1) == 1
+
+
+@pytest.mark.parametrize("play_script", [restore_lease_before_release, restore_lease_after_release])
+def test_outdated_assignment_loses_nothing(play_script):
+    run_script(play_script)
