@@ -104,7 +104,8 @@ class Oracle:
         log = new.id.slot, new.id.stream
         if old:
             self.counts["repairs"] += 1
-            assert replace(old, replicas=new.replicas) == new, f"P4: the sealed {old} became {new}"
+            relocated = replace(old, replicas=new.replicas, partial_nodes=new.partial_nodes)
+            assert relocated == new, f"P4: the sealed {old} became {new}"
         else:
             assert new.start_tick == self._sealed_ticks[log], f"P4: {new} does not start at {self._sealed_ticks[log]}"
             self._sealed_ticks[log] = new.end_tick

@@ -7,11 +7,13 @@ import pytest
 
 from runctl.etcd.keys import DIRECTIVES, LOSSES, SEGMENTS, SLOTS, TRIMS, build_segment_key
 from runctl.etcd.store import Transaction
+from runctl.log.reader import LogReader
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
-from runctl.protocol.queries import GetHealth, MoveSlots
+from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
 from tests.simulation.commands import Operator, update_directives
+from tests.simulation.world import build_payload
 
 
 def list_nodes(segment):
@@ -76,6 +78,33 @@ async def recover_from_replaced_replica(world, operator, segment):
     assert len(repaired_nodes) == world.spec.replica_count and set(repaired_nodes).isdisjoint(listed_nodes)
 
 
+async def salvage_partial_copy(world, operator, segment):
+    """A copy of a damaged replica is readable, but is not a replica until the other one returns to complete it."""
+    damaged_node, down_node = list_nodes(segment)
+    damaged_tick = segment.end_tick - 10 * world.spec.grid_ticks
+    for node in (damaged_node, down_node):
+        world.kill_node(node)
+    disk, payload = world.disks[damaged_node], build_payload(0, Stream.RAW, damaged_tick)
+    disk.restore_snapshot({name: data.partition(payload)[0] for name, data in disk.take_snapshot().items()})
+    world.start_node(damaged_node)
+    await asyncio.sleep(10)
+    [new_node] = [
+        node for node in world.disks.keys() - {damaged_node, down_node} if list_held_ranges(world, node, segment)
+    ]
+    assert read_segment(world, segment).replicas == segment.replicas
+
+    world.kill_node(damaged_node)
+    layouts = await operator.controller.call(GetLogLayouts())
+    chunks = await LogReader(operator.peers).read_chunks(layouts, layouts.layouts[0], 0, damaged_tick, 2**20)
+    assert any(chunk.fragment_count for chunk in chunks)
+
+    world.start_node(down_node)
+    await asyncio.sleep(10)
+    repaired = read_segment(world, segment)
+    assert (list_nodes(repaired), repaired.partial_nodes) == ([down_node, new_node], ())
+    assert list_held_ranges(world, new_node, segment) == [(segment.start_tick, segment.end_tick)]
+
+
 async def keep_unlisted_segment_until_trimmed(world, operator, segment):
     key = build_segment_key(segment)
     world.store.apply_transaction(Transaction({}, deletes=[key]))
@@ -132,6 +161,7 @@ async def avoid_slow_disk(world, operator, segment):
     [
         lose_sealed_segment,
         recover_from_replaced_replica,
+        salvage_partial_copy,
         keep_unlisted_segment_until_trimmed,
         lose_partly_archived_open_segment,
         replace_failed_disk,

@@ -76,7 +76,7 @@ class SavedLog:
         if any(gap.start_tick <= tick < gap.end_tick for gap in self.layout.losses):
             return True
         segments = [segment for segment in self.layout.segments if segment.start_tick <= tick < segment.end_tick]
-        nodes = {replica.node for segment in segments for replica in segment.replicas}
+        nodes = {node for segment in segments for node in segment.list_nodes()}
         return not nodes or not nodes.issubset(self._layouts.unavailable_nodes)
 
     async def read_blocks(self, start_tick: Tick, end_tick: Tick) -> list[Block]:

@@ -48,7 +48,7 @@ class LogReader:
 
         loop = asyncio.get_running_loop()
         request = ReadSegment(segment.id, start_tick, min(end_tick, segment.end_tick), max_bytes)
-        nodes = [replica.node for replica in segment.replicas if replica.node in layouts.storage_addresses]
+        nodes = [node for node in segment.list_nodes() if node in layouts.storage_addresses]
         nodes.sort(
             key=lambda node: (node in layouts.unavailable_nodes, self._suspected_until.get(node, 0) > loop.time())
         )

@@ -31,10 +31,16 @@ class Segment(Struct, frozen=True, omit_defaults=True):
     end_tick: Tick = MAX_TICK
     # Set only on a sealed segment in `Chain.unlinked`, whose losses are not in the loss index yet.
     gaps: tuple[Gap, ...] = ()
+    # The nodes to which repair has copied only a part of this sealed segment, because the rest was unreadable.
+    partial_nodes: tuple[str, ...] = ()
 
     @property
     def is_sealed(self) -> bool:
         return self.end_tick != MAX_TICK
+
+    def list_nodes(self) -> list[str]:
+        """Return every node that a reader should try."""
+        return [*(replica.node for replica in self.replicas), *self.partial_nodes]
 
 
 class Chain(Struct, frozen=True, omit_defaults=True):

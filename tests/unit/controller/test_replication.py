@@ -52,6 +52,17 @@ def test_restarted_node_does_not_count_until_it_has_answered():
     assert build_replication(build_copy("a1x", []), build_copy("b1x", [], boot_id=2)).is_settled
 
 
+def test_partial_copy_is_no_replica_until_it_is_verified_to_be_complete():
+    segment = Segment(SEGMENT_ID, (Replica("a1x", 1), Replica("b1x", 1)), 0, 10, partial_nodes=("c1x",))
+    listed_copies = [build_copy("a1x", []), build_silent_copy("b1x")]
+    for missing in (None, [(6, 10)]):
+        replication = Replication(segment, REQUIRED, [*listed_copies, build_copy("c1x", missing)], 2)
+        assert replication.is_copy_missing
+        assert replication.build_record() == segment
+    record = Replication(segment, REQUIRED, [*listed_copies, build_copy("c1x", [])], 2).build_record()
+    assert (record.list_nodes(), record.partial_nodes) == (["a1x", "c1x"], ())
+
+
 def test_damaged_copy_is_repaired_in_place_unless_its_disk_is_full():
     spare_nodes = [build_node("c1x")]
     damaged = build_replication(build_copy("a1x", []), build_copy("b1x", [(2, 4)]))
@@ -80,7 +91,7 @@ copies = st.builds(build_silent_copy, names) | st.builds(
 
 @given(st.lists(copies, min_size=1, unique_by=lambda copy: copy.replica.node))
 def test_replica_is_dropped_only_for_enough_verified_copies_in_distinct_rows(copies):
-    replicas = build_replication(*copies).choose_replicas()
+    replicas = build_replication(*copies).build_record().replicas
     kept = [copy for copy in copies if copy.replica in replicas]
     if len(kept) < len(copies):
         assert all(copy.missing == [] and copy.node.boot_id and not copy.node.is_draining for copy in kept)

@@ -84,7 +84,10 @@ class InventoryTracker:
     def _assess_ranges(self, segment: Segment, required: list[TickRange]) -> Replication:
         segment_id = segment.id
         copies = [self._describe_copy(replica, segment_id, required) for replica in segment.replicas]
-        listed_nodes = {replica.node for replica in segment.replicas}
+        for name in segment.partial_nodes:
+            boot_id = self._inventories[name].boot_id if name in self._inventories else Incarnation(0)
+            copies.append(self._describe_copy(Replica(name, boot_id), segment_id, required))
+        listed_nodes = segment.list_nodes()
         for name, inventory in self._inventories.items():
             if segment_id in inventory.ranges and name not in listed_nodes:
                 copy = self._describe_copy(Replica(name, inventory.boot_id), segment_id, required)
@@ -213,14 +216,14 @@ class InventoryTracker:
     def _index_segment(self, _key: str, old: Segment | None, new: Segment | None) -> None:
         if old and self.sealed_segments.get(old.id) == old:
             del self.sealed_segments[old.id]
-            for replica in old.replicas:
-                self._sealed_ids_by_node[replica.node].discard(old.id)
+            for node in old.list_nodes():
+                self._sealed_ids_by_node[node].discard(old.id)
         if new:
             self.sealed_segments[new.id] = new
             self._unchecked_ids.add(new.id)
-            for replica in new.replicas:
-                self._sealed_ids_by_node[replica.node].add(new.id)
-        if not (old and new and replace(old, replicas=new.replicas) == new):
+            for node in new.list_nodes():
+                self._sealed_ids_by_node[node].add(new.id)
+        if not (old and new and replace(old, replicas=new.replicas, partial_nodes=new.partial_nodes) == new):
             for segment in filter(None, (old, new)):
                 self._forget_segment(segment.id)
 

@@ -74,7 +74,7 @@ class LostNodeHandler:
         chains = [chain for record in context.slot_records.values() for chain in record.chains.values()]
         segments = [replication.segment for replication in self._tracker.unsettled.values() if replication.unavailable]
         segments += [chain.unlinked[0] for chain in chains if chain.unlinked]
-        slots = {segment.id.slot for segment in segments if any(item.node == node for item in segment.replicas)}
+        slots = {segment.id.slot for segment in segments if node in segment.list_nodes()}
         if not slots and node not in context.spec.nodes_by_name:
             names = format_names([item.server.name for item in context.spec.list_nodes(NodeKind.STORAGE)])
             raise RefusedError(f"{request.server!r} is not a storage server; expected one of {names}", "not_found")

@@ -5,8 +5,6 @@ import logging
 from collections import Counter, defaultdict, deque
 from functools import partial
 
-from msgspec.structs import replace
-
 from runctl.controller.context import ActiveContext
 from runctl.controller.segments.inventory import InventoryTracker
 from runctl.controller.segments.lost_nodes import LostNodeHandler
@@ -136,10 +134,10 @@ class RepairReconciler:
 
     async def _update_replicas(self, replication: Replication) -> None:
         """`replication` must be of this iteration of the event loop, so that it matches the compared revision."""
-        segment, replicas = replication.segment, replication.choose_replicas()
-        if segment.id in self._tracker.sealed_segments and replication.required and replicas != segment.replicas:
+        segment = replication.build_record()
+        if segment.id in self._tracker.sealed_segments and replication.required and segment != replication.segment:
             key = build_segment_key(segment)
-            puts = {key: SEGMENTS.encode(replace(segment, replicas=replicas))}
+            puts = {key: SEGMENTS.encode(segment)}
             await self._context.batches.submit(Transaction({key: self._context.segments.view.revisions[key]}, puts))
 
     def _record_repairs(self) -> None:

@@ -1,12 +1,15 @@
 """What one segment needs in order to have `replica_count` copies: pure functions of a snapshot.
 
-Invariant: a replica leaves a segment's record only when `replica_count` others are verified to be complete.
+Invariant: a node becomes a replica only when its copy is verified to be complete, and leaves a segment's record only
+when `replica_count` others are.
 """
 
 import hashlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+
+from msgspec.structs import replace
 
 from runctl.model.segments import Replica, Segment
 from runctl.model.ticks import TickRange, subtract_ranges
@@ -65,7 +68,8 @@ class Replication:
             copy
             for copy in self.copies
             if copy.node and copy.node.boot_id is not None
-            if copy.missing == [] or (copy.missing is None and copy.node.boot_id == copy.replica.boot_id)
+            if copy.missing == []
+            or (copy.missing is None and Replica(copy.node.name, copy.node.boot_id) in self.segment.replicas)
         ]
 
     @property
@@ -79,7 +83,7 @@ class Replication:
 
     @property
     def is_settled(self) -> bool:
-        return not self.required or (self.is_replicated and self.choose_replicas() == self.segment.replicas)
+        return not self.required or (self.is_replicated and self.build_record() == self.segment)
 
     def list_incomplete_nodes(self) -> list[StorageNode]:
         """Return the nodes whose copy can be improved in place."""
@@ -108,10 +112,16 @@ class Replication:
             default=None,
         )
 
-    def choose_replicas(self) -> tuple[Replica, ...]:
-        """Return the replicas that the segment's record should list."""
+    def build_record(self) -> Segment:
+        """Return the segment with the nodes that etcd should list."""
         final = self._list_final_replicas()
-        return final if len(final) == self.replica_count else tuple(copy.replica for copy in self.copies)
+        if len(final) == self.replica_count:
+            return replace(self.segment, replicas=final, partial_nodes=())
+        replicas = tuple(
+            copy.replica for copy in self.copies if copy.missing == [] or copy.replica in self.segment.replicas
+        )
+        partial_nodes = tuple(copy.replica.node for copy in self.copies if copy.replica not in replicas)
+        return replace(self.segment, replicas=replicas, partial_nodes=partial_nodes)
 
     def _list_final_replicas(self) -> tuple[Replica, ...]:
         by_domain: dict[tuple[str, str], Replica] = {}

@@ -72,4 +72,4 @@ def audit_machine_digests(spec: ClusterSpec, credentials_directory: Path, digest
 
 def _index_replicas(state: ClusterState) -> dict[SegmentId, set[str]]:
     segments = (segment for chain in state.chains.values() for segment in chain)
-    return {segment.id: {replica.node for replica in segment.replicas} for segment in segments}
+    return {segment.id: set(segment.list_nodes()) for segment in segments}

@@ -65,7 +65,7 @@ class AssembledLog:
             for hole in subtract_ranges([(self.end_tick, segment.start_tick)], self._declared_lost):
                 self.add_violation(ViolationKind.BROKEN_CHAIN, hole, "etcd lists no segment for them")
             holders = self._inventory.segments[segment.id]
-            copies = {replica.node: holders.get(replica.node, []) for replica in segment.replicas}
+            copies = {node: holders.get(node, []) for node in segment.list_nodes()}
             end_tick = segment.end_tick
             if not segment.is_sealed:
                 replica_ends = [max((item.end_tick for item in copy), default=MIN_TICK) for copy in copies.values()]
