@@ -44,8 +44,12 @@ After the last overload trials, all 128 slots of the 32-server cluster wrote to 
 the last nodes because no others were cheaper. The next dump would have had the bandwidth of two nodes. Writers on reserve
 nodes now return to their preferred replicas at equal cost. That is shown by a unit test only, not on separate machines.
 
-Still open: the convergence itself, while a few nodes have space for runs; and lag evictions on a saturated network, which
-probably gain nothing.
+That left the convergence itself, while a few nodes have space for runs. Run data has nowhere else to go, but a dump has,
+so replicas are now selected for the priority of a stream's next data. An idle raw stream stays on its preferred nodes, and
+one that a run uses returns to them for the length of a dump, at the cost of two segment changes. Writers also return when
+space is freed, which the first fix had missed. `test_dump_balance.py` shows the distribution; bandwidth was not measured.
+
+Still open: lag evictions on a saturated network, which probably gain nothing.
 
 ## Rack loss: the injection was part of the figure
 

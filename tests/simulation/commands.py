@@ -40,13 +40,19 @@ class Operator:
         )
         self.started_run_numbers = []
 
-    async def start_run(self):
+    async def start_run(self, **settings):
         await self._commit_change(lambda change: transitions.configure_partition(change, PARTITION))
         await asyncio.sleep(0.05)
-        await self._commit_change(lambda change: transitions.start_run(change, PARTITION, RunSettings(), []))
+        await self._commit_change(lambda change: transitions.start_run(change, PARTITION, RunSettings(**settings), []))
 
     async def stop_run(self):
         await self._commit_change(lambda change: transitions.stop_run(change, PARTITION, None))
+
+    async def send_alert(self):
+        await self._commit_change(self._record_alert)
+
+    async def rebalance_slots(self):
+        await self.controller.call(RebalanceSlots("operator"), 0.5)
 
     async def send_commands(self, end_time):
         world, random = self._world, self._world.random
@@ -60,13 +66,13 @@ class Operator:
             self.start_run,
             self.start_run,
             self.stop_run,
-            lambda: self._commit_change(self._record_alert),
+            self.send_alert,
             *[
                 lambda step=step: self._commit_change(lambda change: self._apply_step(step, change))
                 for step in run_transitions
             ],
             lambda: self.controller.call(MoveSlots([random.choice(world.spec.slots).slot], None, "operator"), 0.5),
-            lambda: self.controller.call(RebalanceSlots("operator"), 0.5),
+            self.rebalance_slots,
         ]
         while world.loop.time() + (delay_s := random.expovariate(0.7)) < end_time:
             await asyncio.sleep(delay_s)

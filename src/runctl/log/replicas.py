@@ -1,6 +1,9 @@
 """Which storage nodes a writer uses. It does no I/O.
 
 All slots of a process prefer the same nodes, so that one message per replica carries them all.
+
+Space is judged by the priority of the data. Run data converges on the last nodes that have space for runs, while dump
+data, at ten times the rate, stays spread over the dump reserves of all nodes.
 """
 
 from collections import Counter
@@ -35,8 +38,15 @@ class ReplicaSelector:
         self._replica_count = 0
         self._process_index = 0
         self._suspicion_times: dict[str, float] = {}
-        # The best replicas for a new segment, or None if too few racks have a working node.
-        self.selection: tuple[Replica, ...] | None = None
+        # The best replicas for a new segment with data of each priority. Empty if too few racks have a working node.
+        self.selections: dict[Priority, tuple[Replica, ...]] = {}
+        # The selections that were made only because the preferred nodes had no space.
+        self._overflow_selections: set[tuple[Replica, ...]] = set()
+
+    @property
+    def selection(self) -> tuple[Replica, ...] | None:
+        """The best replicas for run data, which admit every other priority too."""
+        return self.selections.get(Priority.RUN)
 
     def set_storage_map(self, storage_map: StorageMap) -> None:
         previous_nodes = self.nodes
@@ -83,28 +93,28 @@ class ReplicaSelector:
         """Return whether the controller reports them as working, whatever this process suspects."""
         return self._compute_cost(replicas) < UNUSABLE_COST
 
-    def should_replace(self, replicas: tuple[Replica, ...]) -> bool:
-        if self.selection is None or self.selection == replicas:
+    def should_replace(self, replicas: tuple[Replica, ...], priority: Priority = Priority.RUN) -> bool:
+        selection = self.selections.get(priority)
+        if selection is None or selection == replicas:
             return False
-        cost_change = self._compute_cost(self.selection) - self._compute_cost(replicas)
-        # All writers converge on the last nodes with space for runs. Once those have only their dump reserve too, the
-        # writers must return to their preferred nodes, or the next dump would be limited to the bandwidth of these.
-        is_on_reserve = self.get_min_priority(replicas) is Priority.DUMP
-        return len(replicas) != self._replica_count or cost_change < 0 or (cost_change == 0 and is_on_reserve)
+        cost_change = self._compute_cost(selection, priority) - self._compute_cost(replicas, priority)
+        # Many processes overflow to the same nodes, so a writer leaves those as soon as that costs nothing.
+        is_overflow = replicas in self._overflow_selections and set(replicas) != set(selection)
+        return len(replicas) != self._replica_count or cost_change < 0 or (cost_change == 0 and is_overflow)
 
     def get_min_priority(self, replicas: tuple[Replica, ...]) -> Priority:
         nodes = [self.nodes[replica.node] for replica in replicas if replica.node in self.nodes]
         return max([node.min_priority for node in nodes], default=Priority.RUN)
 
-    def _compute_node_cost(self, node: StorageNode, others: list[StorageNode]) -> int:
+    def _compute_node_cost(self, node: StorageNode, others: list[StorageNode], priority: Priority) -> int:
         return (
             SUSPECTED_COST * (node.name in self._suspicion_times)
-            + SPACE_COSTS[node.min_priority]
+            + SPACE_COSTS[node.min_priority] * (node.min_priority > priority)
             + SHARED_ROW_COST * (node.row is not None and node.row in [other.row for other in others])
             + DRAINING_OR_SLOW_COST * (node.is_draining or node.is_slow)
         )
 
-    def _compute_cost(self, replicas: tuple[Replica, ...]) -> int:
+    def _compute_cost(self, replicas: tuple[Replica, ...], priority: Priority = Priority.RUN) -> int:
         cost = 0
         counted: list[StorageNode] = []
         for replica in replicas:
@@ -112,11 +122,21 @@ class ReplicaSelector:
             if node is None or node.boot_id != replica.boot_id or node.is_declared_lost:
                 cost += UNUSABLE_COST
             else:
-                cost += self._compute_node_cost(node, counted)
+                cost += self._compute_node_cost(node, counted, priority)
                 counted.append(node)
         return cost
 
     def _select_replicas(self) -> None:
+        # Every node admits essential data, so this selection ignores space.
+        preferred = self._find_cheapest_replicas(Priority.ESSENTIAL)
+        is_complete = preferred and len(preferred) == self._replica_count
+        self.selections = dict.fromkeys(Priority, preferred) if is_complete else {}
+        if is_complete and self.get_min_priority(preferred) > Priority.RUN:
+            self.selections |= {item: self._find_cheapest_replicas(item) for item in (Priority.RUN, Priority.DUMP)}
+        usable = filter(self.are_usable, self._overflow_selections)
+        self._overflow_selections = {*usable, *self.selections.values()} - {preferred}
+
+    def _find_cheapest_replicas(self, priority: Priority) -> tuple[Replica, ...]:
         nodes = list(self.nodes.values())
         offset = self._process_index % (len(nodes) or 1)
         nodes = [
@@ -124,7 +144,6 @@ class ReplicaSelector:
         ]
         chosen: list[StorageNode] = []
         while nodes and len(chosen) < self._replica_count:
-            chosen.append(min(nodes, key=lambda node: self._compute_node_cost(node, chosen)))
+            chosen.append(min(nodes, key=lambda node: self._compute_node_cost(node, chosen, priority)))
             nodes = [node for node in nodes if node.rack != chosen[-1].rack]
-        replicas = tuple(Replica(node.name, node.boot_id) for node in chosen if node.boot_id is not None)
-        self.selection = replicas if replicas and len(replicas) == self._replica_count else None
+        return tuple(Replica(node.name, node.boot_id) for node in chosen if node.boot_id is not None)

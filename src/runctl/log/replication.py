@@ -74,8 +74,9 @@ class Replicator:
         """Call this periodically. It keeps the selected nodes connected, so that a dump starts without dialling."""
         self._append_timeout.update_estimate(self._loop.time())
         self.selector.expire_suspicions(self._loop.time())
-        for replica in self.selector.selection or ():
-            self._get_connection(replica.node)
+        for selection in self.selector.selections.values():
+            for replica in selection:
+                self._get_connection(replica.node)
         self.changed.notify()
 
     def schedule_flush(self) -> None:

@@ -46,6 +46,8 @@ class LogSource(Protocol):
 
     def classify_gaps(self, stream: Stream, start_tick: Tick, end_tick: Tick) -> list[Gap]: ...
 
+    def get_next_priority(self, stream: Stream, tick: Tick) -> Priority: ...
+
     def handle_log_change(self) -> None: ...
 
     def handle_durable_chunks(self, stream: Stream, chunks: list[Chunk]) -> None: ...
@@ -123,8 +125,11 @@ class SlotLog:
             self._gaps[stream] = sorted([*select_skipped(gaps), *losses])
 
     def request_rebalance(self) -> None:
-        selection = self._selector.selection
-        self._is_rebalance_requested = any(writer.segment.replicas != selection for writer in self.writers.values())
+        self._is_rebalance_requested = any(
+            writer.segment.replicas
+            != self._selector.selections.get(self._get_priority(stream, writer.durable_tick, writer.queue))
+            for stream, writer in self.writers.items()
+        )
         self._replicator.changed.notify()
 
     def handle_sync(self, writer: SegmentWriter) -> None:
@@ -188,10 +193,18 @@ class SlotLog:
     def _is_out_of_space(self, writer: SegmentWriter, replicas: tuple[Replica, ...]) -> bool:
         return bool(writer.queue) and writer.queue[0].priority < self._selector.get_min_priority(replicas)
 
+    def _get_priority(self, stream: Stream, durable_tick: Tick, queue: Sequence[QueuedChunk]) -> Priority:
+        """Return the priority that the replicas of `stream` must admit next."""
+        return min(self._source.get_next_priority(stream, durable_tick), queue[0].priority if queue else Priority.DUMP)
+
+    def _has_better_replicas(self, writer: SegmentWriter) -> bool:
+        priority = self._get_priority(writer.segment.id.stream, writer.durable_tick, writer.queue)
+        return self._selector.should_replace(writer.segment.replicas, priority)
+
     def _needs_change(self) -> bool:
         return self._selector.selection is not None and any(
             self._is_rebalance_requested
-            or self._selector.should_replace(writer.segment.replicas)
+            or self._has_better_replicas(writer)
             or self._is_out_of_space(writer, writer.segment.replicas)
             or (self._can_link(stream) and self._selector.are_working(self._selector.selection))
             for stream, writer in self.writers.items()
@@ -258,9 +271,9 @@ class SlotLog:
         return Succession(earlier, self._create_writer(stream, start_tick, chunks))
 
     def _create_writer(self, stream: Stream, start_tick: Tick, chunks: list[QueuedChunk]) -> SegmentWriter:
-        assert self._selector.selection
+        replicas = self._selector.selections[self._get_priority(stream, start_tick, chunks)]
         segment_id = SegmentId(self.record.slot, stream, self.record.epoch, next(self._sequences))
-        writer = SegmentWriter(Segment(segment_id, self._selector.selection, start_tick), chunks)
+        writer = SegmentWriter(Segment(segment_id, replicas, start_tick), chunks)
         self._replicator.writers[writer] = self
         self._replicator.schedule_flush()
         return writer
@@ -282,7 +295,7 @@ class SlotLog:
             return all(writer.replicated_tick >= end_tick for writer, end_tick in end_ticks.items())
 
         def should_retry() -> bool:
-            return any(self._selector.should_replace(writer.segment.replicas) for writer in end_ticks)
+            return any(map(self._has_better_replicas, end_ticks))
 
         await self._wait_until(lambda: is_replicated() or should_retry())
         return is_replicated()

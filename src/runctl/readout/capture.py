@@ -147,6 +147,13 @@ class SlotCapture:
         inherited = final_gap.reason if final_gap and final_gap.reason in CONTINUING_REASONS else GapReason.RING_OVERRUN
         return self._demands[stream].classify_gaps(start_tick, end_tick, self._loss_reasons.get(stream, inherited))
 
+    def get_next_priority(self, stream: Stream, tick: Tick) -> Priority:
+        """Return the priority of the first requested data from `tick` on. An idle raw stream expects a dump."""
+        demand = self._demands[stream]
+        if next_range := find_next_range(demand.requested, tick):
+            return demand.get_priority(next_range[0], Tick(next_range[0] + 1))
+        return Priority.RUN if stream is Stream.REDUCED else Priority.DUMP
+
     def handle_log_change(self) -> None:
         self.request_read()
         if self.log.has_taken_over:
