@@ -1,10 +1,15 @@
 """Allocator settings for processes that allocate and free large buffers at a high rate."""
 
+import asyncio
 import ctypes
+import time
 
 # The parameters of mallopt(3).
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+RELEASE_INTERVAL_S = 3.0
+# A busier process is about to reuse its buffers.
+MAX_IDLE_CPU_FRACTION = 0.25
 
 
 def retain_freed_memory() -> None:
@@ -12,3 +17,13 @@ def retain_freed_memory() -> None:
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(_M_MMAP_THRESHOLD, 32 * 2**20)
         set_option(_M_TRIM_THRESHOLD, 256 * 2**20)
+
+
+async def release_memory_when_idle() -> None:
+    """Return free pages to the kernel. Otherwise a process stays as large as its largest backlog made it."""
+    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
+    while trim_heap:
+        initial_cpu_time_s = time.process_time()
+        await asyncio.sleep(RELEASE_INTERVAL_S)
+        if time.process_time() - initial_cpu_time_s < MAX_IDLE_CPU_FRACTION * RELEASE_INTERVAL_S:
+            trim_heap(ctypes.c_size_t(0))
