@@ -100,4 +100,4 @@ def test_only_a_halted_frontend_explains_a_loss(kind, slot, reason, start_s, end
 def test_trend_detects_only_leaks(get_usage, is_flat):
     process = SimulatedProcess(pid=1, name="storage-r1-s1", kind="storage", server="r1-s1", rack="r1")
     [trend] = iterate_trends({process: list(map(get_usage, range(100)))})
-    assert trend.is_flat(SPECS["small"]) == is_flat
+    assert trend.is_flat == is_flat

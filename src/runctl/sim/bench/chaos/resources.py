@@ -3,32 +3,31 @@
 import contextlib
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from statistics import median_low
 from typing import NamedTuple
 
 import psutil
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec
+from runctl.sim.bench.chaos.descriptors import count_unpooled_files
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.processes import SimulatedProcess
 
 # A process is long-lived if it is in this fraction of the samples.
 LONG_LIVED_FRACTION = 0.5
-MIN_WINDOW_SIZE = 3
-MIN_SAMPLE_COUNT = 3 * MIN_WINDOW_SIZE
-# These cover, for example, a standby that becomes active. `is_flat` adds what depends on the cluster's size.
+MIN_SAMPLE_COUNT = 8
+# These cover a standby that becomes active, and the buffers of a dump.
 MAX_MEMORY_GROWTH_BYTES = 64 * 2**20
 MAX_OPEN_FILE_GROWTH = 32
 
 
 class Usage(NamedTuple):
     resident_bytes: int
+    # Without the first connection to and from each live process.
     open_file_count: int
 
 
 class Trend(NamedTuple):
-    """The medians of the second and the last quarter of a process's samples. They ignore bursts and partitions."""
+    """The minima over the second and the last quarter of a process's samples. A leak raises them; a burst does not."""
 
     process: SimulatedProcess
     initial: Usage
@@ -42,13 +41,9 @@ class Trend(NamedTuple):
     def open_file_growth(self) -> int:
         return self.final.open_file_count - self.initial.open_file_count
 
-    def is_flat(self, spec: ClusterSpec) -> bool:
-        """A daemon keeps one connection to each peer, and the allocator keeps the buffers of the largest backlog."""
-        ring_bytes = spec.ring_depth_s * sum(slot.dump_bytes_per_s for slot in spec.slots)
-        backlog_bytes = ring_bytes * spec.replica_count / len(spec.list_nodes(NodeKind.STORAGE))
-        max_growth_bytes = MAX_MEMORY_GROWTH_BYTES + backlog_bytes
-        max_file_growth = MAX_OPEN_FILE_GROWTH + len(spec.servers)
-        return self.memory_growth_bytes <= max_growth_bytes and self.open_file_growth <= max_file_growth
+    @property
+    def is_flat(self) -> bool:
+        return self.memory_growth_bytes <= MAX_MEMORY_GROWTH_BYTES and self.open_file_growth <= MAX_OPEN_FILE_GROWTH
 
 
 class ResourceSampler:
@@ -57,11 +52,10 @@ class ResourceSampler:
         self.samples: defaultdict[SimulatedProcess, list[Usage]] = defaultdict(list)
 
     def sample_processes(self) -> None:
-        for entry in self._cluster.list_processes():
+        for entry, file_count in count_unpooled_files(self._cluster.list_processes()).items():
             if entry.kind in list(NodeKind):
                 with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
-                    process = psutil.Process(entry.pid)
-                    usage = Usage(process.memory_info().rss, process.num_fds())
+                    usage = Usage(psutil.Process(entry.pid).memory_info().rss, file_count)
                     # A process that is exiting has released both.
                     if all(usage):
                         self.samples[entry].append(usage)
@@ -71,9 +65,9 @@ def iterate_trends(samples: Mapping[SimulatedProcess, Sequence[Usage]]) -> Itera
     min_count = max(MIN_SAMPLE_COUNT, LONG_LIVED_FRACTION * max(map(len, samples.values()), default=0))
     for process, usages in samples.items():
         if len(usages) >= min_count:
-            quarter_size = max(MIN_WINDOW_SIZE, len(usages) // 4)
+            quarter_size = len(usages) // 4
             quarters = usages[quarter_size : 2 * quarter_size], usages[-quarter_size:]
-            yield Trend(process, *(Usage(*map(median_low, zip(*quarter, strict=True))) for quarter in quarters))
+            yield Trend(process, *(Usage(*map(min, zip(*quarter, strict=True))) for quarter in quarters))
 
 
 def summarize_trends(trends: Sequence[Trend]) -> dict[str, dict[str, int]]:

@@ -104,9 +104,7 @@ class ChaosTrial:
             violations.append(f"peak_unsaved_age_s={extremes.peak_unsaved_age_s:.1f} exceeds {RESUME_BOUND_S}")
         trends = list(iterate_trends(self._sampler.samples))
         violations += [
-            f"{trend.process.name} grew from {trend.initial} to {trend.final}"
-            for trend in trends
-            if not trend.is_flat(cluster.spec)
+            f"{trend.process.name} grew from {trend.initial} to {trend.final}" for trend in trends if not trend.is_flat
         ]
         return describe_trial(self._experiment, extremes, pollers, audit) | {
             **schedule_figures,
@@ -125,7 +123,7 @@ class ChaosTrial:
             cleanup.callback(self._stopped.set)
             self._start_periodic_task(self._monitor.observe_cluster, min_interval_s=0.2, idle_ratio=0)
             self._start_periodic_task(self._monitor.check_repairs, min_interval_s=1.0, idle_ratio=3)
-            self._start_periodic_task(self._sampler.sample_processes, min_interval_s=1.0, idle_ratio=10)
+            self._start_periodic_task(self._sampler.sample_processes, min_interval_s=1.0, idle_ratio=0.5)
             self._start_periodic_task(self._probe_machine, min_interval_s=0.25, idle_ratio=0)
             while len(self._list_faults()) < self._settings.fault_count:
                 wait_until(self._try_start_action, "the cluster has recovered enough for another fault")

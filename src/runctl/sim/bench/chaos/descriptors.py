@@ -1,0 +1,52 @@
+"""Counts the open files of processes, apart from those that the cluster's size bounds.
+
+Daemons dial each other on demand and keep the connection, so an API server gains a descriptor per agent at its first
+alert. One connection in each direction between two live processes cannot be a leak. Every other descriptor can.
+"""
+
+import contextlib
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+from runctl.node.tcp_table import ESTABLISHED_STATE, LISTEN_STATE, TcpSocket, parse_tcp_table
+from runctl.sim.processes import SimulatedProcess
+
+
+def count_unpooled_files(processes: Iterable[SimulatedProcess]) -> dict[SimulatedProcess, int]:
+    """The result omits a process that has exited."""
+    sockets_by_server: dict[str, dict[str, TcpSocket]] = {}
+    file_counts: dict[SimulatedProcess, int] = {}
+    sockets: dict[SimulatedProcess, list[TcpSocket]] = {}
+    for process in processes:
+        with contextlib.suppress(OSError):
+            links = _read_descriptor_links(process.pid)
+            # Each read of a table makes the kernel scan the sockets of all namespaces.
+            if (server := process.server or process.name) not in sockets_by_server:
+                table = parse_tcp_table(Path(f"/proc/{process.pid}/net/tcp").read_text())
+                sockets_by_server[server] = {f"socket:[{entry.inode}]": entry for entry in table}
+            file_counts[process] = len(links)
+            sockets[process] = list(filter(None, map(sockets_by_server[server].get, links)))
+    owners = {
+        (entry.local_address, entry.remote_address): process
+        for process, entries in sockets.items()
+        for entry in entries
+        if entry.state == ESTABLISHED_STATE
+    }
+    for process, entries in sockets.items():
+        listening_ports = {entry.local_port for entry in entries if entry.state == LISTEN_STATE}
+        pooled_connections = {
+            (peer, entry.local_port in listening_ports)
+            for entry in entries
+            if (peer := owners.get((entry.remote_address, entry.local_address)))
+        }
+        file_counts[process] -= len(pooled_connections)
+    return file_counts
+
+
+def _read_descriptor_links(pid: int) -> list[str]:
+    links = []
+    for name in os.listdir(f"/proc/{pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            links.append(os.readlink(f"/proc/{pid}/fd/{name}"))
+    return links

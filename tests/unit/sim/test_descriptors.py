@@ -1,0 +1,38 @@
+import os
+import socket
+import subprocess
+from contextlib import ExitStack
+
+from runctl.sim.bench.chaos.descriptors import count_unpooled_files
+from runctl.sim.processes import SimulatedProcess
+
+STANDARD_STREAM_COUNT = 3
+
+
+def start_holder(stack, name, files):
+    """Start a process that holds `files` open."""
+    descriptors = [file.fileno() for file in files]
+    child = stack.enter_context(
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=descriptors, bufsize=0)
+    )
+    # After the echo, the dynamic loader has closed its files.
+    child.stdin.write(b"\n")
+    child.stdout.readline()
+    return SimulatedProcess(pid=child.pid, name=name, kind="storage", server=name, rack="r1")
+
+
+def test_only_the_first_connection_to_a_live_process_is_exempt():
+    with ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        dialled = [stack.enter_context(socket.create_connection(listener.getsockname())) for _ in range(5)]
+        accepted = [stack.enter_context(listener.accept()[0]) for _ in dialled]
+        client = start_holder(stack, "client", [*dialled, stack.enter_context(open(os.devnull))])
+        pooled_peer = start_holder(stack, "pooled", accepted[:1])
+        redialled_peer = start_holder(stack, "redialled", accepted[1:4])
+        accepted[4].close()
+
+        counts = count_unpooled_files([client, pooled_peer, redialled_peer])
+
+    extra_counts = {process.name: count - STANDARD_STREAM_COUNT for process, count in counts.items()}
+    # The client has two duplicate connections, one whose peer is gone, and a file.
+    assert extra_counts == {"client": 4, "pooled": 0, "redialled": 2}
