@@ -67,7 +67,6 @@ def reusable_clusters():
 def matrix_cluster(start_module_cluster, reusable_clusters):
     if reusable_clusters:
         cluster = reusable_clusters.pop()
-        wait_until(lambda: all(server.state == "ready" for server in cluster.client.list_servers()), timeout_s=120)
         cluster.client.rebalance_slots()
         cluster.wait_until_healthy()
     else:
@@ -75,6 +74,12 @@ def matrix_cluster(start_module_cluster, reusable_clusters):
     yield cluster
     if cluster not in reusable_clusters:
         cluster.stop()
+
+
+def is_cluster_reusable(cluster):
+    """A server's probation can last a minute, and a new cluster boots in seconds."""
+    are_servers_ready = all(server.state == "ready" for server in cluster.client.list_servers())
+    return are_servers_ready and len(cluster.client.list_runs()) < MAX_CASES_PER_CLUSTER
 
 
 def choose_target(cluster, case, slots):
@@ -147,5 +152,5 @@ def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase)
     )
     if erases_ring:
         assert {gap.slot for gap in cluster.client.list_gaps() if gap.reason.is_loss} == unreadable_slots
-    elif len(cluster.client.list_runs()) < MAX_CASES_PER_CLUSTER:
+    elif is_cluster_reusable(cluster):
         reusable_clusters.append(cluster)

@@ -1,4 +1,7 @@
-"""Tests in tests/lab need a large machine, run last, and have that machine to themselves."""
+"""Orders the tests and distributes them, so that parallel workers finish together.
+
+Tests in tests/lab need a large machine, run last, and have that machine to themselves.
+"""
 
 import fcntl
 import os
@@ -9,14 +12,30 @@ from pathlib import Path
 
 import psutil
 import pytest
+from xdist.scheduler import LoadFileScheduling
 
 LAB_DIRECTORY = Path(__file__).parents[1] / "lab"
 LAB_CORE_COUNT = 16
 LAB_MEMORY_GB = 24
 LAB_DISK_GB = 45
+FAULT_MATRIX_PATH = "tests/cluster/test_fault_matrix.py"
+# These consist of many short units of work, which fill the time until the last long module ends.
+LAST_PATHS = ("tests/unit", FAULT_MATRIX_PATH, "tests/lab")
 
 _held_locks = ExitStack()
 _HOLDS_LOCK = pytest.StashKey[bool]()
+
+
+class ModuleScheduling(LoadFileScheduling):
+    """A module runs on one worker, so its cluster boots once. Only the fault matrix is shared, case by case."""
+
+    def _split_scope(self, nodeid):
+        return nodeid if nodeid.startswith(FAULT_MATRIX_PATH) else super()._split_scope(nodeid)
+
+
+def pytest_xdist_make_scheduler(config, log):
+    config.option.loadscopereorder = False
+    return ModuleScheduling(config, log)
 
 
 def is_lab_test(item):
@@ -37,7 +56,7 @@ def describe_missing_lab_resources():
 
 
 def pytest_collection_modifyitems(items):
-    items.sort(key=is_lab_test)
+    items.sort(key=lambda item: [item.nodeid.startswith(path) for path in reversed(LAST_PATHS)])
     if missing := describe_missing_lab_resources():
         for item in filter(is_lab_test, items):
             item.add_marker(pytest.mark.skip(reason=f"the lab profile needs {missing}"))
