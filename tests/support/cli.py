@@ -17,4 +17,6 @@ def run_cli(cluster, *arguments, expected_code=0, timeout_s=120):
 
 
 def run_cli_json(cluster, *arguments, **options):
-    return json.loads(run_cli(cluster, *arguments, "--json", **options).stdout)
+    result = run_cli(cluster, *arguments, "--json", **options)
+    assert result.stdout, f"{arguments}: {result.stderr}"
+    return json.loads(result.stdout)

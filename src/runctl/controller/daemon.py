@@ -27,7 +27,8 @@ from runctl.transport.network import DatagramListener
 
 logger = logging.getLogger(__name__)
 
-CHECKS_PER_HEARTBEAT = 4
+# Heartbeats are timestamped by the check that reads them, so the check interval adds to the detection time.
+ACTIVE_CHECKS_PER_HEARTBEAT = 3
 MESSAGES_PER_HEARTBEAT = 64
 
 
@@ -117,16 +118,17 @@ class Controller(Router):
         membership = self._membership
         for check_index in itertools.count():
             interval_s = membership.timing.heartbeat_interval_s
-            membership.clock.advance(asyncio.get_running_loop().time(), max_step_s=interval_s)
+            check_count = ACTIVE_CHECKS_PER_HEARTBEAT if self.active else 1
+            membership.clock.advance(asyncio.get_running_loop().time(), max_step_s=1.5 * interval_s)
             for message in datagrams.receive_datagrams():
                 if isinstance(message, Heartbeat):
                     membership.record_heartbeat(message)
             membership.expire_silent_members()
             self.witness.has_seen_active_controller |= self._election.heard_term > 0
-            if check_index % CHECKS_PER_HEARTBEAT == 0:
+            if check_index % check_count == 0:
                 self._send_heartbeat()
             self._checked.notify()
-            await asyncio.sleep(interval_s / CHECKS_PER_HEARTBEAT)
+            await asyncio.sleep(interval_s / check_count)
 
     def _record_message(self) -> None:
         """With thousands of members, one iteration of the event loop can delay the heartbeat timer past the timeout."""
@@ -172,6 +174,7 @@ class Controller(Router):
             self._list_peer_reports(),
             membership.alive_count,
             membership.timing.failure_timeout_s + (HANDICAP_S if is_handicapped else 0),
+            is_active_server_down=record is not None and membership.is_server_down(record.node),
         )
 
     def _has_enough_witnesses(self) -> bool:

@@ -40,7 +40,14 @@ class Election:
         self._deposed_time = self._confirmed_time = now
 
     def decide_campaign(
-        self, now: float, stored: TermRecord | None, peers: Sequence[PeerReport], alive_count: int, timeout_s: float
+        self,
+        now: float,
+        stored: TermRecord | None,
+        peers: Sequence[PeerReport],
+        alive_count: int,
+        timeout_s: float,
+        *,
+        is_active_server_down: bool = False,
     ) -> bool:
         stored_term = stored.term if stored else 0
         if stored_term != self._term:
@@ -67,6 +74,7 @@ class Election:
         )
         if is_partly_cut_off or now - self._deposed_time < DEPOSITION_MEMORY_S:
             timeout_s += HANDICAP_S
-        if now - self._term_time < BACKOFF_MEMORY_S:
+        # The backoff protects a controller that is only busy, and the other daemons of its server are then heard.
+        if now - self._term_time < BACKOFF_MEMORY_S and not is_active_server_down:
             timeout_s += BACKOFFS_S[self._short_term_count]
         return now > WARM_UP_S and now - self._confirmed_time > timeout_s and not is_heard_by_peer

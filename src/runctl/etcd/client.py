@@ -49,7 +49,7 @@ from runctl.node.context import NodeContext
 LATE_REQUEST_TIMEOUT_S = 0.04
 # Reads are frequent, so treating them as late too soon adds the load that makes them late.
 LATE_READ_TIMEOUT_S = 0.2
-# Abandoning a read closes its connection, and costs etcd a TLS handshake.
+# The time for which a read path that has hung is avoided.
 READ_PATH_RETRY_INTERVAL_S = 5.0
 # A request is resent on an unchanged route after this long, in case its connection is dead. The interval doubles.
 RESEND_INTERVAL_S = 1.0
@@ -78,13 +78,9 @@ class EtcdStore:
     async def get_keys(self, keys: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
         all_keys = [FORMAT.build_key(), *keys]
         entries: list[Entry] = []
-        revision, page_size = 0, PAGE_KEY_COUNT
-        while page := all_keys[len(entries) : len(entries) + page_size]:
-            try:
-                response = await self._read_linearizably(build_reads(page, revision), timeout_s)
-            except ResponseTooLargeError:
-                page_size = _reduce_page_size(len(page))
-                continue
+        revision = 0
+        while page := all_keys[len(entries) : len(entries) + PAGE_KEY_COUNT]:
+            response = await self._read_linearizably(build_reads(page, revision), timeout_s)
             entries += parse_reads(page, response)
             revision = revision or response.header.revision
         if entries[0].value is not None:

@@ -1,6 +1,6 @@
 """Single requests to one member, over mutual TLS.
 
-Commits and watches use gRPC, which costs etcd a quarter of the CPU time. Everything else uses its JSON gateway.
+Transactions, probes and watches use gRPC, which costs etcd a quarter of the CPU time. The rest uses its JSON gateway.
 The gateway omits fields that have their zero value, and encodes 64-bit integers as strings and bytes as base64.
 """
 
@@ -27,6 +27,8 @@ ResponseT = TypeVar("ResponseT")
 KEEPALIVE_TIMEOUT_S = 300.0
 # A member without a leader then refuses at once, and ends its watches.
 GRPC_METADATA = {"hasleader": "true"}
+# For each method, the gRPC service and the name of the call, which also prefixes the names of its messages.
+GRPC_METHODS = {"kv/txn": ("KV", "Txn"), "maintenance/status": ("Maintenance", "Status")}
 TOO_LARGE_MESSAGE = b"received message larger than max"
 
 
@@ -124,8 +126,8 @@ class Gateway:
         self, url: str, method: str, request: dict[str, Any], response_type: type[ResponseT], timeout_s: float | None
     ) -> ResponseT:
         """Call `method`, for example "kv/txn", on the member with the client URL `url`."""
-        if "compare" in request:
-            return msgspec.convert(await self._send_transaction(url, request, timeout_s), response_type)
+        if method in GRPC_METHODS:
+            return msgspec.convert(await self._call_grpc(url, method, request, timeout_s), response_type)
         return await self._fetch("POST", f"{url}/v3/{method}", msgspec.json.encode(request), response_type, timeout_s)
 
     async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[Member]:
@@ -155,14 +157,17 @@ class Gateway:
         parts = urlsplit(url)
         return Channel(parts.hostname, parts.port, ssl=self._grpc_tls_context)
 
-    async def _send_transaction(self, url: str, request: dict[str, Any], timeout_s: float | None) -> dict[str, Any]:
+    async def _call_grpc(
+        self, url: str, method: str, request: dict[str, Any], timeout_s: float | None
+    ) -> dict[str, Any]:
         channel = self._channels[url] = self._channels.get(url) or self._create_channel(url)
-        request_type = MESSAGE_CLASSES["TxnRequest"]
-        method = UnaryUnaryMethod(channel, "/etcdserverpb.KV/Txn", request_type, MESSAGE_CLASSES["TxnResponse"])
+        service, name = GRPC_METHODS[method]
+        request_type, response_type = MESSAGE_CLASSES[f"{name}Request"], MESSAGE_CLASSES[f"{name}Response"]
+        send_request = UnaryUnaryMethod(channel, f"/etcdserverpb.{service}/{name}", request_type, response_type)
         try:
             with _convert_grpc_errors(url):
                 async with asyncio.timeout(timeout_s):
-                    return convert_message(await method(request_type(**request), metadata=GRPC_METADATA))
+                    return convert_message(await send_request(request_type(**request), metadata=GRPC_METADATA))
         except NoAnswerError:
             self._drop_channel(url, channel)
             raise

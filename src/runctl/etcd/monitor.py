@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, NoAnswerError, Response, StatusResponse
+from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, NoAnswerError, StatusResponse
 from runctl.node.signals import Broadcast
 
 PROBE_INTERVAL_S = 0.25
@@ -26,8 +26,6 @@ SILENCE_TIMEOUT_S = 0.08
 # Every member may have restarted from an older disk while no leader was observed for this long.
 CONTINUITY_TIMEOUT_S = 1.5
 REFRESH_INTERVAL_S = 5.0
-WARM_INTERVAL_S = 60.0
-WARM_CONNECTION_COUNT = 4
 
 
 class Route(NamedTuple):
@@ -120,29 +118,20 @@ class MemberMonitor:
             }
 
     async def _probe_repeatedly(self, member: ProbedMember) -> None:
-        warm_time = -math.inf
-        async with asyncio.TaskGroup() as group:
-            while True:
-                member.probe_time = self._loop.time()
-                member.status = await self._fetch_status(member)
-                if member.status is None:
-                    warm_time = -math.inf
-                else:
-                    self._answered_probe_time = max(self._answered_probe_time, member.probe_time)
-                    if member.probe_time > warm_time + WARM_INTERVAL_S and not self._should_probe_fast():
-                        # Concurrent probes leave that many idle connections, so a failover needs no TLS handshake.
-                        warm_time = member.probe_time
-                        group.create_task(self._warm_commit_connection(member))
-                        for _ in range(WARM_CONNECTION_COUNT):
-                            group.create_task(self._fetch_status(member))
-                round_trip_s = self._loop.time() - member.probe_time
-                member.probe_time = math.inf
-                self._update_route()
-                if self.route and self.route.url == member.url and member.status:
-                    self._check_continuity(member.status)
-                # Slow answers mean that the processors are busy, and more probes would keep them so.
-                await asyncio.sleep(max(self._get_min_probe_interval(), min(4 * round_trip_s, PROBE_INTERVAL_S)))
-                await self._wait_for_next_probe(member)
+        """Probes share their connection with transactions, so a failover needs no TLS handshake."""
+        while True:
+            member.probe_time = self._loop.time()
+            member.status = await self._fetch_status(member)
+            if member.status:
+                self._answered_probe_time = max(self._answered_probe_time, member.probe_time)
+            round_trip_s = self._loop.time() - member.probe_time
+            member.probe_time = math.inf
+            self._update_route()
+            if self.route and self.route.url == member.url and member.status:
+                self._check_continuity(member.status)
+            # Slow answers mean that the processors are busy, and more probes would keep them so.
+            await asyncio.sleep(max(self._get_min_probe_interval(), min(4 * round_trip_s, PROBE_INTERVAL_S)))
+            await self._wait_for_next_probe(member)
 
     async def _wait_for_next_probe(self, member: ProbedMember) -> None:
         def is_spare() -> bool:
@@ -152,10 +141,6 @@ class MemberMonitor:
         await self.changed.wait_until(self._should_probe_fast, self._interval_s)
         remaining_s = SPARE_PROBE_INTERVAL_S - self._interval_s
         await self.changed.wait_until(lambda: self._should_probe_fast() or not is_spare(), remaining_s)
-
-    async def _warm_commit_connection(self, member: ProbedMember) -> None:
-        with suppress(GatewayError):
-            await self._gateway.call(member.url, "kv/txn", {"compare": []}, Response, PROBE_TIMEOUT_S)
 
     async def _fetch_status(self, member: ProbedMember) -> StatusResponse | None:
         try:

@@ -1,4 +1,4 @@
-"""The part of etcd's gRPC schema that commits and watches use, with the field names of the JSON gateway."""
+"""The part of etcd's gRPC schema that frequent requests use, with the field names of the JSON gateway."""
 
 from typing import Any
 
@@ -6,13 +6,19 @@ from google.protobuf import descriptor_pb2, message_factory
 from google.protobuf.message import Message
 
 _Field = descriptor_pb2.FieldDescriptorProto
-_SCALAR_TYPES = {"bool": _Field.TYPE_BOOL, "bytes": _Field.TYPE_BYTES, "int": _Field.TYPE_INT64}
+_SCALAR_TYPES = {
+    "bool": _Field.TYPE_BOOL,
+    "bytes": _Field.TYPE_BYTES,
+    "id": _Field.TYPE_UINT64,
+    "int": _Field.TYPE_INT64,
+    "str": _Field.TYPE_STRING,
+}
 
 # For each field, its number and type. A trailing * marks a repeated field. Enumerations are integers.
-_SCHEMA = {
-    "Header": {"revision": (3, "int")},
+_SCHEMA: dict[str, dict[str, tuple[int, str]]] = {
+    "Header": {"cluster_id": (1, "id"), "member_id": (2, "id"), "revision": (3, "int")},
     "KeyValue": {"key": (1, "bytes"), "mod_revision": (3, "int"), "value": (5, "bytes")},
-    "KeyRequest": {"key": (1, "bytes")},
+    "KeyRequest": {"key": (1, "bytes"), "revision": (4, "int")},
     "PutRequest": {"key": (1, "bytes"), "value": (2, "bytes")},
     "Compare": {"target": (2, "int"), "key": (3, "bytes"), "mod_revision": (6, "int")},
     "Operation": {
@@ -25,6 +31,19 @@ _SCHEMA = {
     "RangeResponse": {"kvs": (2, "KeyValue*")},
     "OperationResponse": {"response_range": (1, "RangeResponse"), "response_txn": (4, "TxnResponse")},
     "TxnResponse": {"header": (1, "Header"), "succeeded": (2, "bool"), "responses": (3, "OperationResponse*")},
+    "StatusRequest": {},
+    "StatusResponse": {
+        "header": (1, "Header"),
+        "version": (2, "str"),
+        "dbSize": (3, "int"),
+        "leader": (4, "id"),
+        "raftIndex": (5, "int"),
+        "raftTerm": (6, "int"),
+        "raftAppliedIndex": (7, "int"),
+        "errors": (8, "str*"),
+        "dbSizeInUse": (9, "int"),
+        "isLearner": (10, "bool"),
+    },
     "WatchCreateRequest": {"key": (1, "bytes"), "range_end": (2, "bytes"), "start_revision": (3, "int")},
     "WatchRequest": {"create_request": (1, "WatchCreateRequest")},
     "WatchEvent": {"is_deletion": (1, "bool"), "kv": (2, "KeyValue")},
@@ -39,10 +58,11 @@ def _build_message_classes() -> dict[str, Any]:
         for field_name, (number, type_name) in fields.items():
             label = _Field.LABEL_REPEATED if type_name.endswith("*") else _Field.LABEL_OPTIONAL
             field = message.field.add(name=field_name, number=number, label=label)
-            if type_name in _SCALAR_TYPES:
-                field.type = _SCALAR_TYPES[type_name]
+            item_type_name = type_name.removesuffix("*")
+            if item_type_name in _SCALAR_TYPES:
+                field.type = _SCALAR_TYPES[item_type_name]
             else:
-                field.type, field.type_name = _Field.TYPE_MESSAGE, type_name.removesuffix("*")
+                field.type, field.type_name = _Field.TYPE_MESSAGE, item_type_name
     return message_factory.GetMessages([file])
 
 
@@ -55,5 +75,9 @@ def convert_message(message: Message) -> dict[str, Any]:
     for field, value in message.ListFields():
         if field.message_type:
             value = list(map(convert_message, value)) if field.is_repeated else convert_message(value)
+        elif field.is_repeated:
+            value = list(value)
+        elif field.type == _SCALAR_TYPES["id"]:
+            value = str(value)
         fields[field.name] = value
     return fields

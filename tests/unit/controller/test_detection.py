@@ -47,15 +47,16 @@ def test_live_winner_is_given_time_to_become_active():
 
 
 def test_timeout_grows_after_consecutive_short_terms():
-    def decide_after_terms(term_duration_s):
+    def decide_after_terms(term_duration_s, **options):
         election = Election()
         for term in range(1, 6):
             record = TermRecord(term, "controller", term)
             election.decide_campaign(term * term_duration_s, record, [], 100, 0.4)
-        return election.decide_campaign(5 * term_duration_s + 1, record, [], 100, 0.4)
+        return election.decide_campaign(5 * term_duration_s + 1, record, [], 100, 0.4, **options)
 
     assert decide_after_terms(term_duration_s=10)
     assert not decide_after_terms(term_duration_s=1)
+    assert decide_after_terms(term_duration_s=1, is_active_server_down=True)
 
 
 def test_controller_that_hears_more_daemons_is_preferred():

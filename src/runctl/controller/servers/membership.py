@@ -62,9 +62,11 @@ class Membership:
         self.members = {name: self.members.get(name) or Member(node) for name, node in spec.nodes_by_name.items()}
         self.alive_count = sum(member.is_alive for member in self.members.values())
         self._members_by_kind: dict[NodeKind, list[Member]] = {kind: [] for kind in NodeKind}
+        self._members_by_server: defaultdict[str, list[Member]] = defaultdict(list)
         for name, member in self.members.items():
             member.node = spec.nodes_by_name[name]
             self._members_by_kind[member.node.kind].append(member)
+            self._members_by_server[member.node.server.name].append(member)
 
     def list_members(self, kind: NodeKind) -> list[Member]:
         return self._members_by_kind[kind]
@@ -93,6 +95,12 @@ class Membership:
         """If this is false, it may be this controller that is cut off."""
         members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
+
+    def is_server_down(self, node: str) -> bool:
+        """Return whether every daemon on the server of `node` is silent, while most others are heard."""
+        members = self._members_by_server[self.members[node].node.server.name] if node in self.members else []
+        silent_time = self.clock.time - self.timing.failure_timeout_s
+        return all(member.heard_time < silent_time for member in members) and self.hears_majority()
 
     def compute_typical_sync_latency(self) -> float:
         """Return the median over the storage nodes that have synced recently."""

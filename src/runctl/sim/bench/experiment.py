@@ -86,6 +86,15 @@ class Experiment:
 
     def start_dump(self) -> Window:
         dump = self.client.send_alert()
+
+        def is_recorded() -> bool:
+            """A dump starts even if etcd is slow to record it. Repeating its alert then returns the number."""
+            nonlocal dump
+            if dump.number is None:
+                dump = self.client.send_alert(dump.alert_id)
+            return dump.number is not None
+
+        wait_until(is_recorded, "etcd records the dump")
         if dump.number is None or dump.start_tick is None or dump.stop_tick is None or dump.accepted_tick is None:
             raise SimulationError(f"the alert did not start a recorded dump: {dump}")
         self._dump_windows[dump.number] = Window(
