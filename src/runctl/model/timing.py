@@ -7,6 +7,7 @@ from runctl.model.spec import ClusterSpec
 
 STALL_TOLERANCE_S = 0.25
 MIN_FLUSH_INTERVAL_S = 0.1
+MIN_HEARTBEAT_INTERVAL_S = 0.023
 # The heartbeat rate that one controller absorbs with about a tenth of a core.
 HEARTBEATS_PER_SECOND = 6000
 CAPTURE_KINDS = (NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER)
@@ -43,9 +44,10 @@ def derive_scrub_read_interval(spec: ClusterSpec) -> float:
 def derive_timing(spec: ClusterSpec) -> Timing:
     """Raise ValueError unless detection plus recovery fits in half of the ring."""
     server_count = len(spec.servers)
-    heartbeat_interval_s = max(0.015, server_count / HEARTBEATS_PER_SECOND)
+    heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, server_count / HEARTBEATS_PER_SECOND)
     # One interval precedes a stall, two heartbeats may be lost, and the rest is for scheduling delay.
-    failure_timeout_s = STALL_TOLERANCE_S + 3 * heartbeat_interval_s + min(0.1, 2.5 * heartbeat_interval_s)
+    scheduling_delay_s = min(0.1, max(0.015, 2.5 * server_count / HEARTBEATS_PER_SECOND))
+    failure_timeout_s = STALL_TOLERANCE_S + 3 * heartbeat_interval_s + scheduling_delay_s
     flush_interval_s = min(0.5, max(MIN_FLUSH_INTERVAL_S, server_count / 2000))
     recovery_s = failure_timeout_s + flush_interval_s
     if 2 * recovery_s > spec.ring_depth_s:

@@ -18,7 +18,7 @@ from runctl.api.errors import BadInputError, NotFoundError
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import derive_timing
-from runctl.sim.bench import noise, pollers
+from runctl.sim.bench import noise, pollers, stalls
 from runctl.sim.bench.chaos.trial import STATUS_CLIENT_COUNT, run_chaos_trial
 from runctl.sim.bench.failover import (
     FAULT_WINDOW_FRACTION,
@@ -81,9 +81,9 @@ BENCHMARKS = {
         trial_count=1,
         dump_duration_s=20.0,
         conditions={
-            "stall_s": noise.STALL_S,
-            "stall_gap_range_s": noise.STALL_GAP_RANGE_S,
-            "controller_stall_fraction": noise.CONTROLLER_STALL_FRACTION,
+            "stall_s": stalls.STALL_S,
+            "stall_gap_range_s": stalls.STALL_GAP_RANGE_S,
+            "controller_stall_fraction": stalls.CONTROLLER_STALL_FRACTION,
             "packet_loss_percent": noise.PACKET_LOSS_PERCENT,
             "max_dump_interval_s": noise.MAX_ROUND_S,
         },
