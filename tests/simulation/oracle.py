@@ -28,6 +28,7 @@ class Oracle:
         self._listed_segment_ids = set()
         self._sealed_ticks = defaultdict(int)
         self._saved_ticks = defaultdict(int)
+        self._durable_ticks = defaultdict(set)
         self._values = {}
         self._spool_start_times = {}
         self.counts = Counter()
@@ -67,20 +68,23 @@ class Oracle:
         for chunk in chunks:
             if chunk.gap_reason is None:
                 self._check_synced(segment, chunk.end_tick - GRID_TICKS)
+                # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.
+                if stream.code == 0:
+                    self._measure_age(capture.spec.slot, chunk)
             elif chunk.gap_reason.is_loss and chunk.gap_reason is not GapReason.STORAGE_FULL:
                 assert chunk.end_tick <= self._world.get_oldest_tick(), f"P1: {chunk} of {log} is still in the ring"
             if is_saved and chunk.gap_reason:
                 self._saved_gaps[log].append(Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason))
             elif is_saved:
-                # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.
-                # A woken owner may count ticks that its successor saved long before.
-                if stream.code == 0 and chunk.start_tick not in self._saved_epochs[log]:
-                    self.peak_age_s = max(
-                        self.peak_age_s, to_seconds(self._world.get_present_tick() - chunk.start_tick)
-                    )
                 for tick in range(chunk.start_tick, chunk.end_tick, GRID_TICKS):
                     epoch = self._saved_epochs[log].setdefault(tick, chunk.epoch)
                     assert epoch == chunk.epoch, f"P2: epochs {epoch} and {chunk.epoch} both saved tick {tick} of {log}"
+
+    def _measure_age(self, slot, chunk):
+        """Time each fragment when it first becomes durable. A spool or a woken owner repeats earlier fragments."""
+        if ticks := set(range(chunk.start_tick, chunk.end_tick, GRID_TICKS)) - self._durable_ticks[slot]:
+            self._durable_ticks[slot] |= ticks
+            self.peak_age_s = max(self.peak_age_s, to_seconds(self._world.get_present_tick() - min(ticks)))
 
     def _check_transaction(self, transaction):
         checks = {
