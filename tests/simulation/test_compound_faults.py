@@ -7,12 +7,9 @@ import pytest
 
 from runctl.etcd.keys import EVENTS, SLOTS, TERM
 from runctl.model.identifiers import Stream
+from runctl.model.timing import derive_timing
 from runctl.sim.promises import RESUME_BOUND_S
 from tests.simulation import scenario
-
-
-def read_slot_record(world, slot):
-    return world.read_table(SLOTS)[SLOTS.build_key(slot)]
 
 
 def count_automatic_grants(world, slot):
@@ -20,7 +17,7 @@ def count_automatic_grants(world, slot):
     moves = [
         event for event in world.read_table(EVENTS).values() if event.kind == "slots_moved" and slot in event.slots
     ]
-    return read_slot_record(world, slot).epoch - sum(event.actor == "operator" for event in moves)
+    return world.read_slot_record(slot).epoch - sum(event.actor == "operator" for event in moves)
 
 
 async def kill_owner_while_all_disks_are_slow(world, operator):
@@ -28,9 +25,10 @@ async def kill_owner_while_all_disks_are_slow(world, operator):
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 1.0))
     await asyncio.sleep(2)
     grant_count = count_automatic_grants(world, 1)
-    world.kill_node(read_slot_record(world, 1).owner.node)
+    world.kill_node(world.read_slot_record(1).owner.node)
     await asyncio.sleep(12)
-    assert count_automatic_grants(world, 1) == grant_count + 1
+    # An operator's move can take the place of the one automatic grant.
+    assert count_automatic_grants(world, 1) <= grant_count + 1
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.004))
 
 
@@ -45,10 +43,10 @@ async def kill_owner_while_store_commits_are_slow(world, operator):
     with patch.object(world.store, "commit", commit_slowly):
         # The operators' moves end within 5 s.
         await asyncio.sleep(12)
-        record = read_slot_record(world, 1)
+        record = world.read_slot_record(1)
         world.kill_node(record.owner.node)
         await asyncio.sleep(12)
-    assert read_slot_record(world, 1).epoch == record.epoch + 1
+    assert world.read_slot_record(1).epoch == record.epoch + 1
 
 
 async def kill_replica_while_store_reads_are_slow(world, operator):
@@ -61,7 +59,7 @@ async def kill_replica_while_store_reads_are_slow(world, operator):
 
     with patch.object(world.store, "get_keys", get_keys_slowly):
         await asyncio.sleep(12)
-        node = read_slot_record(world, 1).chains[Stream.REDUCED].open_segment.replicas[0].node
+        node = world.read_slot_record(1).chains[Stream.REDUCED].open_segment.replicas[0].node
         world.kill_node(node)
         await asyncio.sleep(12)
     world.start_node(node)
@@ -72,6 +70,7 @@ async def kill_replica_while_store_reads_are_slow(world, operator):
 @pytest.mark.parametrize(
     ("play_script", "max_age_s"),
     [
+        # The commits that a takeover must wait for take 6 s on average (journal/slow-disks.md).
         (kill_owner_while_all_disks_are_slow, RESUME_BOUND_S),
         (kill_owner_while_store_commits_are_slow, scenario.MAX_TOLERATED_AGE_S),
         (kill_replica_while_store_reads_are_slow, scenario.MAX_TOLERATED_AGE_S),
@@ -85,3 +84,26 @@ def test_compound_fault_loses_nothing(play_script, max_age_s, seed):
     )
     result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start)
     assert not result.failure, result.failure
+
+
+async def slow_down_all_disks(world, operator):
+    """An append waits for two commits of at most 2 s each, so only needless replica changes can exceed the limit."""
+    with patch.dict(world.disk_latencies_s, dict.fromkeys(world.disks, 1.0)):
+        await asyncio.sleep(14)
+    assert {record.epoch for record in world.read_table(SLOTS).values()} == {1}
+
+
+async def detect_dead_owner_while_all_disks_are_slow(world, operator):
+    """The dead owner's last appends are synced much later, which must not count as evidence that it is alive."""
+    with patch.dict(world.disk_latencies_s, dict.fromkeys(world.disks, 0.4)):
+        await asyncio.sleep(3)
+        world.kill_node(world.read_slot_record(1).owner.node)
+        await asyncio.sleep(derive_timing(world.spec).failure_timeout_s * 2.2)
+        assert world.read_slot_record(1).epoch == 2
+        await asyncio.sleep(4)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("play_script", [slow_down_all_disks, detect_dead_owner_while_all_disks_are_slow])
+def test_slow_disks_cost_only_their_latency(play_script, seed):
+    scenario.run_script(play_script, seed)

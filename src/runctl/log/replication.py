@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple, Protocol
 
@@ -50,6 +51,15 @@ class Delivery(NamedTuple):
     byte_count: int
 
 
+@dataclass(eq=False, slots=True)
+class PendingAppend:
+    node: str
+    batch: list[Delivery]
+    send_time: float
+    deadline: float = field(init=False)
+    timer: asyncio.TimerHandle = field(init=False)
+
+
 class Replicator:
     def __init__(self, peers: PeerPool, get_timing: Callable[[], Timing]) -> None:
         self._peers = peers
@@ -58,6 +68,9 @@ class Replicator:
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._fence_batches: dict[str, tuple[Fence, asyncio.Task[FenceReply | None]]] = {}
         self._append_timeout = AppendTimeout()
+        # The unanswered appends that have exceeded their first timeout.
+        self._overdue_appends: dict[PendingAppend, None] = {}
+        self._late_reply_time = 0.0
         self._unacknowledged_bytes: Counter[str] = Counter()
         self.get_timing = get_timing
         self.selector = ReplicaSelector()
@@ -150,22 +163,53 @@ class Replicator:
         self._unacknowledged_bytes[name] += sum([delivery.byte_count for delivery in batch])
         transfer_s = min(self._unacknowledged_bytes[name] / MIN_TRANSFER_BYTES_PER_S, MAX_TRANSFER_TIME_S)
         timeout_s = max(self.get_timing().append_timeout_s + transfer_s, self._append_timeout.estimate_s)
-        timer = self._loop.call_later(timeout_s, self._suspect_node, name)
+        pending = PendingAppend(name, batch, self._loop.time())
+        self._start_timer(pending, timeout_s)
         call = connection.call(Append([delivery.entry for delivery in batch], self.writer_status), CALL_TIMEOUT_S)
-        call.add_done_callback(partial(self._handle_reply, name, batch, self._loop.time(), timer))
+        call.add_done_callback(partial(self._handle_reply, pending))
 
-    def _handle_reply(
-        self,
-        name: str,
-        batch: list[Delivery],
-        send_time: float,
-        timer: asyncio.TimerHandle,
-        call: asyncio.Future[AppendReply],
-    ) -> None:
-        timer.cancel()
+    def _start_timer(self, pending: PendingAppend, timeout_s: float) -> None:
+        pending.deadline = pending.send_time + timeout_s
+        pending.timer = self._loop.call_at(pending.deadline, self._handle_timeout, pending, timeout_s)
+
+    def _handle_timeout(self, pending: PendingAppend, timeout_s: float) -> None:
+        self._overdue_appends[pending] = None
+        # Without a late reply, this process may be cut off, and waiting longer would only delay its eviction.
+        if self._late_reply_time > pending.send_time:
+            self._update_timeout()
+        if self._append_timeout.estimate_s > timeout_s:
+            self._start_timer(pending, self._append_timeout.estimate_s)
+        else:
+            self._suspect_node(pending.node)
+
+    def _update_timeout(self) -> None:
+        now = self._loop.time()
+        for pending in self._overdue_appends:
+            self._append_timeout.record_wait(pending.node, pending.send_time, now)
+        self._append_timeout.update_estimate(now)
+
+    def _handle_late_reply(self) -> None:
+        """A node that has just answered late is no better than those that have been silent for about as long."""
+        now = self._late_reply_time = self._loop.time()
+        self._update_timeout()
+        timeout_s = self._append_timeout.estimate_s
+        silent_nodes = {pending.node for pending in self._overdue_appends if now - pending.send_time >= timeout_s}
+        for pending in self._overdue_appends:
+            if pending.node not in silent_nodes and pending.deadline <= now:
+                self.selector.clear_suspicion(pending.node)
+                pending.timer.cancel()
+                self._start_timer(pending, timeout_s)
+
+    def _handle_reply(self, pending: PendingAppend, call: asyncio.Future[AppendReply]) -> None:
+        name, batch = pending.node, pending.batch
+        pending.timer.cancel()
+        if is_overdue := pending in self._overdue_appends:
+            del self._overdue_appends[pending]
         self._unacknowledged_bytes[name] -= sum([delivery.byte_count for delivery in batch])
         if not call.exception():
-            self._append_timeout.record_reply(name, send_time, self._loop.time())
+            self._append_timeout.record_reply(name, pending.send_time, self._loop.time())
+            if is_overdue:
+                self._handle_late_reply()
         results: list[AppendResult] | list[None] = [None] * len(batch) if call.exception() else call.result().results
         for (writer, replica, entry, byte_count), result in zip(batch, results, strict=True):
             observer = self.writers.get(writer)
@@ -176,7 +220,7 @@ class Replicator:
                 previous_tick = writer.replicated_tick
                 writer.record_sync(replica, entry.chunks[-1].end_tick)
                 if writer.is_window_full and writer.replicated_tick > previous_tick:
-                    self._adjust_window(writer, byte_count, send_time)
+                    self._adjust_window(writer, byte_count, pending.send_time)
                 observer.handle_sync(writer)
             elif result is AppendResult.STALE_EPOCH:
                 observer.handle_stale_epoch()

@@ -12,7 +12,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from runctl.log.chain import build_chain_update, list_chunk_gaps, plan_link, seal_segment, select_skipped
+from runctl.log.chain import LinkPlan, build_chain_update, list_chunk_gaps, plan_link, seal_segment, select_skipped
 from runctl.log.recovery import SegmentEnd, recover_segment
 from runctl.log.replication import Replicator
 from runctl.log.writer import QueuedChunk, SegmentWriter, WriterState
@@ -228,10 +228,7 @@ class SlotLog:
         return self._needs_change()
 
     async def _change_segments(self) -> None:
-        linked: dict[Stream, list[Segment]] = {}
-        for stream in filter(self._can_link, self._streams):
-            if self._selector.selection and (segments := await self._write_bridges(stream)) is not None:
-                linked[stream] = segments
+        linked = await self._write_bridges()
         if self._selector.selection:
             self._is_rebalance_requested = False
             self.unsuccessful_change_count += any(writer.queue for writer in self.writers.values())
@@ -239,20 +236,26 @@ class SlotLog:
             self._install_writers(successions)
             await self._commit_successions(successions)
 
-    async def _write_bridges(self, stream: Stream) -> list[Segment] | None:
-        """Return sealed segments that replace the unlinked ones, or None if a replica failed meanwhile."""
+    def _plan_link(self, stream: Stream) -> LinkPlan:
         chain = self.record.chains[stream]
         ends = {item.id: self._recoveries[item.id].result() for item in chain.unlinked if not item.is_sealed}
-        plan = plan_link(chain, ends, partial(self._source.classify_gaps, stream))
-        writers = [
-            self._create_writer(stream, chunks[0].start_tick, queue_essential(chunks)) for chunks in plan.bridges
-        ]
-        is_replicated = await self._wait_for_replication({writer: writer.end_tick for writer in writers})
+        return plan_link(chain, ends, partial(self._source.classify_gaps, stream))
+
+    async def _write_bridges(self) -> dict[Stream, list[Segment]]:
+        """Return sealed segments that replace the unlinked ones, or nothing if a replica failed meanwhile."""
+        plans = {stream: self._plan_link(stream) for stream in filter(self._can_link, self._streams)}
+        bridges = {
+            self._create_writer(stream, chunks[0].start_tick, queue_essential(chunks)): list_chunk_gaps(chunks)
+            for stream, plan in plans.items()
+            for chunks in plan.bridges
+        }
+        is_replicated = await self._wait_for_replication({writer: writer.end_tick for writer in bridges})
         self._drop_unused_writers()
-        segments = plan.segments
-        for writer, chunks in zip(writers, plan.bridges, strict=True):
-            segments += seal_segment(writer.segment, MIN_TICK, writer.end_tick, list_chunk_gaps(chunks))
-        return sorted(segments, key=lambda segment: segment.start_tick) if is_replicated else None
+        for writer, gaps in bridges.items():
+            segments = plans[writer.segment.id.stream].segments
+            segments += seal_segment(writer.segment, MIN_TICK, writer.end_tick, gaps)
+            segments.sort(key=lambda segment: segment.start_tick)
+        return {stream: plan.segments for stream, plan in plans.items()} if is_replicated else {}
 
     def _succeed_own_segment(self, stream: Stream, linked: list[Segment] | None) -> Succession:
         old = self.writers[stream]

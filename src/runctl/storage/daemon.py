@@ -3,7 +3,7 @@
 import asyncio
 from contextlib import closing, suppress
 
-from runctl.model.timing import derive_commit_interval, derive_scrub_read_interval
+from runctl.model.timing import derive_commit_interval, derive_scrub_read_interval, derive_timing
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
@@ -47,6 +47,7 @@ class StorageDaemon:
         self._link.collect_writers = self.service.collect_writers
         self._link.on_connect = lambda connection: connection.send(self.build_report())
         self.service.committer.commit_interval_s = derive_commit_interval(context.spec)
+        self.service.writer_timeout_s = derive_timing(context.spec).append_timeout_s
         self.service.committer.on_commit = self._report_state_change
         self._reported_state = (space.min_priority, False)
         self._write_bytes_per_s = 0.0

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Iterable
 
 from runctl.model.identifiers import Epoch, Incarnation
+from runctl.model.timing import STALL_TOLERANCE_S
 from runctl.node.pacing import FailoverPacer
 from runctl.protocol.storage import (
     Append,
@@ -44,6 +45,11 @@ class StorageService:
         self.stale_write_count = 0
         self.appended_bytes = 0
         self._writers: dict[Incarnation, WriterStatus] = {}
+        # When the latest append of each writer with unanswered appends arrived.
+        self._arrival_times: dict[Incarnation, float] = {}
+        self._loop = asyncio.get_running_loop()
+        # A slow disk syncs appends long after their writer has died, so one that is silent this long is not reported.
+        self.writer_timeout_s = STALL_TOLERANCE_S
 
     async def load_log(self) -> None:
         try:
@@ -57,6 +63,9 @@ class StorageService:
         sizes = [sum([len(chunk.data.view) for chunk in entry.chunks]) for entry in request.entries]
         if any(entry.chunks and entry.segment_id not in self.log.index.segments for entry in request.entries):
             self.pacer.record_failover()
+        arrival_time = self._loop.time()
+        if request.writer:
+            self._arrival_times[request.writer.incarnation] = arrival_time
 
         def admit_entries(batch: Batch) -> AppendReply:
             pairs = zip(request.entries, refusals, strict=True)
@@ -69,12 +78,19 @@ class StorageService:
             synced_sizes = [size for size, result in zip(sizes, results, strict=True) if result is AppendResult.SYNCED]
             self.stale_write_count += results.count(AppendResult.STALE_EPOCH)
             self.appended_bytes += sum(synced_sizes)
-            if request.writer and len(synced_sizes) == len(results):
-                self._writers[request.writer.incarnation] = request.writer
+            if request.writer:
+                self._record_writer(request.writer, arrival_time, is_synced=len(synced_sizes) == len(results))
 
         future = self.committer.submit_write(admit_entries, sum(sizes))
         future.add_done_callback(count_results)
         return future
+
+    def _record_writer(self, writer: WriterStatus, arrival_time: float, is_synced: bool) -> None:
+        latest_time = self._arrival_times.pop(writer.incarnation, arrival_time)
+        if latest_time > arrival_time:
+            self._arrival_times[writer.incarnation] = latest_time
+        if is_synced and self._loop.time() - latest_time < self.writer_timeout_s:
+            self._writers[writer.incarnation] = writer
 
     def collect_writers(self) -> tuple[WriterStatus, ...]:
         """Return the writers whose appends were all synced since the previous call."""
