@@ -65,11 +65,24 @@ def kill_owner(world):
     return kill_process(world, NodeKind.READOUT)
 
 
-def pause_process(world):
-    process = world.processes[choose_node(world)]
+def pause_process(world, *kinds):
+    process = world.processes[choose_node(world, *kinds)]
     process.is_paused = True
     yield
     process.resume()
+
+
+def pause_controller_and_kill_owner(world):
+    """The woken controller gives orders until it learns of its successor."""
+    return zip(pause_process(world, NodeKind.CONTROLLER), kill_owner(world), strict=True)
+
+
+def reset_connections(world):
+    process = world.processes[choose_node(world)]
+    for connection in world.fabric.connections:
+        if connection.process is process:
+            world.loop.call_soon(connection.close, "injected reset", context=process.context)
+    yield
 
 
 def lose_server_power(world):
@@ -119,6 +132,11 @@ def cut_one_link(world):
 
 def lose_store_quorum(world):
     return cut_links(world, [STORE_HOST], list_hosts(world), world.random.random() < 0.5)
+
+
+def cut_controller_from_store(world):
+    host = get_host(world, choose_node(world, NodeKind.CONTROLLER))
+    return cut_links(world, [host], [STORE_HOST], world.random.random() < 0.5)
 
 
 def delay_packets(world):
@@ -178,10 +196,14 @@ def fill_one_disk(world):
     return fill_disks(world, 1)
 
 
-def drain_server(world):
-    update_directives(world, draining_servers=(world.nodes[choose_node(world)].server.name,))
+def drain_server(world, *kinds):
+    update_directives(world, draining_servers=(world.nodes[choose_node(world, *kinds)].server.name,))
     yield
     update_directives(world, draining_servers=())
+
+
+def drain_storage_server(world):
+    return drain_server(world, NodeKind.STORAGE)
 
 
 def choose_damaged_node(world):
@@ -212,6 +234,16 @@ def corrupt_tail_and_kill_owner(world):
     return kill_owner(world)
 
 
+def truncate_log_and_kill_storage(world):
+    """Repair may find only a part of a segment until the killed node returns."""
+    name = choose_damaged_node(world)
+    world.kill_node(name)
+    disk, fraction = world.disks[name], world.random.random()
+    disk.restore_snapshot({key: data[: int(fraction * len(data))] for key, data in disk.take_snapshot().items()})
+    world.start_node(name)
+    return world.random.choice([fail_syncs(world), kill_process(world, NodeKind.STORAGE)])
+
+
 # One of these at a time must cost no data.
 TOLERATED_FAULTS = [
     kill_process,
@@ -229,6 +261,8 @@ TOLERATED_FAULTS = [
     drain_server,
     roll_back_disk,
     corrupt_tail_and_kill_owner,
+    reset_connections,
+    cut_controller_from_store,
 ]
 ALL_FAULTS = [
     *TOLERATED_FAULTS,
@@ -240,4 +274,38 @@ ALL_FAULTS = [
     drop_packets,
     fill_disks,
     slow_down_all_disks,
+    pause_controller_and_kill_owner,
+    truncate_log_and_kill_storage,
 ]
+# Each concentrates overlapping faults on one mechanism.
+MIXTURES = {
+    "leadership": [
+        pause_controller_and_kill_owner,
+        cut_controller_from_store,
+        lose_store_quorum,
+        drop_store_replies,
+        reset_connections,
+        delay_packets,
+        kill_owner,
+        drain_server,
+    ],
+    "repair": [
+        truncate_log_and_kill_storage,
+        roll_back_disk,
+        corrupt_tail_and_kill_owner,
+        drain_storage_server,
+        fail_syncs,
+        fill_disks,
+        cut_controller_from_store,
+    ],
+    "spool": [
+        lose_owner_and_replicas,
+        isolate_owner_with_replicas,
+        truncate_log_and_kill_storage,
+        lose_store_quorum,
+        slow_down_all_disks,
+        fill_disks,
+        reset_connections,
+        kill_owner,
+    ],
+}

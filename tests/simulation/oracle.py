@@ -179,6 +179,20 @@ class Oracle:
             self.counts["fragments"] += len(epochs)
         return sum(gap.end_tick - gap.start_tick for gap in world.read_table(LOSSES).values())
 
+    def list_unrepaired_segments(self):
+        """Return the sealed segments that do not list exactly `replica_count` nodes with complete copies."""
+        world = self._world
+
+        def is_complete(segment, node):
+            held = world.daemons[node].service.log.index.list_readable_ranges(segment.id)
+            return not subtract_ranges([(segment.start_tick, segment.end_tick)], held)
+
+        return [
+            segment
+            for segment in world.read_table(SEGMENTS).values()
+            if [is_complete(segment, node) for node in segment.list_nodes()] != [True] * world.spec.replica_count
+        ]
+
     async def _read_log(self, operator, layout):
         epochs, gaps = {}, []
         position = 0

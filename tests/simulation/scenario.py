@@ -1,6 +1,7 @@
 """One seeded scenario: boot, inject faults while operators send commands, repair everything, and check.
 
-Run many seeds with `python -m tests.simulation.scenario FIRST_SEED COUNT`. A count of 1 prints the daemons' logs.
+Run many seeds with `python -m tests.simulation.scenario FIRST_SEED COUNT [MIXTURE]`, where MIXTURE is a key of
+`faults.MIXTURES`. A count of 1 prints the daemons' logs.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import os
 import sys
 import traceback
 from collections import Counter
+from functools import partial
 from random import Random
 from typing import NamedTuple
 from unittest.mock import AsyncMock, patch
@@ -20,7 +22,7 @@ from runctl.protocol.queries import GetSlots
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 from tests.simulation.commands import Operator
-from tests.simulation.faults import ALL_FAULTS, TOLERATED_FAULTS
+from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS
 from tests.simulation.oracle import Oracle
 from tests.simulation.virtual_loop import CURRENT_PROCESS, VirtualLoop
 from tests.simulation.world import World, build_spec
@@ -87,6 +89,13 @@ async def settle_runs(world, operator):
         await asyncio.sleep(0.1)
 
 
+async def wait_until_repaired(world, oracle):
+    deadline = world.loop.time() + SETTLE_TIMEOUT_S
+    while segments := oracle.list_unrepaired_segments():
+        assert world.loop.time() < deadline, f"P1: {segments[0]} is not repaired although every fault has ended"
+        await asyncio.sleep(0.1)
+
+
 async def play_scenario(world, oracle, faults, is_tolerated):
     operator = Operator(world)
     await world.boot()
@@ -103,6 +112,7 @@ async def play_scenario(world, oracle, faults, is_tolerated):
     # Owners may have saved past the last window. The controller learns that from their next periodic report.
     await asyncio.sleep(0.5)
     lost_ticks = await oracle.check_stored_logs(operator)
+    await wait_until_repaired(world, oracle)
     oracle.counts["scenarios_with_recorded_loss"] += lost_ticks > 0
     if is_tolerated:
         assert lost_ticks == 0, f"P1: {lost_ticks} ticks were lost to single faults"
@@ -163,19 +173,20 @@ def add_virtual_origin(record):
     return True
 
 
-def main(first_seed, count):
+def main(first_seed, count, mixture=None):
     logging.basicConfig(level=logging.INFO if count == 1 else logging.CRITICAL, format="%(origin)s %(message)s")
     logging.root.handlers[0].addFilter(add_virtual_origin)
     totals = Counter()
+    run = partial(run_seed, faults=MIXTURES[mixture], is_tolerated=False) if mixture else run_seed
     with multiprocessing.get_context("fork").Pool(min(count, len(os.sched_getaffinity(0)))) as pool:
-        for result in pool.imap_unordered(run_seed, range(first_seed, first_seed + count)):
+        for result in pool.imap_unordered(run, range(first_seed, first_seed + count)):
             totals.update(result.counts, seeds=1, failures=bool(result.failure))
             if result.failure:
                 summary = result.failure.strip(" +-\n").splitlines()[-1][:300]
-                print(f"seed {result.seed}: {result.failure if count == 1 else summary}")
+                print(f"seed {result.seed}: {result.failure if count == 1 else summary}", flush=True)
     print(dict(totals))
     return bool(totals["failures"])
 
 
 if __name__ == "__main__":
-    sys.exit(main(int(sys.argv[1]), int(sys.argv[2])))
+    sys.exit(main(int(sys.argv[1]), int(sys.argv[2]), *sys.argv[3:]))
