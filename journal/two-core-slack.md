@@ -1,0 +1,40 @@
+# Slack on two cores
+
+## Problem
+
+CI failed the two-core demo with no output, and the test discarded the error text. On this machine 25 of 25 demos passed,
+each on its own two cores, with peak unsaved ages of 0.73 to 4.24 s. With two demos on every three cores, one of ten
+failed: etcd needed more than 1.5 s to record the alert. The dump had started, as designed, but the demo took a reply without a
+dump number for an error. That CI failed in the same way is likely and not proven.
+
+The underlying fault was the lack of slack. An idle `small` cluster used 1.25 to 1.45 of the two cores, and 1.7 in a dump.
+
+## Where the time went
+
+| Suspended in turn | etcd's cores, idle |
+|---|---|
+| Nothing | 0.35 |
+| The API servers | 0.27 |
+| And the controllers | 0.14 |
+| And the members' supervisors | 0.12 |
+
+About 65 probes and reads a second cost etcd 0.23 cores, because its JSON gateway passes each one through a second TLS
+connection. The Python daemons have no hot spot: a wake-up costs 0.2 to 0.4 ms, so the number of wake-ups is what counts.
+
+## Changes
+
+The first two were measured in the same runs, but they affect different processes. Each figure is one to three samples of 4 s.
+
+| Change | Cores in a dump |
+|---|---|
+| Probes and reads use gRPC, on the connection that commits use | etcd: 0.30 to 0.21 |
+| A standby checks for heartbeats once per interval and the active controller three times, instead of four each | Controllers: 0.29 to 0.23 |
+| The shortest heartbeat interval is 23 ms instead of 15 ms, with the same failure timeout | A third fewer heartbeats; not measured by itself |
+
+The demo and the benchmarks now repeat the alert, which is idempotent, until its dump has a number.
+
+## A wrong guess
+
+One takeover just after an etcd server's return had taken 4 s, which suggested that removing and adding the member stalls
+commits. In 11 returns of a follower, no commit took 0.3 s. In 50 takeovers that followed a rack's return by 0.8 to 2.5 s,
+each took 0.45 to 0.50 s. The delay has been seen only where the cores were saturated.
