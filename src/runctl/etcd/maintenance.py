@@ -16,6 +16,8 @@ from runctl.model.spec import ServerSpec, compute_quorum
 logger = logging.getLogger(__name__)
 
 DEFRAGMENT_TIMEOUT_S = 120.0
+# The space alarm stays until the database is below this fraction of the quota.
+FULL_FRACTION = 0.9
 
 
 class Maintenance:
@@ -25,6 +27,7 @@ class Maintenance:
         self._settings = settings
         self._receipt_scan_time = asyncio.get_running_loop().time()
         self._receipt_scan_revision = 0
+        self._full_retry_time = 0.0
 
     async def run_once(self, member_servers: list[ServerSpec]) -> None:
         await self._defragment_database(len(member_servers))
@@ -37,11 +40,21 @@ class Maintenance:
     def _is_fragmented(self, status: StatusResponse) -> bool:
         return status.db_size - status.db_size_in_use > max(self._settings.min_unused_bytes, status.db_size_in_use)
 
+    def _is_full(self, status: StatusResponse) -> bool:
+        """Only a write updates `db_size_in_use`, so a member that refuses writes hides what compaction has freed."""
+        has_alarm = any("NOSPACE" in error for error in status.errors)
+        return has_alarm and status.db_size > self._settings.quota_bytes * FULL_FRACTION
+
     async def _defragment_database(self, member_count: int) -> None:
         """A member serves nothing while it defragments, so members do it in name order, and never as the leader."""
         name, statuses = self._server.name, self._store.monitor.get_statuses()
-        if name != min((server for server, status in statuses.items() if self._is_fragmented(status)), default=None):
+        names = (server for server, status in statuses.items() if self._is_fragmented(status) or self._is_full(status))
+        if name != min(names, default=None):
             return
+        if not self._is_fragmented(statuses[name]):
+            if (now := asyncio.get_running_loop().time()) < self._full_retry_time:
+                return
+            self._full_retry_time = now + self._settings.history_retention_s
         if len(self._store.list_voting_servers()) > compute_quorum(member_count):
             await self._store.transfer_leadership([name])
         elif len(statuses) < member_count and statuses[name].db_size < self._settings.quota_bytes / 2:
@@ -53,7 +66,7 @@ class Maintenance:
     async def _clear_space_alarm(self) -> None:
         """Once a member has exceeded its quota, etcd refuses writes until that member's alarm is cleared."""
         status = self._store.monitor.get_statuses().get(self._server.name)
-        if status is None or status.db_size > self._settings.quota_bytes * 0.9:
+        if status is None or self._is_full(status):
             return
         if any("NOSPACE" in error and status.header.member_id in error for error in status.errors):
             request = {"action": "DEACTIVATE", "memberID": status.header.member_id, "alarm": "NOSPACE"}

@@ -225,6 +225,21 @@ def test_database_size_levels_off_and_receipts_expire(start_etcd):
         await put_value(store, "/key", b"after the expiry")
 
 
+def test_store_accepts_writes_again_after_history_has_filled_its_quota(start_etcd):
+    quota_bytes = 2 * 2**20
+    etcd = start_etcd(history_retention_s=3, min_unused_bytes=2**20, quota_bytes=quota_bytes)
+
+    @run_with_store(etcd)
+    async def exceed_quota(store):
+        async def write_and_detect_alarm():
+            await store.commit(Transaction({}, {"/key": secrets.token_bytes(quota_bytes // 16)}), timeout_s=0.5)
+            return any("NOSPACE" in str(status.errors) for status in store.monitor.get_statuses().values())
+
+        await poll_until(write_and_detect_alarm)
+        await put_value(store, "/key", bytes(quota_bytes // 3))
+        assert await read_value(store, "/key") == bytes(quota_bytes // 3)
+
+
 def test_log_position_matches_the_status_of_etcd(start_etcd):
     etcd = start_etcd(1)
 
