@@ -1,9 +1,7 @@
 """Each known way to lose data is put into the real code, and a test must catch it."""
 
 import inspect
-import re
 import textwrap
-from functools import partial
 
 import pytest
 
@@ -17,8 +15,8 @@ from runctl.storage.admission import Batch
 from runctl.storage.group_commit import GroupCommitter
 from runctl.storage.log_files import LogFiles
 from runctl.storage.service import StorageService
-from tests.simulation import faults
-from tests.simulation.scenario import run_seed
+from tests.simulation import faults, test_races
+from tests.simulation.scenario import run_script, run_seed
 from tests.simulation.store import RemoteStore
 from tests.support.memory_disk import MemoryDisk
 from tests.unit.storage import test_fencing
@@ -34,12 +32,8 @@ def compile_mutant(function, original, replacement):
     return namespace[function.__name__].__code__
 
 
-def install_mutants(mutants):
-    for function, code in mutants:
-        function.__code__ = code
-
-
-# Each entry has the edits, the faults that can expose them, and a pattern for the expected violation.
+# Each entry has the edits, a trigger, and a pattern for the expected violation. The trigger is a list of random faults,
+# or a script if fewer than one seed in ten would expose the edits. Without a trigger, the entry names a storage test.
 MUTATIONS = {
     "recovery_does_not_fence": (
         [(Batch.admit_fences, "in entries:", "in []:")],
@@ -100,7 +94,7 @@ MUTATIONS = {
                 "return await self._store.commit(type(transaction)({}, transaction.puts, transaction.deletes))",
             )
         ],
-        [faults.lose_store_quorum, faults.kill_owner],
+        test_races.start_run_while_stop_is_unanswered,
         "P[1-6]:",
     ),
     "one_replica_counts_as_saved": (
@@ -115,17 +109,17 @@ MUTATIONS = {
     ),
     "segment_is_listed_before_its_tail_is_synced": (
         [(SlotLog._take_over, "await self._wait_for_replication(tail_ends)", "True")],
-        [faults.kill_owner, faults.slow_down_all_disks],
+        test_races.lose_power_when_takeover_is_listed,
         "P[124]:",
     ),
     "grant_uses_a_stale_chain": (
         [(LeaseReconciler._build_transaction, "{key: context.slots.get_revision(grant.slot)}", "{}")],
-        [faults.delay_packets, faults.kill_owner],
+        test_races.grant_during_chain_change,
         "P[124]:",
     ),
     "chain_change_ignores_the_revision": (
         [(ChainService._build_transaction, "{key: change.revision}", "{}")],
-        [faults.delay_packets, faults.kill_owner],
+        test_races.change_chain_during_grant,
         "P[124]:",
     ),
     "run_settles_before_its_end_is_saved": (
@@ -152,20 +146,24 @@ MUTATIONS = {
 }
 
 
+def run_until_failure(trigger, expected):
+    for seed in range(MAX_SEED_COUNT):
+        if callable(trigger):
+            run_script(trigger, seed)
+        else:
+            # Only a scenario with single faults has an age limit.
+            result = run_seed(seed, trigger, is_tolerated=expected == "P5:")
+            assert not result.failure, result.failure
+
+
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_mutation_is_caught(name, monkeypatch):
-    edits, fault_kinds, expected = MUTATIONS[name]
-    mutants = [(edit[0], compile_mutant(*edit)) for edit in edits]
-    if fault_kinds is None:
-        for function, code in mutants:
-            monkeypatch.setattr(function, "__code__", code)
+    edits, trigger, expected = MUTATIONS[name]
+    for edit in edits:
+        monkeypatch.setattr(edit[0], "__code__", compile_mutant(*edit))
+    if trigger is None:
         with pytest.raises(AssertionError):
             getattr(test_fencing, expected)()
-        return
-    results = (
-        run_seed(seed, fault_kinds, expected == "P5:", partial(install_mutants, mutants))
-        for seed in range(MAX_SEED_COUNT)
-    )
-    result = next((result for result in results if result.failure), None)
-    assert result, f"none of {MAX_SEED_COUNT} seeds caught the mutation"
-    assert re.search("AssertionError: " + expected, result.failure), result.failure
+    else:
+        with pytest.raises(AssertionError, match="AssertionError: " + expected):
+            run_until_failure(trigger, expected)
