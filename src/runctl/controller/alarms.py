@@ -1,7 +1,6 @@
 """Keeps one alarm record per health condition, and delivers their changes to the webhook."""
 
 import asyncio
-import math
 import time
 
 from msgspec.structs import replace
@@ -33,6 +32,8 @@ class AlarmReconciler:
         # For each key, the number of consecutive polls in which the record differed from the condition.
         self._mismatch_counts: dict[str, int] = {}
         self._polls_since_rack_failure = RACK_RECOVERY_POLL_COUNT
+        # When each present condition appeared, on the clock of the failure detector.
+        self._onset_times: dict[str, float] = {}
 
     async def run(self) -> None:
         await self._wait_for_first_boot()
@@ -55,6 +56,7 @@ class AlarmReconciler:
         self._polls_since_rack_failure = 0 if is_rack_down else self._polls_since_rack_failure + 1
         if self._polls_since_rack_failure < RACK_RECOVERY_POLL_COUNT:
             conditions = {key: item for key, item in conditions.items() if key not in CONSEQUENCE_KEYS}
+        self._onset_times = {key: self._onset_times.get(key, self._context.membership.clock.time) for key in conditions}
         keys = sorted(conditions.keys() | {alarm.condition.key for alarm in self._alarms.values.values()})
         self._mismatch_counts = {key: self._mismatch_counts.get(key, 0) + 1 for key in keys}
         if self._context.is_store_reachable:
@@ -72,7 +74,9 @@ class AlarmReconciler:
             if is_transition and (key.startswith(RACK_KEY_PREFIX) or is_replacing_replicas):
                 # Until the agents have timed out, a lost rack looks like a few failed processes. Writers that replace
                 # its replicas within that time are part of the same failover.
-                required_count = math.ceil(self._context.timing.agent_timeout_s / POLL_INTERVAL_S) + 1
+                duration_s = self._context.membership.clock.time - self._onset_times[key]
+                if duration_s < self._context.timing.agent_timeout_s:
+                    return
         if new == old:
             self._mismatch_counts[key] = 0
         if self._mismatch_counts[key] < required_count:

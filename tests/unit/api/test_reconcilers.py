@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -49,6 +50,12 @@ def webhook(api):
     api.run_coroutine(runner.cleanup())
 
 
+class MonotonicClock:
+    @property
+    def time(self):
+        return time.monotonic()
+
+
 @contextlib.contextmanager
 def run_alarm_reconciler(api):
     async def run_term():
@@ -61,6 +68,7 @@ def run_alarm_reconciler(api):
                 commit=mirror.commit,
                 spec=mirror.get_view(SPEC).get(),
                 timing=SimpleNamespace(agent_timeout_s=0.1),
+                membership=SimpleNamespace(clock=MonotonicClock()),
                 slot_records={0: None},
                 is_store_reachable=True,
                 list_conditions=lambda: api.conditions,
