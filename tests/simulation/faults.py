@@ -244,6 +244,16 @@ def truncate_log_and_kill_storage(world):
     return world.random.choice([fail_syncs(world), kill_process(world, NodeKind.STORAGE)])
 
 
+def wipe_disk_and_declare_lost(world):
+    """The declaration must not turn data into a gap while another replica is merely down."""
+    name = choose_damaged_node(world)
+    world.kill_node(name)
+    world.disks[name].restore_snapshot({})
+    update_directives(world, lost_nodes=(name,))
+    yield
+    world.start_node(name)
+
+
 # One of these at a time must cost no data.
 TOLERATED_FAULTS = [
     kill_process,
@@ -276,6 +286,7 @@ ALL_FAULTS = [
     slow_down_all_disks,
     pause_controller_and_kill_owner,
     truncate_log_and_kill_storage,
+    wipe_disk_and_declare_lost,
 ]
 # Each concentrates overlapping faults on one mechanism.
 MIXTURES = {
@@ -293,6 +304,7 @@ MIXTURES = {
         truncate_log_and_kill_storage,
         roll_back_disk,
         corrupt_tail_and_kill_owner,
+        wipe_disk_and_declare_lost,
         drain_storage_server,
         fail_syncs,
         fill_disks,
@@ -301,6 +313,7 @@ MIXTURES = {
     "spool": [
         lose_owner_and_replicas,
         isolate_owner_with_replicas,
+        wipe_disk_and_declare_lost,
         truncate_log_and_kill_storage,
         lose_store_quorum,
         slow_down_all_disks,
