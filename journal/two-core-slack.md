@@ -37,4 +37,11 @@ The demo and the benchmarks now repeat the alert, which is idempotent, until its
 
 One takeover just after an etcd server's return had taken 4 s, which suggested that removing and adding the member stalls
 commits. In 11 returns of a follower, no commit took 0.3 s. In 50 takeovers that followed a rack's return by 0.8 to 2.5 s,
-each took 0.45 to 0.50 s. The delay has been seen only where the cores were saturated.
+each took 0.45 to 0.50 s. The delay has been seen only where the cores were saturated. One cause of that
+was found: while a member waited to rejoin, every other supervisor read `/proc/net/tcp` ten times a second, at 20 ms each.
+It now does so twice a second.
+
+## Result
+
+With two demos on every three cores, ten had taken 55 to 87 s, with peak unsaved ages of up to 6.5 s and one failure.
+After all of these changes, eight took 33 to 39 s, with at most 1.9 s and no failure.

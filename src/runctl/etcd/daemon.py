@@ -70,6 +70,7 @@ class MemberSupervisor:
         self._skipped_servers: list[str] = []
         self._failure_count = 0
         self._commit_index = 0
+        self._next_connection_check_time = 0.0
         # What the member is waiting for, and since when.
         self._blocker: object = None
         self._blocker_time = 0.0
@@ -95,9 +96,15 @@ class MemberSupervisor:
     def _get_report(self, connection: Connection, request: GetMemberReport) -> MemberReport:
         self._report.cluster_id = read_cluster_id(self._process.data_directory)
         self._report.has_leader = self._server.name in self._store.monitor.get_statuses()
-        peer_port = get_peer_address(self._server).port
-        self._report.has_stalled_peer_connection = has_stalled_connection(TCP_TABLE_PATH.read_text(), peer_port)
+        if self._report.state is MemberState.VOTER and self._loop.time() >= self._next_connection_check_time:
+            self._check_peer_connections()
         return self._report
+
+    def _check_peer_connections(self) -> None:
+        """Reading the table takes about 20 ms, and a member that waits for the result asks for it repeatedly."""
+        is_stalled = has_stalled_connection(TCP_TABLE_PATH.read_text(), get_peer_address(self._server).port)
+        self._report.has_stalled_peer_connection = is_stalled
+        self._next_connection_check_time = self._loop.time() + (PROBE_INTERVAL_S if is_stalled else 0)
 
     def _skip_absent_members(self, connection: Connection, request: SkipAbsentMembers) -> None:
         if self._report.state is MemberState.WAITING:
@@ -111,6 +118,7 @@ class MemberSupervisor:
     def _inspect_disk(self) -> None:
         report = self._report
         report.state, report.nonce = MemberState.WAITING, secrets.token_hex(8)
+        report.has_stalled_peer_connection = False
         report.cluster_id = read_cluster_id(self._process.data_directory)
         report.position = read_log_position(self._process.data_directory)
         report.is_verified &= self._process.is_data_directory_pinned() and report.position.index >= self._commit_index
