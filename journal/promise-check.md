@@ -54,9 +54,9 @@ that finding 6 is fixed, because the cause of the difference was not identified.
 
 6. Overload starves repair. In the first `lab` run the controller's term went from 3 to 106 in four minutes, with two
    controller faults. Nothing damps repeated elections, and each term defers repair by 2 s, so 91 slots kept one copy.
-7. A drill can cost a real alert part of its look-back. `alert --drill`, followed by an alert whose trigger precedes the
-   drill by about 3 s, lost 3.1 s per slot that the rings still held. The gap is reported, but the design allows a loss
-   only for data that cannot be read. A fix needs a log that can replace a `not_requested` record.
+7. A drill could cost a real alert part of its look-back. `alert --drill`, followed by an alert whose trigger precedes the
+   drill by about 3 s, lost 3.1 s per slot that the rings still held. The gap was reported, but the design allows a loss
+   only for data that cannot be read. Fixed since; see `backfill.md`.
 8. When both archivers were wiped after a trim, status and `verify` reported the loss, but `get runs` and `get gaps` did
    not. Fixed since; see `archive-and-retention.md`.
 9. `sim processes` has the extra kind `helper`. Power, network and clock faults refuse `process/NAME`, and name the

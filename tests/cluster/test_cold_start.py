@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.identifiers import FRONTEND_STREAMS, NodeKind, Stream
 from runctl.model.ticks import to_ticks
 from tests.support.progress import (
     get_present_tick,
@@ -27,7 +27,7 @@ def test_blackout_keeps_all_acknowledged_data_and_records_the_gap(start_cluster,
     wait_for_capture(cluster, stream=Stream.RAW)
 
     cluster.inject_fault("power-loss", "all")
-    acknowledged_ticks = {stream: read_acknowledged_ticks(cluster, stream) for stream in Stream}
+    acknowledged_ticks = {stream: read_acknowledged_ticks(cluster, stream) for stream in FRONTEND_STREAMS}
     blackout_tick = get_present_tick(cluster)
     sleep_until_tick(cluster, blackout_tick + to_ticks(cluster.spec.ring_depth_s))
     servers = random.Random(1).sample(cluster.spec.servers, len(cluster.spec.servers))

@@ -10,6 +10,7 @@ from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import RunSettings
 from runctl.model.directives import Directives
 from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import to_ticks
 from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.runs import dumps, transitions
@@ -21,6 +22,8 @@ from tests.simulation.store import RemoteStore
 from tests.simulation.world import PARTITION
 
 OPERATOR_HOST = "operator"
+# Leaves a look-back at least 2.5 s of a 10 s ring, and often reaches beyond a 3 s ring.
+MAX_TRIGGER_AGE_S = 2.5
 
 
 def update_directives(world, **fields):
@@ -41,15 +44,23 @@ class Operator:
         self.started_run_numbers = []
 
     async def start_run(self, **settings):
-        await self._commit_change(lambda change: transitions.configure_partition(change, PARTITION))
+        await self.commit_change(lambda change: transitions.configure_partition(change, PARTITION))
         await asyncio.sleep(0.05)
-        await self._commit_change(lambda change: transitions.start_run(change, PARTITION, RunSettings(**settings), []))
+        await self.commit_change(lambda change: transitions.start_run(change, PARTITION, RunSettings(**settings), []))
 
     async def stop_run(self):
-        await self._commit_change(lambda change: transitions.stop_run(change, PARTITION, None))
+        await self.commit_change(lambda change: transitions.stop_run(change, PARTITION, None))
 
-    async def send_alert(self):
-        await self._commit_change(self._record_alert)
+    async def send_alert(self, trigger_age_s=0.0, is_drill=False):
+        await self.record_alert(self.build_alert(trigger_age_s, is_drill))
+
+    async def record_alert(self, alert):
+        while await self.commit_change(lambda change: dumps.record_alert(change, alert)) is Outcome.REFUSED:
+            pass
+
+    def build_alert(self, trigger_age_s, is_drill=False):
+        tick = self._world.get_present_tick()
+        return dumps.build_alert(self._world.spec, str(tick), "source", tick - to_ticks(trigger_age_s), tick, is_drill)
 
     async def rebalance_slots(self):
         await self.controller.call(RebalanceSlots("operator"), 0.5)
@@ -64,11 +75,12 @@ class Operator:
         ]
         commands = [
             self.start_run,
-            self.start_run,
+            lambda: self.start_run(is_raw=True),
             self.stop_run,
             self.send_alert,
+            self._send_earlier_alert,
             *[
-                lambda step=step: self._commit_change(lambda change: self._apply_step(step, change))
+                lambda step=step: self.commit_change(lambda change: self._apply_step(step, change))
                 for step in run_transitions
             ],
             lambda: self.controller.call(MoveSlots([random.choice(world.spec.slots).slot], None, "operator"), 0.5),
@@ -82,11 +94,15 @@ class Operator:
     def _apply_step(self, step, change):
         step(change, PARTITION, None, *([[]] if step is transitions.start_next_run else []))
 
-    def _record_alert(self, change):
-        alert_id = str(change.present_tick)
-        dumps.record_alert(change, dumps.build_alert(change.spec, alert_id, "source", None, change.present_tick, False))
+    async def _send_earlier_alert(self):
+        """Send an alert with a trigger in the past, usually just after a dump or drill has begun."""
+        random = self._world.random
+        if random.random() < 0.7:
+            await self.send_alert(is_drill=random.random() < 0.5)
+            await asyncio.sleep(random.choice([0.02, 0.5, 2.0]) * random.random())
+        await self.send_alert(random.uniform(0, MAX_TRIGGER_AGE_S))
 
-    async def _commit_change(self, edit):
+    async def commit_change(self, edit):
         with contextlib.suppress(TransportError, StoreUnavailableError):
             [entry], _ = await self._store.get_keys([CONTROL.prefix])
             control = CONTROL.decode(entry.value) if entry.value else None
@@ -95,3 +111,5 @@ class Operator:
             result = await self._store.commit(change.build_transaction(entry.revision))
             if result.outcome is Outcome.APPLIED and change.control.last_run_number != change.original.last_run_number:
                 self.started_run_numbers.append(change.control.last_run_number)
+            return result.outcome
+        return None

@@ -4,17 +4,44 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS
+from runctl.etcd.keys import SEGMENTS, SLOTS
 from runctl.etcd.store import Outcome
+from runctl.log.chain import list_chunk_gaps
+from runctl.log.reader import LogReader
 from runctl.model.chunks import iterate_fragments
-from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
-from runctl.model.ticks import MAX_TICK, subtract_ranges, to_seconds
+from runctl.model.gaps import Gap, GapReason, clip_gaps, list_skipped_ranges, merge_gaps
+from runctl.model.identifiers import Stream
+from runctl.model.schedule import LATE_FRACTION
+from runctl.model.ticks import MAX_TICK, clip_ranges, intersect_ranges, subtract_ranges, to_seconds, to_ticks
 from runctl.protocol.queries import GetLogLayouts
 from runctl.protocol.storage import Presence, ReadSegment
 from runctl.readout.capture import SlotCapture
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from tests.simulation.world import GRID_TICKS, build_payload
+
+
+def check_chunks(layout, chunks):
+    """Return the epoch of each fragment by its start tick, and the gap records."""
+    epochs = {}
+    for chunk in chunks:
+        for fragment in iterate_fragments(chunk):
+            assert fragment.payload == build_payload(layout.slot, layout.stream, fragment.start_tick)
+            epochs[fragment.start_tick] = chunk.epoch
+    assert list(epochs.values()) == sorted(epochs.values()), f"P2: the epochs of slot {layout.slot} decrease"
+    return epochs, merge_gaps(list_chunk_gaps(chunks))
+
+
+def check_loss_index(layout, epochs, gaps):
+    """Return the range of each fragment."""
+    log = layout.slot, layout.stream
+    indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]
+    stored = [(tick, tick + GRID_TICKS) for tick in epochs]
+    assert subtract_ranges(indexed, stored) == subtract_ranges(indexed, []), f"P1: a loss of {log} hides data"
+    for gap in gaps:
+        is_indexed = clip_gaps(layout.losses, gap.start_tick, gap.end_tick) == [gap]
+        assert is_indexed or not gap.reason.is_loss, f"P1: the loss index of {log} lacks {gap}"
+    return stored
 
 
 class Oracle:
@@ -133,10 +160,15 @@ class Oracle:
         for field in ("last_run_number", "last_dump_number", "schedule_version", "last_tick") if old else ():
             assert getattr(new, field) >= getattr(old, field), f"P3: {field} decreased"
 
+    def _get_saved_tick(self, slot, stream):
+        return max(self._saved_ticks[slot, stream], self._sealed_ticks[slot, stream])
+
     def _check_settlement(self, record):
         for slot, stream, coverage in iterate_logs(record) if record.is_settled else ():
-            saved_tick = max(self._saved_ticks[slot, stream], self._sealed_ticks[slot, stream])
-            unsaved = subtract_ranges(coverage.requested, [(0, saved_tick)])
+            unsaved = subtract_ranges(coverage.requested, [(0, self._get_saved_tick(slot, stream))])
+            if stream is Stream.RAW:
+                skipped = intersect_ranges(coverage.requested, list_skipped_ranges(self._saved_gaps[slot, stream]))
+                unsaved += clip_ranges(skipped, self._get_saved_tick(slot, Stream.BACKFILL), MAX_TICK)
             assert not unsaved, f"P1: number={record.number} is settled, but slot={slot} has not saved {unsaved}"
 
     def _check_run(self, old, new):
@@ -159,25 +191,50 @@ class Oracle:
         layouts = await operator.controller.call(GetLogLayouts())
         assert len(layouts.layouts) == sum(len(slot.streams) for slot in world.spec.slots)
         for layout in layouts.layouts:
-            log = layout.slot, layout.stream
-            epochs, gaps = await self._read_log(operator, layout)
-            missing = self._saved_epochs[log].items() - epochs.items()
-            assert not missing, f"P1: {log} lacks the saved (tick, epoch) pairs {sorted(missing)[:3]}"
-            for gap in self._saved_gaps[log]:
-                for part in clip_gaps([gap], 0, layout.saved_tick):
-                    assert clip_gaps(gaps, part.start_tick, part.end_tick) == [part], f"P1: {log} lacks the saved {gap}"
+            stored = await self._check_stored_log(operator, layout)
+            if layout.backfill:
+                await self._check_stored_log(operator, layout.backfill)
+                own_count, stored = len(stored), await self._check_overlaid_log(operator, layouts, layout)
+                self.counts["backfilled_fragments"] += len(stored) - own_count
+                self._check_late_alerts(layout)
             indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]
-            stored = [(tick, tick + GRID_TICKS) for tick in epochs]
-            assert subtract_ranges(indexed, stored) == subtract_ranges(indexed, []), f"P1: a loss of {log} hides data"
-            for gap in gaps:
-                is_indexed = clip_gaps(layout.losses, gap.start_tick, gap.end_tick) == [gap]
-                assert is_indexed or not gap.reason.is_loss, f"P1: the loss index of {log} lacks {gap}"
             for record in records:
                 if coverage := compute_coverage(record, layout.slot).get(layout.stream):
                     unaccounted = subtract_ranges(coverage.requested, stored + indexed)
-                    assert not unaccounted, f"P1: the requested ticks {unaccounted} of {log} are not stored or lost"
-            self.counts["fragments"] += len(epochs)
-        return sum(gap.end_tick - gap.start_tick for gap in world.read_table(LOSSES).values())
+                    assert not unaccounted, (
+                        f"P1: the requested ticks {unaccounted} of {layout.slot, layout.stream} are not stored or lost"
+                    )
+        return sum(gap.end_tick - gap.start_tick for layout in layouts.layouts for gap in layout.losses)
+
+    async def _check_stored_log(self, operator, layout):
+        """Return the ranges of the fragments that the replicas hold."""
+        log = layout.slot, layout.stream
+        epochs, gaps = await self._read_log(operator, layout)
+        missing = self._saved_epochs[log].items() - epochs.items()
+        assert not missing, f"P1: {log} lacks the saved (tick, epoch) pairs {sorted(missing)[:3]}"
+        for gap in self._saved_gaps[log]:
+            for part in clip_gaps([gap], 0, layout.saved_tick):
+                assert clip_gaps(gaps, part.start_tick, part.end_tick) == [part], f"P1: {log} lacks the saved {gap}"
+        self.counts["fragments"] += len(epochs)
+        return check_loss_index(layout, epochs, gaps)
+
+    async def _check_overlaid_log(self, operator, layouts, layout):
+        """Return the ranges of the fragments that a reader gets."""
+        reader, chunks = LogReader(operator.peers), []
+        for position, end_tick in subtract_ranges([(0, layout.saved_tick)], layout.pending):
+            while position < end_tick:
+                for chunk in await reader.read_chunks(layouts, layout, position, end_tick, 2**20):
+                    assert chunk.start_tick == position, f"P4: {chunk} does not start at {position}"
+                    position = chunk.end_tick
+                    chunks.append(chunk)
+        return check_loss_index(layout, *check_chunks(layout, chunks))
+
+    def _check_late_alerts(self, layout):
+        reach_ticks = to_ticks(self._world.spec.ring_depth_s * (1 - LATE_FRACTION)) - GRID_TICKS
+        late = [gap for gap in layout.losses if gap.reason is GapReason.ALERT_LATE]
+        for window in (window for dump in self._world.read_table(DUMPS).values() for window in dump.windows):
+            held = clip_gaps(late, max(window.start_tick, window.accepted_tick - reach_ticks), window.stop_tick)
+            assert not held, f"P1: the ring of slot {layout.slot} held {held} when {window} was accepted"
 
     def list_unrepaired_segments(self):
         """Return the sealed segments that do not list exactly `replica_count` nodes with complete copies."""
@@ -194,22 +251,16 @@ class Oracle:
         ]
 
     async def _read_log(self, operator, layout):
-        epochs, gaps = {}, []
-        position = 0
+        chunks, position = [], 0
         for segment in layout.segments:
             assert segment.start_tick == position, f"P4: {segment} does not start at {position}"
             while position < segment.end_tick:
                 for chunk in await self._read_chunks(operator, segment, position):
                     assert chunk.start_tick == position, f"P4: {chunk} does not start at {position}"
                     position = chunk.end_tick
-                    if chunk.gap_reason:
-                        gaps.append(Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason))
-                    for fragment in iterate_fragments(chunk):
-                        assert fragment.payload == build_payload(layout.slot, layout.stream, fragment.start_tick)
-                        epochs[fragment.start_tick] = chunk.epoch
+                    chunks.append(chunk)
         assert position == layout.saved_tick, f"P4: the segments end at {position}, not at {layout.saved_tick}"
-        assert list(epochs.values()) == sorted(epochs.values()), f"P2: the epochs of slot {layout.slot} decrease"
-        return epochs, merge_gaps(gaps)
+        return check_chunks(layout, chunks)
 
     async def _read_chunks(self, operator, segment, tick):
         """Every replica that no fault has damaged must hold the chunks."""

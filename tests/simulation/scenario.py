@@ -165,6 +165,7 @@ def run_script(play_script, seed=1):
 
     result = run_seed(seed, is_tolerated=True, mutate=install_script)
     assert not result.failure, result.failure
+    return result.counts
 
 
 def add_virtual_origin(record):

@@ -9,7 +9,7 @@ from runctl.etcd.keys import EVENTS, SLOTS, TERM
 from runctl.model.identifiers import Stream
 from runctl.model.timing import derive_timing
 from runctl.sim.promises import RESUME_BOUND_S
-from tests.simulation import scenario
+from tests.simulation import commands, scenario
 
 
 def count_automatic_grants(world, slot):
@@ -76,7 +76,9 @@ async def kill_replica_while_store_reads_are_slow(world, operator):
         (kill_replica_while_store_reads_are_slow, scenario.MAX_TOLERATED_AGE_S),
     ],
 )
-def test_compound_fault_loses_nothing(play_script, max_age_s, seed):
+def test_compound_fault_loses_nothing(play_script, max_age_s, seed, monkeypatch):
+    # An alert with an earlier trigger has less ring headroom than these faults take.
+    monkeypatch.setattr(commands, "MAX_TRIGGER_AGE_S", 0.0)
     replacement = patch.multiple(
         scenario,
         inject_single_faults=lambda world, operator, _: play_script(world, operator),

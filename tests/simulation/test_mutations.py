@@ -123,7 +123,7 @@ MUTATIONS = {
         "P[124]:",
     ),
     "run_settles_before_its_end_is_saved": (
-        [(SaveTracker.discard_saved_logs, "< end_tick", "< end_tick - 6_250_000")],
+        [(SaveTracker._is_log_saved, "< requested[-1][1]", "< requested[-1][1] - 6_250_000")],
         [faults.kill_owner],
         "P1:",
     ),

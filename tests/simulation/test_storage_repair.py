@@ -132,10 +132,13 @@ async def lose_partly_archived_open_segment(world, operator, segment):
     for node in [*list_nodes(open_segment), world.read_table(SLOTS)[SLOTS.build_key(0)].owner.node]:
         world.kill_node(node)
     await asyncio.sleep(3)
+    spool_tick = read_open_segment(world).start_tick
     update_directives(world, lost_nodes=tuple(list_nodes(open_segment)))
     await asyncio.sleep(5)
-    losses = [gap for key, gap in world.read_table(LOSSES).items() if key.startswith(LOSSES.build_key(0))]
-    assert [(gap.start_tick, gap.reason) for gap in losses] == [(trimmed_tick, GapReason.STORAGE_LOST)]
+    losses = [gap for key, gap in world.read_table(LOSSES).items() if key.startswith(LOSSES.build_key(0, Stream.RAW))]
+    assert losses[0] == Gap(trimmed_tick, spool_tick, GapReason.STORAGE_LOST)
+    # A spool starts at the ring's oldest tick, which may be overwritten before the first read.
+    assert losses[1:] in ([], [Gap(spool_tick, spool_tick + world.spec.grid_ticks, GapReason.RING_OVERRUN)])
 
 
 async def replace_failed_disk(world, operator, segment):

@@ -11,7 +11,7 @@ from runctl.controller.daemon import Controller
 from runctl.etcd.keys import SLOTS, SPEC
 from runctl.etcd.store import Transaction
 from runctl.model.chunks import Fragment, build_data_chunk
-from runctl.model.identifiers import Address, NodeKind, Stream
+from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, Stream
 from runctl.model.spec import ClusterSpec, DumpSpec, PartitionSpec, ServerSpec, SlotSpec
 from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.node.context import NodeContext
@@ -31,7 +31,7 @@ GRID_TICKS = to_ticks(0.05)
 FIRST_TICK = to_ticks(1_800_000_000)
 
 
-def build_spec(replica_count, ring_depth_s):
+def build_spec(replica_count, ring_depth_s, pretrigger_fraction=0.5):
     """Each daemon has its own host, so that any pair can be cut. There are two storage racks to spare."""
     servers = []
     for index in range(replica_count + 2):
@@ -45,10 +45,10 @@ def build_spec(replica_count, ring_depth_s):
         ring_depth_s=ring_depth_s,
         grid_ticks=GRID_TICKS,
         replica_count=replica_count,
-        dump=DumpSpec(pretrigger_s=ring_depth_s / 2, duration_s=2.0),
+        dump=DumpSpec(pretrigger_s=ring_depth_s * pretrigger_fraction, duration_s=2.0),
         servers=tuple(servers),
         slots=tuple(
-            SlotSpec(slot=slot, module="module", frontend=FRONTEND, streams=tuple(Stream) if slot else (Stream.RAW,))
+            SlotSpec(slot=slot, module="module", frontend=FRONTEND, streams=FRONTEND_STREAMS if slot else (Stream.RAW,))
             for slot in range(3)
         ),
         partitions=(PartitionSpec(PARTITION, ("module",)),),
@@ -56,7 +56,8 @@ def build_spec(replica_count, ring_depth_s):
 
 
 def build_payload(slot, stream, tick):
-    return struct.pack("<IIQ", slot, stream.code, tick) + b"data"
+    source_stream = Stream.RAW if stream is Stream.BACKFILL else stream
+    return struct.pack("<IIQ", slot, source_stream.code, tick) + b"data"
 
 
 class World:
@@ -142,6 +143,7 @@ class World:
         oldest_tick, newest_tick = self.get_oldest_tick(), floor_to_grid(self.get_present_tick(), GRID_TICKS)
         results = []
         for read in request.reads:
+            assert read.stream in self.spec.slots_by_id[read.slot].streams
             ticks = range(max(read.start_tick, oldest_tick), min(read.end_tick, newest_tick), GRID_TICKS)
             payloads = {tick: build_payload(read.slot, read.stream, tick) for tick in ticks[:16]}
             fragments = [Fragment(tick, tick + GRID_TICKS, crc32c(data), data) for tick, data in payloads.items()]

@@ -12,14 +12,13 @@ from runctl.api.schemas.data import DataSelection, PlannedGap, PlannedLog, ReadP
 from runctl.archive.source import DataSource, SavedLog
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.control import CaptureRecord, DumpRecord
-from runctl.model.gaps import clip_gaps
+from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId
 from runctl.model.names import parse_slots
-from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, ceil_to_grid, floor_to_grid
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, ceil_to_grid, clip_ranges, floor_to_grid, intersect_ranges
 from runctl.runs.coverage import (
     compute_coverage,
-    compute_gaps,
     group_equivalent_slots,
     list_record_modules,
     list_record_slots,
@@ -42,8 +41,9 @@ async def build_read_plan(
     logs = await source.open_logs([LogRange(slot, stream, start_tick, stop_tick) for slot, stream in coverages])
     planned_logs = []
     for (slot, stream), (module, coverage) in sorted(coverages.items()):
-        saved_tick = logs[slot, stream].layout.saved_tick if (slot, stream) in logs else MIN_TICK
-        pending = compute_gaps(coverage, [], [], floor_to_grid(saved_tick, context.spec.grid_ticks), stop_tick)
+        unsaved = _list_unsaved_ranges(logs.get((slot, stream)), context.spec.grid_ticks)
+        requested = clip_ranges(coverage.requested, MIN_TICK, stop_tick)
+        pending = [Gap(*item, GapReason.PENDING) for item in intersect_ranges(requested, unsaved)]
         if pending and record.is_settled:
             raise UnavailableError(f"the controller has not learned the saved tick of slot {slot} yet; try again")
         gaps = clip_gaps(sorted([*coverage.intended_gaps, *pending]), start_tick, stop_tick)
@@ -59,6 +59,14 @@ async def build_read_plan(
         logs=planned_logs,
     )
     return plan, logs
+
+
+def _list_unsaved_ranges(log: SavedLog | None, grid_ticks: int) -> list[TickRange]:
+    """The ranges are widened to the grid, because a read starts and ends on it."""
+    if log is None:
+        return [(MIN_TICK, MAX_TICK)]
+    pending = [(floor_to_grid(start, grid_ticks), ceil_to_grid(end, grid_ticks)) for start, end in log.layout.pending]
+    return [*pending, (floor_to_grid(log.layout.saved_tick, grid_ticks), MAX_TICK)]
 
 
 async def _read_record(context: ApiContext, selection: DataSelection) -> tuple[CaptureRecord, str]:

@@ -39,6 +39,6 @@ class SavedTickWatcher:
                 logs = await self.source.open_logs(list(waiters.values()))
                 for future, (slot, stream, start_tick, _) in waiters.items():
                     log = logs.get((slot, stream))
-                    if log and log.layout.saved_tick > start_tick and not future.done():
+                    if log and log.layout.find_readable_end(start_tick) > start_tick and not future.done():
                         future.set_result(log)
             await asyncio.sleep(_POLL_INTERVAL_S)

@@ -8,7 +8,7 @@ from typing import Protocol
 
 from runctl.archive.tables import convert_chunks
 from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, UnreadableRangeError
-from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, compute_blocks_checksum
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, compute_blocks_checksum, mark_overruns
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.ticks import Tick
 from runctl.protocol.archive import FileLocation, LocateArchivedTick, ReadArchivedBlocks
@@ -81,12 +81,15 @@ class SavedLog:
 
     async def read_blocks(self, start_tick: Tick, end_tick: Tick) -> list[Block]:
         """Return a non-empty prefix of the saved range [start_tick, end_tick), or raise UnreadableRangeError."""
-        log_range = LogRange(self.layout.slot, self.layout.stream, start_tick, end_tick)
+        blocks = await self._read_current_copy(LogRange(self.layout.slot, self.layout.stream, start_tick, end_tick))
+        return [part for block in blocks for part in mark_overruns(block, self.layout.losses)]
+
+    async def _read_current_copy(self, log_range: LogRange) -> list[Block]:
         try:
             return await self._read_any_copy(log_range)
         except UnreadableRangeError:
             # A trim or a repair may have moved the data since the layout was read.
-            request = GetLogLayouts(slots=[log_range.slot], stream=log_range.stream, start_tick=start_tick)
+            request = GetLogLayouts(slots=[log_range.slot], stream=log_range.stream, start_tick=log_range.start_tick)
             self._layouts = await self._source.controller.call(request, QUERY_TIMEOUT_S)
             self.layout = next(iter(self._layouts.layouts), self.layout)
         return await self._read_any_copy(log_range)

@@ -21,7 +21,7 @@ from runctl.archive.tables import get_fragment_table
 from runctl.log.reader import READ_TIMEOUT_S, UnreadableRangeError
 from runctl.model.archive import ArchiveFile, build_extents, iterate_log_ranges
 from runctl.model.blocks import Block, LogRange
-from runctl.model.gaps import Gap, GapReason, merge_gaps
+from runctl.model.gaps import Gap, list_skipped_ranges, merge_gaps
 from runctl.model.ticks import TickRange, subtract_ranges
 from runctl.protocol.archive import CopyState, CopyTask, ReadArchiveFile, ScrubArchiveFile, WriteTask
 
@@ -52,8 +52,7 @@ class LogDigest:
         self.payload_checksum = crc32c(block.payload.view, self.payload_checksum)
 
     def list_requested_ranges(self) -> list[TickRange]:
-        skipped = [(gap.start_tick, gap.end_tick) for gap in self.gaps if gap.reason is GapReason.NOT_REQUESTED]
-        return subtract_ranges([(self.range.start_tick, self.range.end_tick)], skipped)
+        return subtract_ranges([(self.range.start_tick, self.range.end_tick)], list_skipped_ranges(self.gaps))
 
 
 class Transfer:
@@ -124,7 +123,7 @@ class Transfer:
             if log is None or not log.has_available_replica(log_range.start_tick):
                 self.read_error = UnreadableRangeError(f"no storage node that holds {log_range} is available")
                 continue
-            end_tick = min(log_range.end_tick, log.layout.saved_tick)
+            end_tick = min(log_range.end_tick, log.layout.find_readable_end(log_range.start_tick))
             digest = LogDigest.create_empty(log_range)
             try:
                 while digest.range.end_tick < end_tick and file_bytes < task.max_bytes:

@@ -16,7 +16,7 @@ from runctl.cli.output import format_bytes, print_notice, print_result, print_te
 from runctl.cli.progress import show_transfer_progress
 from runctl.model.gaps import Gap
 from runctl.model.health import format_slots
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import Stream, StreamName
 from runctl.model.ticks import to_seconds
 
 _TIME_HELP = "A tick, an ISO 8601 time, Unix seconds, or an age such as 5m."
@@ -98,13 +98,15 @@ def export_data(
 
 def follow_slot(
     slot: int,
-    stream: Stream = Stream.REDUCED,
+    stream: StreamName = "reduced",
     start: FromOption = None,
     count: Annotated[int | None, typer.Option(min=1, metavar="N", help="Exit after this many records.")] = None,
 ) -> None:
     """Print a slot's fragments and gap records as they are saved. With --json, one object per line."""
     with contextlib.suppress(KeyboardInterrupt):
-        for record in itertools.islice(create_client().follow_slot(slot, stream, parse_optional_tick(start)), count):
+        for record in itertools.islice(
+            create_client().follow_slot(slot, Stream(stream), parse_optional_tick(start)), count
+        ):
             fields: dict[str, object] = {"start_tick": str(record.start_tick), "end_tick": str(record.end_tick)}
             if isinstance(record, Gap):
                 fields["reason"] = record.reason

@@ -13,7 +13,7 @@ from runctl.config.document import Document
 from runctl.config.errors import MAX_CONFIG_BYTES, MAX_REPORTED_PROBLEMS, ConfigError, KeyPath, Problem
 from runctl.config.rules import check_cluster, check_structure
 from runctl.config.schema import ConfigFile, Section, parse_address
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import FRONTEND_STREAMS
 from runctl.model.names import describe_unknown_name, parse_slots
 from runctl.model.spec import ClusterSpec
 
@@ -112,7 +112,7 @@ def _resolve_config(config: ConfigFile) -> ClusterSpec:
     for module in config.modules:
         for frontend in module.frontends:
             shared = frontend.model_dump() | {"module": module.name, "frontend": parse_address(frontend.address)}
-            shared["streams"] = [stream for stream in Stream if stream in frontend.streams]
+            shared["streams"] = [stream for stream in FRONTEND_STREAMS if stream in frontend.streams]
             slots += ({**shared, "slot": slot} for slot in parse_slots(frontend.slots))
     fields["slots"] = sorted(slots, key=lambda slot: slot["slot"])
     if not config.partitions:

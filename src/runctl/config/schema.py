@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal, Self
 
 from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, WithJsonSchema, model_validator
 
-from runctl.model.identifiers import Address, Stream
+from runctl.model.identifiers import Address, StreamName
 from runctl.model.names import parse_slots, validate_name
 
 MAX_PORT = 65535
@@ -100,7 +100,7 @@ class FrontendSection(Section):
 
     address: Annotated[str, Field(max_length=300), AfterValidator(lambda text: str(parse_address(text)))]
     slots: SlotList
-    streams: Annotated[list[Stream], Field(min_length=1), AfterValidator(_reject_duplicates)] = list(Stream)
+    streams: Annotated[list[StreamName], Field(min_length=1), AfterValidator(_reject_duplicates)] = ["reduced", "raw"]
     reduced_bytes_per_s: Quantity = 0.0
     raw_bytes_per_s: Quantity = 0.0
 

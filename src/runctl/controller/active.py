@@ -6,6 +6,7 @@ from typing import Protocol
 
 from runctl.controller.alarms import AlarmReconciler
 from runctl.controller.archive.reconciler import ArchiveReconciler
+from runctl.controller.backfill import BackfillLossCopier
 from runctl.controller.context import ActiveContext
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.processes.reconciler import ProcessReconciler
@@ -33,6 +34,7 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     AssignmentPublisher,
     LeaseReconciler,
     ChainService,
+    BackfillLossCopier,
     TrimReconciler,
     RepairReconciler,
     DrainReconciler,

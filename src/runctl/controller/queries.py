@@ -5,11 +5,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from runctl.controller.backfill import list_unindexed_gaps
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
 from runctl.controller.segments.storage_health import list_disk_conditions, list_disks
 from runctl.controller.slots.capacity import SpareCapacityCheck, list_captured_slots
-from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
+from runctl.model.gaps import GapReason, clip_gaps, subtract_gaps
+from runctl.model.identifiers import FRONTEND_STREAMS, Epoch, NodeKind, SlotId, Stream
 from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import Tick
 from runctl.protocol.leases import CaptureState
@@ -102,6 +104,7 @@ def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
     chains = record.chains.values() if record else ()
     nodes = [context.spec.nodes_by_name.get(item.node) for chain in chains for item in chain.open_segment.replicas]
     unsaved_age_s, ring_headroom_s = estimate_lag(context, slot)
+    streams = report.streams if report else []
     return SlotStatus(
         slot=slot,
         module=spec.module,
@@ -112,7 +115,7 @@ def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
         pid=owner.pid if owner else None,
         storage_servers=sorted({node.server.name for node in nodes if node}),
         saved_ticks={stream: context.progress.get_saved_tick(slot, stream) for stream in spec.streams},
-        bytes_per_s={stream.stream: stream.bytes_per_s for stream in report.streams} if report else {},
+        bytes_per_s={item.stream: item.bytes_per_s for item in streams if item.stream in spec.streams},
         unsaved_age_s=unsaved_age_s,
         ring_headroom_s=ring_headroom_s,
     )
@@ -152,7 +155,7 @@ def list_log_layouts(context: ActiveContext, request: GetLogLayouts) -> LogLayou
     layouts = []
     for slot in sorted({*context.spec.slots_by_id, *context.slot_records}) if request.slots is None else request.slots:
         spec, record = context.spec.slots_by_id.get(slot), context.slot_records.get(slot)
-        for stream in Stream:
+        for stream in FRONTEND_STREAMS:
             exists = (spec and stream in spec.streams) or (record and stream in record.chains)
             if exists and request.stream in (None, stream):
                 layouts.append(build_log_layout(context, slot, stream, request.start_tick, request.end_tick))
@@ -168,11 +171,17 @@ def build_log_layout(
     segments = context.segments.list_values(slot, stream)
     if (record := context.slot_records.get(slot)) and stream in record.chains:
         segments.append(replace(record.chains[stream].linked_segment, end_tick=saved_tick))
+    losses = context.losses.list_losses(slot, stream, start_tick, end_tick)
+    unindexed = list_unindexed_gaps(context, slot, stream)
+    overruns = clip_gaps([gap for gap in unindexed if gap.reason.is_loss], start_tick, end_tick)
+    has_backfill = record is not None and stream is record.dump_stream
     return LogLayout(
         slot=slot,
         stream=stream,
         trimmed_tick=context.get_trimmed_tick(slot, stream),
         saved_tick=saved_tick,
         segments=[item for item in segments if max(item.start_tick, start_tick) < min(item.end_tick, end_tick)],
-        losses=context.losses.list_losses(slot, stream, start_tick, end_tick),
+        losses=sorted([*losses, *subtract_gaps(overruns, losses)]),
+        backfill=build_log_layout(context, slot, Stream.BACKFILL, start_tick, end_tick) if has_backfill else None,
+        pending=[(gap.start_tick, gap.end_tick) for gap in unindexed if gap.reason is GapReason.PENDING],
     )

@@ -8,16 +8,17 @@ import asyncio
 from msgspec.structs import replace
 
 from runctl.controller.alerts import AlertRecorder
+from runctl.controller.backfill import list_pending_ranges, list_unindexed_gaps
 from runctl.controller.context import ActiveContext
 from runctl.controller.processes.transition_reports import ProcessFailure
-from runctl.controller.slots.progress import ProgressTable
 from runctl.etcd.keys import SPEC
 from runctl.etcd.store import Outcome
 from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState
+from runctl.model.gaps import GapReason
 from runctl.model.health import Condition, Health, format_names, format_slots
-from runctl.model.identifiers import SlotId
+from runctl.model.identifiers import SlotId, Stream
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, to_seconds
+from runctl.model.ticks import MAX_TICK, TickRange, intersect_ranges, to_seconds
 from runctl.node.signals import Signal
 from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
 from runctl.runs import transitions
@@ -38,14 +39,14 @@ MAX_LISTED_FAILURE_COUNT = 20
 class SaveTracker:
     """The logs that have not saved all that an ended run or dump requests. A check costs amortized O(1)."""
 
-    def __init__(self, record: CaptureRecord, spec: ClusterSpec, progress: ProgressTable, start_time: float) -> None:
+    def __init__(self, record: CaptureRecord, spec: ClusterSpec, context: ActiveContext, start_time: float) -> None:
         self.record = record
         self.spec = spec
         self.start_time = start_time
-        self._progress = progress
+        self._context = context
         # `apply` removes a slot only when its requested ticks are saved.
         self._unsaved = [
-            (slot, stream, coverage.requested[-1][1])
+            (slot, stream, coverage.requested)
             for slot, stream, coverage in iterate_logs(record)
             if coverage.requested and slot in spec.slots_by_id
         ]
@@ -55,16 +56,16 @@ class SaveTracker:
         return not self._unsaved
 
     def discard_saved_logs(self) -> None:
-        while self._unsaved:
-            slot, stream, end_tick = self._unsaved[-1]
-            if self._progress.get_saved_tick(slot, stream) < end_tick:
-                return
+        while self._unsaved and self._is_log_saved(*self._unsaved[-1]):
             self._unsaved.pop()
 
     def list_unsaved_slots(self) -> list[SlotId]:
-        return sorted(
-            {slot for slot, stream, end in self._unsaved if self._progress.get_saved_tick(slot, stream) < end}
-        )
+        return sorted({log[0] for log in self._unsaved if not self._is_log_saved(*log)})
+
+    def _is_log_saved(self, slot: SlotId, stream: Stream, requested: list[TickRange]) -> bool:
+        if self._context.progress.get_saved_tick(slot, stream) < requested[-1][1]:
+            return False
+        return not intersect_ranges(requested, list_pending_ranges(self._context, slot, stream))
 
 
 class RunReconciler:
@@ -186,9 +187,7 @@ class RunReconciler:
         for record in ended:
             tracker = previous.get(key := (type(record), record.number))
             if tracker is None or tracker.record != record or tracker.spec is not change.spec:
-                tracker = SaveTracker(
-                    record, change.spec, self._context.progress, tracker.start_time if tracker else now
-                )
+                tracker = SaveTracker(record, change.spec, self._context, tracker.start_time if tracker else now)
             self._trackers[key] = tracker
 
     async def _index_late_requests(self, change: ControlChange) -> bool:
@@ -201,7 +200,9 @@ class RunReconciler:
                 continue
             for slot, stream, coverage in iterate_logs(record):
                 skipped = [
-                    gap for gap in context.progress.list_skipped(slot, stream) if gap.end_tick > record.start_tick
+                    gap
+                    for gap in list_unindexed_gaps(context, slot, stream)
+                    if gap.end_tick > record.start_tick and gap.reason is not GapReason.PENDING
                 ]
                 if skipped and (late := compute_gaps(coverage, (), skipped, MAX_TICK, MAX_TICK)):
                     insertion = context.losses.build_insertion(slot, stream, late)
@@ -216,7 +217,11 @@ class RunReconciler:
                 slot.slot,
                 stream,
                 progress.get_saved_tick(slot.slot, stream),
-                [gap for gap in progress.list_skipped(slot.slot, stream) if gap.end_tick > request.start_tick],
+                [
+                    gap
+                    for gap in list_unindexed_gaps(self._context, slot.slot, stream)
+                    if gap.end_tick > request.start_tick
+                ],
             )
             for slot in self._context.spec.slots
             for stream in slot.streams

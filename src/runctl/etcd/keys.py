@@ -63,6 +63,8 @@ SLOTS = Table(LIVE_PREFIX + "slots/", SlotRecord)
 # Sealed segments and the loss index, both keyed by slot, stream and start tick.
 SEGMENTS = Table(LIVE_PREFIX + "segments/", Segment)
 LOSSES = Table(LIVE_PREFIX + "losses/", Gap)
+# Keyed by slot and stream: `not_requested` records that are still needed, but that the slot's owner may not report.
+SKIPPED = Table(LIVE_PREFIX + "skipped/", list[Gap])
 # Keyed by the name of the archive file.
 ARCHIVE_LOSSES = Table(LIVE_PREFIX + "archive_losses/", ArchiveLoss)
 # Keyed by slot and stream: the tick before which the log is archived. It only rises, and never passes the saved tick.

@@ -14,7 +14,7 @@ from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
 from runctl.model.segments import Chain, Segment, SegmentId
 from runctl.model.ticks import MAX_TICK, Tick
 
-MAX_SKIPPED_COUNT = 4
+MIN_SKIPPED_COUNT = 4
 
 
 class ChainUpdate(NamedTuple):
@@ -34,8 +34,10 @@ def list_chunk_gaps(chunks: Iterable[Chunk]) -> list[Gap]:
     return [Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason) for chunk in chunks if chunk.gap_reason]
 
 
-def select_skipped(gaps: Iterable[Gap]) -> list[Gap]:
-    return merge_gaps(gap for gap in gaps if not gap.reason.is_loss)[-MAX_SKIPPED_COUNT:]
+def select_skipped(gaps: Iterable[Gap], requestable_tick: Tick) -> list[Gap]:
+    """Return the last few `not_requested` records of `gaps`, and all that end after `requestable_tick`."""
+    skipped = merge_gaps(gap for gap in gaps if not gap.reason.is_loss)
+    return skipped[-max(MIN_SKIPPED_COUNT, sum(gap.end_tick > requestable_tick for gap in skipped)) :]
 
 
 def seal_segment(segment: Segment, start_tick: Tick, end_tick: Tick, gaps: Iterable[Gap]) -> list[Segment]:
@@ -47,13 +49,15 @@ def seal_segment(segment: Segment, start_tick: Tick, end_tick: Tick, gaps: Itera
     return [sealed] if start_tick < end_tick else []
 
 
-def build_chain_update(skipped: Sequence[Gap], earlier: Sequence[Segment], open_segment: Segment) -> ChainUpdate:
+def build_chain_update(
+    skipped: Sequence[Gap], earlier: Sequence[Segment], open_segment: Segment, requestable_tick: Tick
+) -> ChainUpdate:
     """List `open_segment` after `earlier`, which become history if all are sealed, and a spool otherwise."""
     if not all(segment.is_sealed for segment in earlier):
         return ChainUpdate(Chain(open_segment, tuple(earlier), tuple(skipped)), [], [])
     gaps = [gap for segment in earlier for gap in segment.gaps]
     return ChainUpdate(
-        Chain(open_segment, (), tuple(select_skipped([*skipped, *gaps]))),
+        Chain(open_segment, (), tuple(select_skipped([*skipped, *gaps], requestable_tick))),
         [replace(segment, gaps=()) for segment in earlier],
         [gap for gap in gaps if gap.reason.is_loss],
     )

@@ -6,6 +6,8 @@ the layout may be out of date. So the reader never invents a gap: it returns sav
 
 import asyncio
 
+from msgspec.structs import replace
+
 from runctl.model.chunks import Chunk, build_gap_chunk, is_chunk_intact
 from runctl.model.gaps import GapReason, clip_gaps
 from runctl.model.ticks import Tick
@@ -36,6 +38,33 @@ class LogReader:
 
         Both ticks must be on the grid or at a record boundary. `layouts` supplies the addresses for `layout`.
         """
+        chunks: list[Chunk] = []
+        for chunk in await self._read_own_chunks(layouts, layout, start_tick, end_tick, max_bytes):
+            if chunk.gap_reason is not GapReason.NOT_REQUESTED:
+                chunks.append(chunk)
+                continue
+            if chunks:
+                break
+            chunks = await self._read_backfill(layouts, layout, chunk, max_bytes)
+            if chunks[-1].end_tick < chunk.end_tick or any(item.data for item in chunks):
+                break
+        return chunks
+
+    async def _read_backfill(
+        self, layouts: LogLayoutList, layout: LogLayout, skipped: Chunk, max_bytes: int
+    ) -> list[Chunk]:
+        """Return what replaces a prefix of `skipped`, in its epoch, so that epochs never decrease along the log."""
+        start_tick, end_tick = skipped.start_tick, min(skipped.end_tick, layout.find_readable_end(skipped.start_tick))
+        if end_tick <= start_tick:
+            raise UnreadableRangeError(f"slot={layout.slot} stream={layout.stream} tick={start_tick} is pending")
+        if layout.backfill is None or layout.backfill.saved_tick <= start_tick:
+            return [skipped]
+        chunks = await self._read_own_chunks(layouts, layout.backfill, start_tick, end_tick, max_bytes)
+        return [replace(chunk, epoch=skipped.epoch) for chunk in chunks]
+
+    async def _read_own_chunks(
+        self, layouts: LogLayoutList, layout: LogLayout, start_tick: Tick, end_tick: Tick, max_bytes: int
+    ) -> list[Chunk]:
         for gap in clip_gaps(layout.losses, start_tick, end_tick):
             if gap.reason is GapReason.STORAGE_LOST:
                 if gap.start_tick == start_tick:

@@ -44,6 +44,8 @@ class LogSource(Protocol):
 
     def get_oldest_tick(self) -> Tick: ...
 
+    def get_requestable_tick(self, stream: Stream) -> Tick: ...
+
     def classify_gaps(self, stream: Stream, start_tick: Tick, end_tick: Tick) -> list[Gap]: ...
 
     def get_next_priority(self, stream: Stream, tick: Tick) -> Priority: ...
@@ -69,13 +71,15 @@ class SlotLog:
         self.record = lease.record
         # The source appends to these. During a takeover they exist before etcd lists them.
         self.writers: dict[Stream, SegmentWriter] = {}
+        # The segments between the sealed history and each writer's, as of the writer's creation.
+        self.predecessors: dict[Stream, list[Segment]] = {}
         # The last record of each recovered segment, if that is a gap.
         self.final_gaps: dict[Stream, Gap] = {}
         self.has_taken_over = False
         # The number of segment changes with unsaved chunks since anything became durable.
         self.unsuccessful_change_count = 0
         self._revision = lease.revision
-        self._streams = lease.spec.streams
+        self._streams = lease.spec.log_streams
         self._replicator = replicator
         self._selector = replicator.selector
         self._store = store
@@ -122,7 +126,7 @@ class SlotLog:
         """Forget the losses before `saved_tick`, which the controller has indexed."""
         if gaps := self.list_saved_gaps(stream):
             losses = clip_gaps([gap for gap in gaps if gap.reason.is_loss], saved_tick, MAX_TICK)
-            self._gaps[stream] = sorted([*select_skipped(gaps), *losses])
+            self._gaps[stream] = sorted([*select_skipped(gaps, self._source.get_requestable_tick(stream)), *losses])
 
     def request_rebalance(self) -> None:
         self._is_rebalance_requested = any(
@@ -283,6 +287,7 @@ class SlotLog:
 
     def _install_writers(self, successions: dict[Stream, Succession]) -> None:
         self.writers = {stream: succession.writer for stream, succession in successions.items()}
+        self.predecessors = {stream: succession.earlier for stream, succession in successions.items()}
         self._drop_unused_writers()
         self._source.handle_log_change()
 
@@ -307,7 +312,8 @@ class SlotLog:
         chains = dict(self.record.chains)
         change = ChainChange(self._revision, replace(self.record, chains=chains), [], {})
         for stream, (earlier, writer) in successions.items():
-            update = build_chain_update(chains[stream].skipped if stream in chains else (), earlier, writer.segment)
+            skipped = chains[stream].skipped if stream in chains else ()
+            update = build_chain_update(skipped, earlier, writer.segment, self._source.get_requestable_tick(stream))
             chains[stream], change.losses[stream] = update.chain, update.losses
             change.sealed += update.sealed
         version = await self._store.commit_change(change)

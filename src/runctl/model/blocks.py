@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from runctl.model.chunks import Blob
-from runctl.model.gaps import Gap, GapReason
+from runctl.model.gaps import Gap, GapReason, clip_gaps, subtract_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.ticks import Tick
 
@@ -60,6 +60,17 @@ def build_gap_block(slot: SlotId, stream: Stream, gap: Gap) -> Block:
 def mark_requested(block: Block) -> Block:
     """Return `block` as a window that requests it shows it: the owner skipped a range only if its alert came late."""
     return replace(block, gap_reason=GapReason.ALERT_LATE) if block.gap_reason is GapReason.NOT_REQUESTED else block
+
+
+def mark_overruns(block: Block, losses: Iterable[Gap]) -> list[Block]:
+    """Split a `not_requested` block where an alert was accepted in time, but reached the owner too late."""
+    if block.gap_reason is not GapReason.NOT_REQUESTED:
+        return [block]
+    overruns = clip_gaps(
+        [gap for gap in losses if gap.reason is GapReason.RING_OVERRUN], block.start_tick, block.end_tick
+    )
+    skipped = subtract_gaps([Gap(block.start_tick, block.end_tick, block.gap_reason)], overruns)
+    return [build_gap_block(block.slot, block.stream, gap) for gap in sorted([*overruns, *skipped])]
 
 
 def compute_blocks_checksum(blocks: Iterable[Block]) -> int:

@@ -1,11 +1,11 @@
 """Gap records: tick ranges of a log that hold no data, each with its reason."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from enum import StrEnum
 
 from msgspec import Struct
 
-from runctl.model.ticks import Tick
+from runctl.model.ticks import Tick, TickRange, merge_ranges, subtract_ranges
 
 
 class GapReason(StrEnum):
@@ -47,3 +47,19 @@ def clip_gaps(gaps: Iterable[Gap], start_tick: Tick, end_tick: Tick) -> list[Gap
     """Return the non-empty parts of `gaps` inside [start_tick, end_tick)."""
     clipped = (Gap(max(gap.start_tick, start_tick), min(gap.end_tick, end_tick), gap.reason) for gap in gaps)
     return [gap for gap in clipped if gap.start_tick < gap.end_tick]
+
+
+def intersect_gaps(gaps: Sequence[Gap], ranges: Iterable[TickRange]) -> list[Gap]:
+    return [part for tick_range in ranges for part in clip_gaps(gaps, *tick_range)]
+
+
+def subtract_gaps(gaps: Iterable[Gap], removed: Iterable[Gap]) -> list[Gap]:
+    """Return the parts of `gaps` that no gap of `removed` covers, whatever its reason."""
+    ranges = [(gap.start_tick, gap.end_tick) for gap in removed]
+    return [
+        Gap(*part, gap.reason) for gap in gaps for part in subtract_ranges([(gap.start_tick, gap.end_tick)], ranges)
+    ]
+
+
+def list_skipped_ranges(gaps: Iterable[Gap]) -> list[TickRange]:
+    return merge_ranges([(gap.start_tick, gap.end_tick) for gap in gaps if gap.reason is GapReason.NOT_REQUESTED])

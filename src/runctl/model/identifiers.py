@@ -1,7 +1,7 @@
 """Distinct types for the numbers and names that must not be confused."""
 
 from enum import StrEnum
-from typing import NamedTuple, NewType
+from typing import Literal, NamedTuple, NewType
 
 SlotId = NewType("SlotId", int)
 Epoch = NewType("Epoch", int)
@@ -14,11 +14,20 @@ Incarnation = NewType("Incarnation", int)
 class Stream(StrEnum):
     REDUCED = "reduced"
     RAW = "raw"
+    # An internal log, which no front-end produces and no user sees. Readers get its records instead of the
+    # `not_requested` records of the stream that dumps capture, because a later alert may have requested those ticks.
+    BACKFILL = "backfill"
 
     @property
     def code(self) -> int:
         """The number that stands for this stream in binary formats."""
-        return int(self is Stream.RAW)
+        return _STREAM_CODES[self]
+
+
+_STREAM_CODES = {Stream.REDUCED: 0, Stream.RAW: 1, Stream.BACKFILL: 2}
+FRONTEND_STREAMS = (Stream.REDUCED, Stream.RAW)
+# The type of a stream in the configuration file, the HTTP API and the command line.
+StreamName = Literal["reduced", "raw"]
 
 
 class NodeKind(StrEnum):

@@ -1,10 +1,17 @@
 """What the slots must capture, as windows of detector time. Owners know nothing else about runs and dumps."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MAX_TICK, Tick, TickRange, merge_ranges, subtract_ranges
+from runctl.model.spec import ClusterSpec, SlotSpec
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, ceil_to_grid, merge_ranges, subtract_ranges
+
+# An older trigger time is clamped to this age, or to the ring's depth if that is greater.
+MAX_TRIGGER_AGE_S = 60.0
+# Ticks that had less than this fraction of the ring left when their window was accepted count as requested too late.
+LATE_FRACTION = 0.1
 
 
 class Window(Struct, frozen=True, kw_only=True):
@@ -61,3 +68,16 @@ def compute_requested_ranges(schedule: Schedule, slot: SlotSpec, stream: Stream)
             interval = [(window.start_tick, window.stop_tick)]
             requested += subtract_ranges(interval, excluded) if excluded else interval
     return merge_ranges(requested)
+
+
+def list_timely_ranges(windows: Iterable[Window], ring_depth_ticks: int, grid_ticks: int) -> list[TickRange]:
+    """Return the ticks of `windows` whose loss cannot be attributed to a late alert."""
+    reach_ticks = int(ring_depth_ticks * (1 - LATE_FRACTION))
+    return merge_ranges(
+        (max(window.start_tick, ceil_to_grid(window.accepted_tick - reach_ticks, grid_ticks)), window.stop_tick)
+        for window in windows
+    )
+
+
+def compute_max_lookback_s(spec: ClusterSpec) -> float:
+    return max(MAX_TRIGGER_AGE_S, spec.ring_depth_s) + spec.dump.pretrigger_s

@@ -71,3 +71,8 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
     # The owner has no capacity for the slot's data, and writes only gap records (S8).
     is_gap_only: bool = False
     chains: dict[Stream, Chain] = {}
+
+    @property
+    def dump_stream(self) -> Stream:
+        """Equal to `SlotSpec.dump_stream`, and known for a slot that has left the configuration too."""
+        return Stream.RAW if Stream.RAW in self.chains else Stream.REDUCED

@@ -5,7 +5,7 @@ from functools import cached_property
 
 from msgspec import Struct
 
-from runctl.model.identifiers import Address, NodeKind, SlotId, Stream, format_url
+from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, SlotId, Stream, format_url
 
 # Offsets from `ServerSpec.base_port`. Readout process N listens at its offset plus N.
 PORT_OFFSETS = {
@@ -53,13 +53,25 @@ class SlotSpec(Struct, frozen=True, kw_only=True):
     slot: SlotId
     module: str
     frontend: Address
-    streams: tuple[Stream, ...] = (Stream.REDUCED, Stream.RAW)
+    streams: tuple[Stream, ...] = FRONTEND_STREAMS
     reduced_bytes_per_s: float = 0.0
     raw_bytes_per_s: float = 0.0
 
     @property
     def dump_bytes_per_s(self) -> float:
         return self.reduced_bytes_per_s + self.raw_bytes_per_s
+
+    @property
+    def dump_stream(self) -> Stream:
+        return self.resolve_stream(Stream.RAW)
+
+    @property
+    def log_streams(self) -> tuple[Stream, ...]:
+        return *self.streams, Stream.BACKFILL
+
+    def get_source_stream(self, log_stream: Stream) -> Stream:
+        """Return the front-end's stream whose fragments `log_stream` stores."""
+        return self.dump_stream if log_stream is Stream.BACKFILL else log_stream
 
     def resolve_stream(self, stream: Stream) -> Stream:
         """Return the stream that serves requests for `stream`: a front-end with one stream uses it for both."""

@@ -1,6 +1,6 @@
 """Detector time, and set operations on half-open tick ranges."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from typing import NewType
 
@@ -70,6 +70,10 @@ def subtract_ranges(ranges: Iterable[TickRange], removed: Iterable[TickRange]) -
             position = hole_end
         remaining.append((position, end))
     return [(start, end) for start, end in remaining if start < end]
+
+
+def intersect_ranges(ranges: Sequence[TickRange], others: Iterable[TickRange]) -> list[TickRange]:
+    return merge_ranges(part for other in others for part in clip_ranges(ranges, *other))
 
 
 def count_ticks(ranges: Iterable[TickRange]) -> int:

@@ -8,7 +8,7 @@ from runctl.model.gaps import Gap
 from runctl.model.health import Condition
 from runctl.model.identifiers import Address, Epoch, SlotId, Stream
 from runctl.model.segments import Segment
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 from runctl.protocol.base import Message, Request
 from runctl.protocol.leases import CaptureState
 
@@ -90,8 +90,16 @@ class LogLayout(Struct, kw_only=True):
     saved_tick: Tick
     # The segments that overlap the requested range, in order. The open one is given with end_tick=saved_tick.
     segments: list[Segment]
-    # The indexed losses in the requested range.
+    # The losses in the requested range.
     losses: list[Gap]
+    # The log whose records replace this one's `not_requested` records.
+    backfill: "LogLayout | None" = None
+    # The ranges before `saved_tick` that `backfill` has not saved yet. Readers stop at them too.
+    pending: list[TickRange] = []
+
+    def find_readable_end(self, start_tick: Tick) -> Tick:
+        """Return the end of the saved range from `start_tick`. It is not after `start_tick` if that is pending."""
+        return min([self.saved_tick, *(start for start, end in self.pending if end > start_tick)])
 
 
 class LogLayoutList(Message):

@@ -37,6 +37,7 @@ class LogProgress(Struct, array_like=True, gc=False):
     slot: SlotId
     stream: Stream
     saved_tick: Tick
+    # The `pending` and the recent `not_requested` ranges before `saved_tick`.
     skipped: list[Gap]
 
 

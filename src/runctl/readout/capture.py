@@ -1,7 +1,7 @@
 """Moves one slot's requested ticks from its ring to its log.
 
 A loss is recorded only for ticks that have left the ring, or that block admitted data behind them. A `not_requested`
-record is written only together with the record after it, so it never blocks a later look-back.
+record is written only together with the record after it, and the backfill log takes any look-back that it blocks.
 """
 
 import logging
@@ -17,8 +17,9 @@ from runctl.log.writer import SegmentWriter
 from runctl.model.chunks import Chunk, build_gap_chunk, is_chunk_intact
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
-from runctl.model.schedule import Schedule
+from runctl.model.schedule import MAX_TRIGGER_AGE_S, Schedule
 from runctl.model.ticks import (
+    MAX_TICK,
     MIN_TICK,
     TICKS_PER_SECOND,
     Tick,
@@ -31,6 +32,7 @@ from runctl.model.ticks import (
 )
 from runctl.protocol.leases import CaptureState, Lease, SlotProgress, StreamProgress
 from runctl.protocol.storage import Priority
+from runctl.readout.backfill import has_unrecovered_segment, list_skippable_ranges
 from runctl.readout.demand import StreamDemand, find_next_range
 from runctl.readout.trace import SaveTrace
 
@@ -79,7 +81,7 @@ class SlotCapture:
         # Why each stream last fell behind. Ticks that leave the ring before it has caught up are lost for that reason.
         self._loss_reasons: dict[Stream, GapReason] = {}
         self._unreadable_streams: set[Stream] = set()
-        self._statistics = {stream: StreamStatistics() for stream in self.spec.streams}
+        self._statistics = {stream: StreamStatistics() for stream in self.spec.log_streams}
         self._peak_age_ticks, self._min_headroom_ticks = 0, services.ring_depth_ticks
         self.apply_schedule()
 
@@ -87,8 +89,9 @@ class SlotCapture:
         services = self._services
         self._demands = {
             stream: StreamDemand(services.schedule, self.spec, stream, services.ring_depth_ticks, services.grid_ticks)
-            for stream in self._statistics
+            for stream in self.spec.streams
         }
+        self._update_backfill_demand()
 
     def plan_reads(self) -> Iterator[tuple[Stream, TickRange]]:
         """A backlog is read in steps, each after the previous one is saved, so storage's queues stay short."""
@@ -126,7 +129,7 @@ class SlotCapture:
         """Write gap records for the requested ticks that have left the ring."""
         oldest_tick = self.get_oldest_tick() if self.frontend.is_down else self.frontend.oldest_tick
         for stream, writer in self.log.writers.items():
-            obstacle = self._find_obstacle(stream, writer)
+            obstacle = self._find_obstacle(stream, writer) if self._demands[stream].requested else None
             if obstacle:
                 self._loss_reasons[stream] = obstacle
             lost = writer.end_tick < oldest_tick and clip_ranges(
@@ -136,11 +139,24 @@ class SlotCapture:
                 self._append_gaps(stream, writer, lost[-1][1])
             elif not lost and not obstacle:
                 self._loss_reasons[stream] = GapReason.RING_OVERRUN
+        # Readers wait at a skipped range until the backfill log has passed it.
+        if backfill_writer := self.log.writers.get(Stream.BACKFILL):
+            for _, end_tick in self._skippable_ranges:
+                if backfill_writer.end_tick < end_tick <= oldest_tick:
+                    self._append_gaps(Stream.BACKFILL, backfill_writer, end_tick)
 
     def get_oldest_tick(self) -> Tick:
         """Return an estimate of the ring's oldest tick that is never too late."""
         present_tick = self.frontend.get_present_tick()
         return max(MIN_TICK, floor_to_grid(present_tick - self._services.ring_depth_ticks, self._services.grid_ticks))
+
+    def get_requestable_tick(self, stream: Stream) -> Tick:
+        """Return a lower bound of the ticks of `stream` that a current or future window needs backfilled."""
+        dump_stream = self.spec.dump_stream
+        if stream not in (dump_stream, Stream.BACKFILL):
+            return MAX_TICK
+        reach_ticks = to_ticks(MAX_TRIGGER_AGE_S) + self._services.ring_depth_ticks
+        return min(self._demands[dump_stream].first_requested_tick, Tick(self.get_oldest_tick() - reach_ticks))
 
     def classify_gaps(self, stream: Stream, start_tick: Tick, end_tick: Tick) -> list[Gap]:
         final_gap = self.log.final_gaps.get(stream)
@@ -148,13 +164,14 @@ class SlotCapture:
         return self._demands[stream].classify_gaps(start_tick, end_tick, self._loss_reasons.get(stream, inherited))
 
     def get_next_priority(self, stream: Stream, tick: Tick) -> Priority:
-        """Return the priority of the first requested data from `tick` on. An idle raw stream expects a dump."""
+        """Return the priority of the first requested data from `tick` on. Idle logs of raw data expect a dump."""
         demand = self._demands[stream]
         if next_range := find_next_range(demand.requested, tick):
             return demand.get_priority(next_range[0], Tick(next_range[0] + 1))
         return Priority.RUN if stream is Stream.REDUCED else Priority.DUMP
 
     def handle_log_change(self) -> None:
+        self._update_backfill_demand()
         self.request_read()
         if self.log.has_taken_over:
             self._services.request_report()
@@ -222,9 +239,10 @@ class SlotCapture:
         return min(map(selector.get_min_priority, (replicas, selector.selection or replicas)))
 
     def _find_next_read(self, stream: Stream, writer: SegmentWriter) -> TickRange | None:
-        return find_next_range(
-            self._demands[stream].list_admitted_ranges(self._get_min_priority(writer)), writer.end_tick
-        )
+        demand = self._demands[stream]
+        if not demand.requested:
+            return None
+        return find_next_range(demand.list_admitted_ranges(self._get_min_priority(writer)), writer.end_tick)
 
     def _find_obstacle(self, stream: Stream, writer: SegmentWriter) -> GapReason | None:
         if self.log.record.is_gap_only:
@@ -237,6 +255,14 @@ class SlotCapture:
         if writer.end_tick < end_tick:
             for gap in self.classify_gaps(stream, writer.end_tick, end_tick):
                 writer.append_chunk(build_gap_chunk(gap, self._epoch), Priority.ESSENTIAL)
+            if stream is self.spec.dump_stream:
+                self._update_backfill_demand()
+
+    def _update_backfill_demand(self) -> None:
+        stream = self.spec.dump_stream
+        demand = self._demands[stream]
+        self._skippable_ranges = list_skippable_ranges(self.log, stream, demand.lookback_end_tick)
+        self._demands[Stream.BACKFILL] = demand.derive_backfill(self._skippable_ranges)
 
     def _reject_stream(self, stream: Stream, answer: str) -> bool:
         if stream not in self._unreadable_streams:
@@ -247,6 +273,9 @@ class SlotCapture:
         return False
 
     def _sample_lag(self, stream: Stream, durable_tick: Tick) -> None:
+        # The backfill log then duplicates ticks that may have been saved long ago.
+        if stream is Stream.BACKFILL and has_unrecovered_segment(self.log, self.spec.dump_stream):
+            return
         age_ticks, headroom_ticks = self._demands[stream].measure_lag(durable_tick, self.frontend.get_present_tick())
         self._peak_age_ticks = max(self._peak_age_ticks, age_ticks)
         self._min_headroom_ticks = min(self._min_headroom_ticks, headroom_ticks)

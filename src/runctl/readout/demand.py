@@ -1,16 +1,25 @@
 """What the schedule asks of one stream of one slot. It does no I/O."""
 
+import copy
+from typing import Self
+
 from msgspec.structs import replace
 
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
-from runctl.model.schedule import Schedule, compute_requested_ranges
+from runctl.model.schedule import Schedule, compute_requested_ranges, list_timely_ranges
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import Tick, TickRange, ceil_to_grid, clip_ranges, subtract_ranges
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    Tick,
+    TickRange,
+    ceil_to_grid,
+    clip_ranges,
+    intersect_ranges,
+    subtract_ranges,
+)
 from runctl.protocol.storage import Priority
-
-# Ticks that had less than this fraction of the ring left when their window was accepted count as requested too late.
-LATE_FRACTION = 0.1
 
 
 def find_next_range(ranges: list[TickRange], tick: Tick) -> TickRange | None:
@@ -30,10 +39,29 @@ class StreamDemand:
         self.requested = compute_requested_ranges(schedule, slot, stream)
         dump_windows = tuple(window for window in self._windows if window.is_dump)
         self._dump_ranges = compute_requested_ranges(replace(schedule, windows=dump_windows), slot, stream)
+        self._captured = self.requested
+
+    @property
+    def first_requested_tick(self) -> Tick:
+        return self.requested[0][0] if self.requested else MAX_TICK
+
+    @property
+    def lookback_end_tick(self) -> Tick:
+        """No tick of a dump from this one on can have been skipped for another window."""
+        ticks = [window.accepted_tick for window in self._windows] if self._dump_ranges else [MIN_TICK]
+        return ceil_to_grid(max(ticks), self._grid_ticks)
+
+    def derive_backfill(self, skipped: list[TickRange]) -> Self:
+        """Return the demand on the backfill log, which captures all of `skipped` up to the last requested tick."""
+        backfill = copy.copy(self)
+        backfill.requested = intersect_ranges(self.requested, skipped)
+        end_tick = backfill.requested[-1][1] if backfill.requested else MIN_TICK
+        backfill._captured = backfill._dump_ranges = clip_ranges(skipped, MIN_TICK, end_tick)
+        return backfill
 
     def list_admitted_ranges(self, min_priority: Priority) -> list[TickRange]:
         if min_priority is Priority.RUN:
-            return self.requested
+            return self._captured
         return self._dump_ranges if min_priority is Priority.DUMP else []
 
     def get_priority(self, start_tick: Tick, end_tick: Tick) -> Priority:
@@ -43,15 +71,7 @@ class StreamDemand:
     def classify_gaps(self, start_tick: Tick, end_tick: Tick, loss_reason: GapReason) -> list[Gap]:
         """Return gap records that tile [start_tick, end_tick), for which there is no data."""
         requested = clip_ranges(self.requested, start_tick, end_tick)
-        reach_ticks = int(self._ring_depth_ticks * (1 - LATE_FRACTION))
-        timely = [
-            (
-                max(window.start_tick, ceil_to_grid(window.accepted_tick - reach_ticks, self._grid_ticks)),
-                window.stop_tick,
-            )
-            for window in self._windows
-        ]
-        late = subtract_ranges(requested, timely)
+        late = subtract_ranges(requested, list_timely_ranges(self._windows, self._ring_depth_ticks, self._grid_ticks))
         classes = [
             (subtract_ranges([(start_tick, end_tick)], requested), GapReason.NOT_REQUESTED),
             (late, GapReason.ALERT_LATE),

@@ -37,7 +37,10 @@ class FrontendPoller:
         """Return the time until the next read."""
         planned = [(capture, *read) for capture in self.captures for read in capture.plan_reads()]
         max_bytes = min(MAX_READ_BYTES, MAX_REPLY_BYTES // (len(planned) or 1))
-        reads = [RingRead(capture.spec.slot, stream, *tick_range, max_bytes) for capture, stream, tick_range in planned]
+        reads = [
+            RingRead(capture.spec.slot, capture.spec.get_source_stream(stream), *tick_range, max_bytes)
+            for capture, stream, tick_range in planned
+        ]
         self.is_reading = True
         data = await self.frontend.read_rings(reads)
         self.is_reading = False

@@ -122,7 +122,7 @@ def _list_requested_streams(record: CaptureRecord) -> tuple[Stream, ...]:
 
 
 def _build_run_windows(run: RunRecord) -> list[Window]:
-    """A stream that serves dumps starts early, or its `not_requested` record would block an alert's look-back."""
+    """A stream that serves dumps starts early, so that an alert at the run's start needs no backfill."""
     modules = list_record_modules(run)
     has_lookback = run.settings.is_raw or any(len(group.streams) == 1 for group in run.slot_groups)
     windows = []

@@ -6,14 +6,13 @@ from msgspec.structs import replace
 
 from runctl.model.control import Alert, AlertRecord, DumpRecord
 from runctl.model.identifiers import DumpNumber
+from runctl.model.schedule import MAX_TRIGGER_AGE_S
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, ceil_to_grid, floor_to_grid, to_ticks
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import build_slot_groups, list_record_modules
 from runctl.transport.errors import RefusedError
 
-# An older trigger time is clamped to this age, or to the ring's depth if that is greater.
-MAX_TRIGGER_AGE_S = 60.0
 MAX_LISTED_ALERT_COUNT = 20
 
 
@@ -41,7 +40,7 @@ def postpone_acceptance(spec: ClusterSpec, alert: Alert, dumps: Iterable[DumpRec
     """Return `alert` as accepted together with a concurrent alert that was accepted later but recorded first.
 
     Without a trigger time, any instant of the request is a valid acceptance. The original one would extend that
-    alert's dump backwards, over ticks that the logs already list as `not_requested`.
+    alert's dump backwards, which makes every slot backfill the rest of its ring.
     """
     ticks = [dump.alerts[0].accepted_tick for dump in dumps if alert.start_tick < dump.start_tick]
     if alert.trigger_tick != alert.accepted_tick or not ticks or min(ticks) <= alert.accepted_tick:

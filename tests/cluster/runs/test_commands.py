@@ -111,7 +111,7 @@ def test_alerts_are_deduplicated_extended_muted_and_defer_a_stop(start_cluster, 
     check_promises(cluster)
 
 
-def test_alert_that_reaches_further_back_than_its_predecessor_is_reported_as_late(start_cluster):
+def test_alert_that_reaches_further_back_than_its_predecessor_is_late_only_beyond_the_ring(start_cluster):
     cluster = start_cluster(overrides={"dump.duration_s": 5, "dump.pretrigger_s": 1})
     client = cluster.client
     first = client.send_alert()
@@ -120,6 +120,7 @@ def test_alert_that_reaches_further_back_than_its_predecessor_is_reported_as_lat
     dump = wait_for_dump(cluster, 1)
     assert (dump.state, dump.system_lost_ticks) == ("incomplete", 0)
     assert to_seconds(first.start_tick - dump.start_tick) > 10
-    gaps = [(gap.start_tick, gap.end_tick, gap.reason) for gap in client.list_gaps(dump_number=1)]
-    assert gaps == [(dump.start_tick, first.start_tick, "alert_late")] * 24
+    gaps = client.list_gaps(dump_number=1)
+    assert [(gap.start_tick, gap.reason) for gap in gaps] == [(dump.start_tick, "alert_late")] * 24
+    assert min(to_seconds(dump.alerts[-1].accepted_tick - gap.end_tick) for gap in gaps) > 8.9
     check_promises(cluster, loss_reasons=["alert_late"])

@@ -14,6 +14,7 @@ from runctl.model.archive import Extent
 from runctl.model.blocks import LogRange
 from runctl.model.identifiers import Stream
 from runctl.protocol.archive import CopyState, CopyTask, ReadArchivedBlocks, WriteTask
+from runctl.protocol.queries import LogLayout
 from runctl.transport.errors import RefusedError
 from tests.support.archive import build_block
 from tests.support.storage_node import run_in_loop
@@ -35,7 +36,7 @@ async def stage_from_logs(repository, unreadable_slot=None, max_bytes=2**20, fre
                 raise UnreadableRangeError("both replicas are down")
             return [build_block(start_tick, start_tick + 50, slot)]
 
-        layout = SimpleNamespace(saved_tick=100)
+        layout = LogLayout(slot=0, stream=Stream.RAW, trimmed_tick=0, saved_tick=100, segments=[], losses=[])
         return SimpleNamespace(layout=layout, has_available_replica=lambda _: True, read_blocks=read_blocks)
 
     async def open_logs(ranges):

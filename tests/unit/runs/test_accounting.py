@@ -4,7 +4,7 @@ import pytest
 
 from runctl.api.run_views import build_dump_info
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import FRONTEND_STREAMS, Stream
 from runctl.model.ticks import to_ticks
 from runctl.protocol.runs import LogProgress
 from runctl.runs import dumps, exclusions, transitions
@@ -68,7 +68,7 @@ def test_uptime_counts_each_cause_once(scenario):
     scenario.apply_transition(122, transitions.resume_run, "a", None)
     scenario.finish_run(190)
     scenario.finish_run(200, "b")
-    losses = [LogGap(2, stream, build_gap(150, 151, "no_capacity")) for stream in Stream]
+    losses = [LogGap(2, stream, build_gap(150, 151, "no_capacity")) for stream in FRONTEND_STREAMS]
     snapshot = CaptureSnapshot(losses, None, to_ticks(300))
     runs = [scenario.get_run(1), scenario.get_run(2)]
     detector, (first, second) = compute_uptime(runs, snapshot, SPEC, to_ticks(100), to_ticks(200))

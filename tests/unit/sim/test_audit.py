@@ -122,8 +122,8 @@ class Scenario:
             )
         )
 
-    def record_dump(self, accepted_s, **changes):
-        alert = build_alert(SPEC, "alert", "test", None, to_tick(accepted_s), is_drill=False)
+    def record_dump(self, accepted_s, trigger_tick=None, **changes):
+        alert = build_alert(SPEC, "alert", "test", trigger_tick, to_tick(accepted_s), is_drill=False)
         bounds = {"start_tick": alert.start_tick, "stop_tick": alert.stop_tick} | changes
         windows = (alert.build_window(),)
         self.state.dumps = [
@@ -289,8 +289,29 @@ def test_saved_loss_must_be_in_the_loss_index(scenario):
     assert scenario.list_violation_kinds() == {"misreported"}
 
 
-def test_skipped_lookback_is_a_late_alert(scenario):
+def test_skipped_lookback_that_the_ring_held_must_be_indexed_as_an_overrun(scenario):
     scenario.record_dump(accepted_s=1.5)
+    assert scenario.list_violation_kinds() == {"hidden"}
+    scenario.state.losses[LOG] = [Gap(to_tick(0.5), to_tick(1), GapReason.RING_OVERRUN)]
+    report = scenario.run_audit()
+    assert (report.violations, report.lost_ticks_by_reason) == ([], {"ring_overrun": to_ticks(0.5)})
+
+
+@pytest.mark.parametrize(("nodes", "expected_kinds"), [(NODES, set()), (NODES[:1], {"under_replicated"})])
+def test_backfill_replaces_a_skipped_lookback(scenario, nodes, expected_kinds):
+    scenario.record_dump(accepted_s=1.5)
+    log = (0, Stream.BACKFILL)
+    segment = Segment(SegmentId(*log, 1, 1), tuple(Replica(node, 1) for node in NODES), 0)
+    skipped = build_gap_chunk(Gap(0, to_tick(0.2), GapReason.NOT_REQUESTED), 1)
+    chunks = [skipped, *scenario.read_ring(skipped.end_tick, 1, epoch=1)]
+    scenario.write_records([SegmentRecord(segment.id, 0, to_tick(1), 0, chunks)], nodes)
+    scenario.state.chains[log], scenario.state.reported_saved_ticks[log] = [segment], to_tick(1)
+    report = scenario.run_audit()
+    assert ({violation.kind for violation in report.violations}, report.lost_ticks) == (expected_kinds, 0)
+
+
+def test_skipped_lookback_beyond_the_ring_is_a_late_alert(scenario):
+    scenario.record_dump(accepted_s=12, trigger_tick=to_tick(1.5))
     report = scenario.run_audit()
     assert (report.violations, report.lost_ticks_by_reason) == ([], {"alert_late": to_ticks(0.5)})
 

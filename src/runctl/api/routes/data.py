@@ -19,7 +19,7 @@ from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError
 from runctl.archive.verification import LogVerification, verify_log
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import Block, LogRange, encode_blocks
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.identifiers import SlotId, Stream, StreamName
 from runctl.model.names import MAX_SLOT_ID
 from runctl.model.ticks import MAX_TICK, Tick, floor_to_grid
 
@@ -74,15 +74,15 @@ async def get_log_position(
     context: Context,
     _: Viewer,
     slot: SlotId,
-    stream: Stream = Stream.REDUCED,
+    stream: StreamName = "reduced",
     tick: Annotated[Tick | None, _TICK_QUERY] = None,
 ) -> LogPosition:
     """Return a valid `start_tick` for reading the log: the grid point at or before `tick`, or else the saved tick."""
-    if slot_spec := context.spec.slots_by_id.get(slot):
-        stream = slot_spec.resolve_stream(stream)
-    log = await _open_log(context, LogRange(slot, stream, MAX_TICK, MAX_TICK))
+    slot_spec = context.spec.slots_by_id.get(slot)
+    log_stream = slot_spec.resolve_stream(Stream(stream)) if slot_spec else Stream(stream)
+    log = await _open_log(context, LogRange(slot, log_stream, MAX_TICK, MAX_TICK))
     start_tick = log.layout.saved_tick if tick is None else floor_to_grid(tick, context.spec.grid_ticks)
-    return LogPosition(stream=stream, tick=start_tick)
+    return LogPosition(stream=log_stream, tick=start_tick)
 
 
 @router.get("/slots/{slot}/log", response_class=Response, responses={200: {"content": {_BINARY_MEDIA_TYPE: {}}}})
@@ -92,7 +92,7 @@ async def read_log(
     slot: SlotId,
     start_tick: Annotated[Tick, _TICK_QUERY],
     end_tick: Annotated[Tick, _TICK_QUERY] = MAX_TICK,
-    stream: Stream = Stream.REDUCED,
+    stream: StreamName = "reduced",
     wait_s: Annotated[float, Query(ge=0, le=30)] = 0,
 ) -> Response:
     """Return a saved prefix of the range as blocks. The body is empty if nothing is saved within `wait_s`.
@@ -101,12 +101,12 @@ async def read_log(
     """
     if end_tick != MAX_TICK and end_tick % context.spec.grid_ticks:
         raise BadInputError(f"end_tick={end_tick} is not a multiple of grid_ticks={context.spec.grid_ticks}")
-    log_range = LogRange(slot, stream, start_tick, end_tick)
+    log_range = LogRange(slot, Stream(stream), start_tick, end_tick)
     if wait_s and slot in context.spec.slots_by_id:
         log = await context.get_service(DataService).wait_for_data(log_range, wait_s)
     else:
         log = await _open_log(context, log_range)
-    blocks = await _read_page(log, start_tick, min(end_tick, log.layout.saved_tick)) if log else []
+    blocks = await _read_page(log, start_tick, min(end_tick, log.layout.find_readable_end(start_tick))) if log else []
     return Response(b"".join(encode_blocks(blocks)), media_type=_BINARY_MEDIA_TYPE)
 
 

@@ -95,6 +95,8 @@ class CopyReconciler:
     def _list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
         if not self._catalogue.loaded.is_set():
             return None
+        if stream is Stream.BACKFILL:
+            stream = self._context.slot_records[slot].dump_stream
         ranges = [(MIN_TICK, self.trimmed_ticks.get((slot, stream), MIN_TICK))]
         for file in self._catalogue.list_untrimmed_files():
             if file.stream is stream and (extent := file.find_extent(slot)):

@@ -17,6 +17,7 @@ from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import FilePlanner, LogBacklog, collect_log_ranges
 from runctl.controller.archive.requests import CatalogueService
 from runctl.controller.archive.tasks import TaskAssigner
+from runctl.controller.backfill import list_pending_ranges, list_unindexed_gaps, persist_skipped
 from runctl.controller.context import ActiveContext
 from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
@@ -105,12 +106,18 @@ class ArchiveReconciler:
             )
             if saved_tick <= trimmed_tick:
                 continue
+            if log[1] is Stream.BACKFILL:
+                # Its records are archived as part of the dump stream.
+                dump_log = log[0], context.slot_records[log[0]].dump_stream
+                saved_tick = min(saved_tick, self._copies.trimmed_ticks.get(dump_log, MIN_TICK))
+                protected[log] = [(MIN_TICK, saved_tick)]
             unprotected = subtract_ranges([(trimmed_tick, saved_tick)], protected.get(log, ()))
-            if (protected_tick := unprotected[0][0] if unprotected else saved_tick) > trimmed_tick:
+            protected_tick = unprotected[0][0] if unprotected else saved_tick
+            if persist_skipped(context, log, protected_tick, present_tick) and protected_tick > trimmed_tick:
                 trims[log] = protected_tick
             if unprotected:
-                unassigned = subtract_ranges(unprotected, assigned[log]) if log in assigned else unprotected
-                skipped = context.progress.list_skipped(*log)
+                unassigned = subtract_ranges(unprotected, [*assigned.get(log, ()), *list_pending_ranges(context, *log)])
+                skipped = list_unindexed_gaps(context, *log)
                 planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, skipped))
         self._assigner.planned_files = planner.list_due_files()
         self._health.set_backlog(planner.backlog_bytes, present_tick - planner.oldest_backlog_tick)

@@ -74,7 +74,9 @@ class ChainRebuilder:
             *(gap for gap in gaps if gap.reason.is_loss),
             *self._list_late_requests(log, gaps),
         ]
-        chain = Chain(open_segment, (), tuple(select_skipped([*(old_chain.skipped if old_chain else ()), *gaps])))
+        # The next owner drops those that no window can request.
+        skipped = select_skipped([*(old_chain.skipped if old_chain else ()), *gaps], MIN_TICK)
+        chain = Chain(open_segment, (), tuple(skipped))
         return chain, merge_transactions([Transaction({}, puts), context.losses.build_insertion(*log, losses)])
 
     def _list_seen_segments(self, log: LogId, start_tick: Tick) -> list[Segment]:
@@ -85,8 +87,11 @@ class ChainRebuilder:
         return segments
 
     def _list_late_requests(self, log: LogId, gaps: list[Gap]) -> list[Gap]:
-        """Return the `not_requested` ticks that an unsettled run or dump requests."""
+        """Return the `not_requested` ticks that an unsettled run or dump requests, and that have no backfill."""
         slot, stream = log
+        spec = self._context.spec.slots_by_id.get(slot)
+        if spec is None or stream is spec.dump_stream:
+            return []
         skipped = [gap for gap in gaps if not gap.reason.is_loss]
         records = self._context.control.list_records()
         coverages = filter(None, (compute_coverage(record, slot).get(stream) for record in records))

@@ -48,6 +48,9 @@ class FileDigest:
 class FileComparer:
     def __init__(self, traffic: Iterable[StreamTraffic]) -> None:
         self._generators = {(item.slot, item.stream): StreamGenerator(item) for item in traffic}
+        for (slot, stream), generator in list(self._generators.items()):
+            if stream is Stream.RAW or (slot, Stream.RAW) not in self._generators:
+                self._generators[slot, Stream.BACKFILL] = generator
 
     def digest_file(self, path: Path) -> FileDigest:
         return self._digest_archive_file(path) if path.suffix == ".hdf5" else self._digest_log_file(path)

@@ -5,9 +5,9 @@ from itertools import pairwise
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.chunks import NO_EPOCH
 from runctl.model.gaps import GapReason
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.segments import Segment
-from runctl.model.ticks import MIN_TICK, Tick, TickRange, subtract_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, subtract_ranges
 from runctl.sim.audit.extents import (
     Extent,
     align_copies,
@@ -38,8 +38,12 @@ class AssembledLog:
             loss for loss in self.indexed_losses if loss.gap_reason is GapReason.STORAGE_LOST
         )
         self.reported_saved_tick = state.reported_saved_ticks.get(log, MIN_TICK)
+        self.reported_pending = state.reported_pending.get(log, [])
         self.end_tick = state.trimmed_ticks.get(log, MIN_TICK)
-        self._add_archive(archive_copy_count)
+        # The `not_requested` ranges that the backfill log has not saved yet. They have no extent.
+        self.pending: list[TickRange] = []
+        if log[1] is not Stream.BACKFILL:
+            self._add_archive(archive_copy_count)
         self._add_segments(state.chains.get(log, []))
         self._check_epoch_order()
         for segment in state.chains.get(log, []):
@@ -47,6 +51,20 @@ class AssembledLog:
 
     def add_violation(self, kind: ViolationKind, tick_range: TickRange, cause: str) -> None:
         self.violations.append(build_violation(kind, LogRange(*self.log, *tick_range), cause))
+
+    def overlay_backfill(self, backfill: "AssembledLog") -> None:
+        """Replace the untrimmed `not_requested` records. The archive holds their replacements already."""
+        trimmed_tick = self._state.trimmed_ticks.get(self.log, MIN_TICK)
+        untrimmed = clip_extents(self.extents, trimmed_tick, MAX_TICK)
+        self.extents = clip_extents(self.extents, MIN_TICK, trimmed_tick)
+        for extent in untrimmed:
+            parts = [extent]
+            if extent.gap_reason is GapReason.NOT_REQUESTED:
+                parts = clip_extents(backfill.extents, *extent[:2])
+                self.pending += clip_ranges([extent[:2]], backfill.end_tick, MAX_TICK)
+            for part in parts:
+                append_extent(self.extents, part)
+        self.violations += backfill.violations
 
     def _add_archive(self, copy_count: int) -> None:
         file_ranges = self._inventory.archive_file_ranges[self.log].values()

@@ -5,7 +5,16 @@ from typing import NamedTuple
 
 from runctl.model.blocks import LogId
 from runctl.model.gaps import GapReason
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, subtract_ranges, to_ticks
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    Tick,
+    TickRange,
+    clip_ranges,
+    intersect_ranges,
+    subtract_ranges,
+    to_ticks,
+)
 from runctl.sim.audit.extents import Extent, clip_extents, merge_extent_ranges
 from runctl.sim.audit.log_assembly import AssembledLog
 from runctl.sim.audit.record_checks import LogRequests
@@ -48,11 +57,20 @@ def check_production(log: AssembledLog, source: SourceHistory) -> None:
         log.add_violation(ViolationKind.ALTERED, tick_range, "fragments are stored, but the front-end produced none")
 
 
-def check_loss_records(log: AssembledLog, source: SourceHistory, state: ClusterState) -> None:
+def check_loss_records(
+    log: AssembledLog, source: SourceHistory, state: ClusterState, backfill_end_ticks: set[Tick]
+) -> None:
     """A loss record precedes the next data in the log, so its ticks must be unreadable once that data is served."""
     readable_tick = source.current_readable_tick
     next_data_tick = None
     for extent in reversed(log.extents):
+        # The backfill log records a loss later than the dump stream stores the data that follows it.
+        if extent.end_tick in backfill_end_ticks and extent.gap_reason not in (
+            None,
+            GapReason.NOT_REQUESTED,
+            GapReason.STORAGE_FULL,
+        ):
+            readable_tick, next_data_tick = source.current_readable_tick, None
         if extent.gap_reason is None:
             next_data_tick = extent.start_tick
             readable_tick = source.readable_ticks.get(next_data_tick, source.current_readable_tick)
@@ -77,7 +95,7 @@ def check_loss_index(log: AssembledLog) -> None:
     """Users see the index, so it must list every saved loss and nothing that is stored as data."""
     indexed = merge_extent_ranges(log.indexed_losses)
     saved_losses = clip_ranges(merge_extent_ranges(_list_stored_losses(log)), MIN_TICK, log.reported_saved_tick)
-    for tick_range in subtract_ranges(saved_losses, indexed):
+    for tick_range in subtract_ranges(saved_losses, [*indexed, *log.reported_pending]):
         log.add_violation(ViolationKind.MISREPORTED, tick_range, "the log records a loss that the loss index omits")
     for loss_range in indexed:
         for tick_range in clip_ranges(list_data_ranges(log), *loss_range):
@@ -85,8 +103,12 @@ def check_loss_index(log: AssembledLog) -> None:
 
 
 def check_requests(log: AssembledLog, requests: LogRequests) -> None:
-    for tick_range in clip_ranges(requests.settled, log.end_tick, MAX_TICK):
+    for tick_range in intersect_ranges(requests.settled, [*log.pending, (log.end_tick, MAX_TICK)]):
         log.add_violation(ViolationKind.MISSING, tick_range, "a finished run or dump requested them, but the log ends")
+    late = merge_extent_ranges(loss for loss in list_losses(log, requests) if loss.gap_reason is GapReason.ALERT_LATE)
+    for tick_range in intersect_ranges(requests.reachable, late):
+        cause = "they count as alert_late, but the ring held them when their alert was accepted"
+        log.add_violation(ViolationKind.HIDDEN, tick_range, cause)
     for extent in _list_intended_gaps(log):
         for tick_range in clip_ranges(requests.timely, *extent[:2]):
             cause = f"they are recorded as {extent.gap_reason}, but were requested in time"
@@ -102,8 +124,10 @@ def list_losses(log: AssembledLog, requests: LogRequests) -> list[Extent]:
     losses = _list_stored_losses(log)
     for tick_range in subtract_ranges([(MIN_TICK, log.end_tick)], merge_extent_ranges(log.extents)):
         losses += clip_extents(log.indexed_losses, *tick_range)
+    overruns = [loss for loss in log.indexed_losses if loss.gap_reason is GapReason.RING_OVERRUN]
     for extent in _list_intended_gaps(log):
-        late_ranges = clip_ranges(requests.requested, *extent[:2])
+        losses += clip_extents(overruns, *extent[:2])
+        late_ranges = subtract_ranges(clip_ranges(requests.requested, *extent[:2]), merge_extent_ranges(overruns))
         losses += (Extent(*tick_range, GapReason.ALERT_LATE, extent.epoch) for tick_range in late_ranges)
     return losses
 

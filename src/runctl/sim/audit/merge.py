@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from runctl.model.identifiers import NodeKind
-from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, count_ticks
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.ticks import MAX_TICK, Tick, count_ticks, intersect_ranges
 from runctl.sim.audit.digest import MachineDigest
 from runctl.sim.audit.inventory import Inventory
 from runctl.sim.audit.log_assembly import AssembledLog
@@ -17,7 +17,7 @@ from runctl.sim.audit.log_checks import (
     list_data_ranges,
     list_losses,
 )
-from runctl.sim.audit.record_checks import LogRequests, check_dumps, check_runs, index_requests
+from runctl.sim.audit.record_checks import LogRequests, check_dumps, check_runs, collect_capture_starts, index_requests
 from runctl.sim.audit.report import AuditError, AuditReport, Violation, ViolationKind
 from runctl.sim.audit.state import ClusterState
 from runctl.sim.frontend.ledger import Ledger
@@ -32,24 +32,31 @@ def merge_digests(
     _check_traffic(digests, ledgers)
     inventory = Inventory((node for digest in digests for node in digest.nodes), state.catalogue)
     sources, requests = index_ledgers(ledgers, present_tick), index_requests(state)
+    backfill_end_ticks = collect_capture_starts(state)
     archive_copy_count = min(state.spec.replica_count, len(state.spec.list_nodes(NodeKind.ARCHIVER)))
     violations = [*inventory.violations, *check_dumps(state), *check_runs(state)]
     lost_ticks: Counter[str] = Counter()
     verified_ticks = pending_ticks = 0
-    log_ids = sorted({*state.chains, *state.trimmed_ticks, *requests})
-    for log_id in log_ids:
+    log_ids = {log for log in (*state.chains, *state.trimmed_ticks, *requests) if log[1] is not Stream.BACKFILL}
+    for log_id in sorted(log_ids):
         log = AssembledLog(log_id, state, inventory, archive_copy_count)
+        slot, stream = log_id
+        backfill_id = slot, Stream.BACKFILL
+        if backfill_id in state.chains and (stream is Stream.RAW or (slot, Stream.RAW) not in log_ids):
+            log.overlay_backfill(AssembledLog(backfill_id, state, inventory, archive_copy_count))
         source = sources.get(log_id, SourceHistory([], {}, MAX_TICK))
-        log_requests = requests.get(log_id, LogRequests([], [], []))
+        log_requests = requests.get(log_id, LogRequests([], [], [], []))
         check_production(log, source)
-        check_loss_records(log, source, state)
+        check_loss_records(log, source, state, backfill_end_ticks)
         check_loss_index(log)
         check_requests(log, log_requests)
         violations += log.violations
         for loss in list_losses(log, log_requests):
             lost_ticks[str(loss.gap_reason)] += loss.end_tick - loss.start_tick
         verified_ticks += count_ticks(list_data_ranges(log))
-        pending_ticks += count_ticks(clip_ranges(log_requests.requested, log.end_tick, present_tick))
+        pending_ticks += count_ticks(
+            intersect_ranges(log_requests.requested, [*log.pending, (log.end_tick, present_tick)])
+        )
     counts: Counter[ViolationKind] = Counter()
     listed: list[Violation] = []
     for violation in dict.fromkeys(violations):

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, DumpRecord, RunRecord, RunState
-from runctl.model.ticks import MAX_TICK, TickRange, merge_ranges, subtract_ranges, to_ticks
+from runctl.model.schedule import list_timely_ranges
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, intersect_ranges, merge_ranges, subtract_ranges, to_ticks
 from runctl.runs.coverage import compute_coverage, group_equivalent_slots
 from runctl.sim.audit.report import Violation, ViolationKind
 from runctl.sim.audit.state import ClusterState
@@ -19,14 +20,19 @@ class LogRequests(NamedTuple):
     timely: list[TickRange]
     # The part whose run or dump claims that nothing is pending.
     settled: list[TickRange]
+    # The part of the dumps that the ring still held, with a margin, when their alerts were accepted.
+    reachable: list[TickRange]
 
 
 def index_requests(state: ClusterState) -> dict[LogId, LogRequests]:
-    requests: dict[LogId, LogRequests] = defaultdict(lambda: LogRequests([], [], []))
+    requests: dict[LogId, LogRequests] = defaultdict(lambda: LogRequests([], [], [], []))
     records: list[CaptureRecord] = [*state.runs, *state.dumps]
+    # The ring's depth at the time of a dump is known only while the first configuration is in force.
+    ring_depth_ticks = to_ticks(state.spec.ring_depth_s) if state.spec.generation <= 1 else 0
     for record in records:
         windows = record.windows if isinstance(record, DumpRecord) else ()
         lookbacks = [(window.start_tick, window.accepted_tick) for window in windows]
+        reachable = list_timely_ranges(windows, ring_depth_ticks, state.spec.grid_ticks)
         for _, slots in group_equivalent_slots(record):
             for stream, coverage in compute_coverage(record, slots[0]).items():
                 timely = subtract_ranges(coverage.requested, lookbacks)
@@ -35,7 +41,18 @@ def index_requests(state: ClusterState) -> dict[LogId, LogRequests]:
                     log_requests.requested.extend(coverage.requested)
                     log_requests.timely.extend(timely)
                     log_requests.settled.extend(coverage.requested if record.is_settled else ())
+                    log_requests.reachable.extend(intersect_ranges(coverage.requested, reachable))
     return {log: LogRequests(*map(merge_ranges, ranges)) for log, ranges in requests.items()}
+
+
+def collect_capture_starts(state: ClusterState) -> set[Tick]:
+    """Return the ticks at which data can follow a `not_requested` record of a stream that dumps capture."""
+    ticks = {window.start_tick for dump in state.dumps for window in dump.windows}
+    ticks |= {alert.start_tick for dump in state.dumps for alert in dump.alerts}
+    for run in state.runs:
+        ticks |= {Tick(tick - run.pretrigger_ticks) for tick in (run.start_tick, *(end for _, end in run.pauses))}
+        ticks |= {exclusion.stop_tick for exclusion in run.exclusions}
+    return ticks
 
 
 def check_dumps(state: ClusterState) -> Iterator[Violation]:

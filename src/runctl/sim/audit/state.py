@@ -13,9 +13,9 @@ from runctl.model.control import ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap
 from runctl.model.segments import Segment
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import Tick
+from runctl.model.ticks import MAX_TICK, Tick, TickRange
 from runctl.node.controller_client import ControllerClient
-from runctl.protocol.queries import GetSlots
+from runctl.protocol.queries import GetLogLayouts, LogLayout
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.sim.audit.report import AuditError
 from runctl.transport.errors import TransportError
@@ -32,6 +32,7 @@ class ClusterState:
     trimmed_ticks: dict[LogId, Tick] = field(default_factory=dict)
     catalogue: list[ArchiveFile] = field(default_factory=list)
     reported_saved_ticks: dict[LogId, Tick] = field(default_factory=dict)
+    reported_pending: dict[LogId, list[TickRange]] = field(default_factory=dict)
     lost_nodes: frozenset[str] = frozenset()
     control: ControlRecord = field(default_factory=ControlRecord)
     runs: list[RunRecord] = field(default_factory=list)
@@ -40,11 +41,11 @@ class ClusterState:
 
 async def read_cluster_state(store: Store, controller: ControllerClient) -> ClusterState:
     """Claims are read before the chains, so the chains contain all that is claimed even while capture goes on."""
-    saved_ticks: dict[LogId, Tick] = {}
+    layouts: list[LogLayout] = []
     # Without an active controller, nobody reports a saved tick.
     with contextlib.suppress(TransportError):
-        for status in (await controller.call(GetSlots())).slots:
-            saved_ticks |= {(status.slot, stream): tick for stream, tick in status.saved_ticks.items()}
+        layouts = (await controller.call(GetLogLayouts(start_tick=MAX_TICK))).layouts
+    layouts += [layout.backfill for layout in layouts if layout.backfill]
     runs, dumps = await read_table(store, RUNS), await read_table(store, DUMPS)
     entries, _ = await store.get_range(LIVE_PREFIX, compute_prefix_end(LIVE_PREFIX), timeout_s=READ_TIMEOUT_S)
     spec = _decode_table(entries, SPEC).get(SPEC.build_key())
@@ -60,7 +61,8 @@ async def read_cluster_state(store: Store, controller: ControllerClient) -> Clus
         losses=_group_by_log(entries, LOSSES),
         trimmed_ticks={parse_log_key(TRIMS, key): tick for key, tick in _decode_table(entries, TRIMS).items()},
         catalogue=list((await read_table(store, CATALOGUE)).values()),
-        reported_saved_ticks=saved_ticks,
+        reported_saved_ticks={(layout.slot, layout.stream): layout.saved_tick for layout in layouts},
+        reported_pending={(layout.slot, layout.stream): layout.pending for layout in layouts},
         lost_nodes=frozenset(node for item in _decode_table(entries, DIRECTIVES).values() for node in item.lost_nodes),
         control=_decode_table(entries, CONTROL).get(CONTROL.build_key(), ControlRecord()),
         runs=list(runs.values()),

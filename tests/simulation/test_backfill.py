@@ -1,0 +1,240 @@
+"""Alerts that reach further back than the data that the raw logs have just begun to store."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from runctl.controller.archive.catalogue import CATALOGUE
+from runctl.etcd.keys import LOSSES, TERM, TRIMS, parse_log_key
+from runctl.etcd.store import Transaction
+from runctl.model.archive import ArchiveFile, FileState, build_extents
+from runctl.model.blocks import LogRange
+from runctl.model.gaps import Gap, GapReason, merge_gaps
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.ticks import to_seconds
+from runctl.protocol.membership import SetAlertWindows
+from runctl.protocol.queries import GetLogLayouts, MoveSlots
+from runctl.protocol.runs import GetLogProgress
+from runctl.runs import transitions
+from runctl.runs.accounting import CaptureSnapshot, LogGap
+from runctl.runs.tables import DUMPS
+from tests.simulation import faults, scenario
+from tests.simulation.commands import Operator
+from tests.simulation.scenario import hold_fault, run_script, settle_runs, wait_until_capturing
+from tests.simulation.store import STORE_HOST
+from tests.simulation.world import PARTITION, build_spec
+
+SLOT = 1
+
+
+async def read_layout(operator):
+    [layout] = (await operator.controller.call(GetLogLayouts(slots=[SLOT], stream=Stream.RAW))).layouts
+    return layout
+
+
+def read_last_dump(world):
+    return list(world.read_table(DUMPS).values())[-1]
+
+
+async def list_dump_gaps(world, operator, dump):
+    """Return the gaps of SLOT as `get gaps` computes them."""
+    progress = await operator.controller.call(GetLogProgress(dump.start_tick))
+    losses = [LogGap(*parse_log_key(LOSSES, key), gap) for key, gap in world.read_table(LOSSES).items()]
+    snapshot = CaptureSnapshot(losses, progress.logs, world.get_present_tick())
+    return merge_gaps(row.gap for row in snapshot.iterate_missing(dump) if row.slot == SLOT)
+
+
+async def send_alert_to_owners(world, operator, alert):
+    """Agents deliver an alert in this way, without etcd or a controller."""
+    for name in world.list_names(NodeKind.READOUT):
+        await operator.peers.call(world.nodes[name].address, SetAlertWindows([alert.build_window()]), 1.0)
+
+
+async def begin_dump(_world, operator):
+    await operator.send_alert()
+
+
+async def begin_drill(_world, operator):
+    await operator.send_alert(is_drill=True)
+
+
+async def begin_raw_run(world, operator):
+    await settle_runs(world, operator)
+    await operator.start_run(is_raw=True)
+
+
+async def resume_raw_run(world, operator):
+    await begin_raw_run(world, operator)
+    await asyncio.sleep(1)
+    await operator.commit_change(lambda change: transitions.pause_run(change, PARTITION, None))
+    await asyncio.sleep(8)
+    await operator.commit_change(lambda change: transitions.resume_run(change, PARTITION, None))
+
+
+async def begin_second_dump(_world, operator):
+    """It starts 1 s after the end of the first."""
+    await operator.send_alert()
+    await asyncio.sleep(8)
+    await operator.send_alert()
+
+
+@pytest.mark.parametrize("begin_capture", [begin_dump, begin_drill, begin_raw_run, resume_raw_run, begin_second_dump])
+def test_successively_earlier_alerts_lose_nothing(begin_capture):
+    async def play_script(world, operator):
+        await begin_capture(world, operator)
+        for trigger_age_s in (1.0, 4.0):
+            await asyncio.sleep(0.5)
+            assert (await read_layout(operator)).saved_tick > 0
+            await operator.send_alert(trigger_age_s)
+
+    assert run_script(play_script)["backfilled_fragments"] > 0
+
+
+@pytest.mark.parametrize("alert_delay_s", [-0.02, -0.01, -0.005, 0.1, 0.35, 1.5])
+@pytest.mark.parametrize("fault", [faults.kill_owner, faults.lose_rack_power, faults.lose_owner_and_replicas])
+def test_backfill_survives_a_fault(fault, alert_delay_s):
+    async def send_earlier_alert(operator):
+        await asyncio.sleep(0.5 + alert_delay_s)
+        await operator.send_alert(2.5)
+
+    async def play_script(world, operator):
+        await operator.send_alert()
+        sending = asyncio.create_task(send_earlier_alert(operator))
+        await asyncio.sleep(0.5)
+        # The skipped ticks have all left the ring when the fault ends.
+        await hold_fault(world, fault, 4.6)
+        await sending
+
+    assert run_script(play_script)["backfilled_fragments"] > 0
+
+
+def test_backfill_needs_neither_etcd_nor_a_controller():
+    async def play_script(world, operator):
+        await operator.send_alert()
+        await asyncio.sleep(0.5)
+        hosts = [STORE_HOST, *(faults.get_host(world, name) for name in world.list_names(NodeKind.CONTROLLER))]
+        for _ in faults.cut_links(world, hosts, faults.list_hosts(world)):
+            alert = operator.build_alert(3.0)
+            await send_alert_to_owners(world, operator, alert)
+            await asyncio.sleep(world.spec.ring_depth_s)
+        await operator.record_alert(alert)
+        assert read_last_dump(world).start_tick == alert.start_tick
+
+    assert run_script(play_script)["backfilled_fragments"] > 0
+
+
+def test_alert_fills_every_range_between_many_short_runs_after_a_takeover(monkeypatch):
+    async def play_script(world, operator):
+        for _ in range(8):
+            await begin_raw_run(world, operator)
+            await asyncio.sleep(0.15)
+            await settle_runs(world, operator)
+            await asyncio.sleep(0.2)
+        await hold_fault(world, faults.kill_owner, 0.6)
+        await operator.controller.call(MoveSlots([SLOT], None, "operator"))
+        for trigger_age_s in (1.5, 8.0):
+            await asyncio.sleep(0.2)
+            await operator.send_alert(trigger_age_s)
+        assert len(world.read_slot_record(SLOT).chains[Stream.RAW].skipped) == 8
+
+    monkeypatch.setattr(scenario, "build_spec", partial(build_spec, pretrigger_fraction=0))
+    assert run_script(play_script)["backfilled_fragments"] > 0
+
+
+def test_skipped_range_is_pending_until_it_leaves_the_ring_and_an_ordinary_dump_backfills_nothing():
+    async def play_script(world, operator):
+        await operator.send_alert()
+        await asyncio.sleep(4.5)
+        dump, layout = read_last_dump(world), await read_layout(operator)
+        assert (layout.pending, layout.backfill.saved_tick, dump.is_settled) == ([(0, dump.start_tick)], 0, True)
+        await asyncio.sleep(1.5)
+        assert (await read_layout(operator)).pending == []
+        progress = await operator.controller.call(GetLogProgress(0))
+        [skipped] = [log.skipped for log in progress.logs if (log.slot, log.stream) == (SLOT, Stream.RAW)]
+        assert skipped == [Gap(0, dump.start_tick, GapReason.NOT_REQUESTED)]
+
+    assert run_script(play_script)["backfilled_fragments"] == 0
+
+
+async def reach_beyond_the_ring(world, operator, _first_dump):
+    await operator.send_alert(20.0)
+    oldest_tick = world.get_oldest_tick()
+    await settle_runs(world, operator)
+    dump = read_last_dump(world)
+    [gap] = await list_dump_gaps(world, operator, dump)
+    assert (gap.start_tick, gap.reason) == (dump.start_tick, GapReason.ALERT_LATE)
+    assert 0 <= to_seconds(gap.end_tick - oldest_tick) <= 0.05
+
+
+async def delay_alert_on_its_way_to_the_owners(world, operator, first_dump):
+    """The alert was accepted in time, so the loss is the system's."""
+    alert = operator.build_alert(2.0)
+    await asyncio.sleep(6)
+    await operator.record_alert(alert)
+    await settle_runs(world, operator)
+    gaps = await list_dump_gaps(world, operator, read_last_dump(world))
+    assert gaps == [Gap(alert.start_tick, first_dump.start_tick, GapReason.RING_OVERRUN)]
+
+
+async def trim_and_move_before_a_late_alert(world, operator, first_dump):
+    """Neither the new owner nor the new controller has seen the `not_requested` records."""
+    await settle_runs(world, operator)
+    extents = build_extents([LogRange(SLOT, Stream.RAW, 0, first_dump.stop_tick)])
+    bounds = {"start_tick": first_dump.start_tick, "stop_tick": first_dump.stop_tick}
+    file = ArchiveFile(
+        name="dump", stream=Stream.RAW, extents=extents, size_bytes=0, sha256="", state=FileState.RELEASED, **bounds
+    )
+    world.store.apply_transaction(Transaction({}, {CATALOGUE.build_key(file.name): CATALOGUE.encode(file)}))
+    for _ in range(2):
+        controller = world.read_table(TERM)[TERM.prefix].node
+        world.kill_node(controller)
+        await asyncio.sleep(12)
+        world.start_node(controller)
+        await operator.controller.call(MoveSlots([SLOT], None, "operator"))
+    assert world.read_table(TRIMS)[TRIMS.build_key(SLOT, Stream.BACKFILL)] == first_dump.start_tick
+    assert world.read_slot_record(SLOT).chains[Stream.RAW].skipped == ()
+    await operator.send_alert(40.0)
+    await settle_runs(world, operator)
+    dump = read_last_dump(world)
+    gaps = await list_dump_gaps(world, operator, dump)
+    assert gaps[0] == Gap(dump.start_tick, first_dump.start_tick, GapReason.ALERT_LATE)
+
+
+async def lose_backfill_replicas_after_many_later_dumps(world, operator, first_dump):
+    """Only the backfill log's loss is indexed, as when repair has put its copies on other nodes than the raw log's."""
+    await operator.send_alert(2.0)
+    await settle_runs(world, operator)
+    dump = read_last_dump(world)
+    for _ in range(6):
+        await asyncio.sleep(16)
+        await operator.send_alert()
+    await asyncio.sleep(1)
+    loss = Gap(0, (await read_layout(operator)).backfill.saved_tick, GapReason.STORAGE_LOST)
+    world.store.apply_transaction(Transaction({}, {LOSSES.build_key(SLOT, Stream.BACKFILL, 0): LOSSES.encode(loss)}))
+    await asyncio.sleep(0.5)
+    expected_gap = Gap(dump.start_tick, first_dump.start_tick, GapReason.STORAGE_LOST)
+    assert await list_dump_gaps(world, operator, dump) == [expected_gap]
+
+
+@pytest.mark.parametrize(
+    "play_script",
+    [
+        reach_beyond_the_ring,
+        delay_alert_on_its_way_to_the_owners,
+        trim_and_move_before_a_late_alert,
+        lose_backfill_replicas_after_many_later_dumps,
+    ],
+)
+def test_lost_lookback_is_reported_exactly(play_script, monkeypatch):
+    async def play_scenario(world, *_):
+        operator = Operator(world)
+        await world.boot()
+        await wait_until_capturing(world, operator)
+        await operator.send_alert()
+        await asyncio.sleep(0.5)
+        await play_script(world, operator, read_last_dump(world))
+
+    monkeypatch.setattr(scenario, "play_scenario", play_scenario)
+    result = scenario.run_seed(1, is_tolerated=True)
+    assert not result.failure, result.failure
