@@ -76,6 +76,8 @@ def test_dump_is_readable_from_its_capture_until_its_release(start_cluster, tmp_
     cluster.inject_fault("power-loss", "site/surface")
     wait_until_saved(cluster, client.start_run().start_tick + to_ticks(3))
     dump = client.send_alert()
+    # The dump's last file is due 1.5 s after its end, and an archiver can start sooner than that.
+    wait_until_saved(cluster, dump.stop_tick + to_ticks(1.5))
     run = client.stop_run()
     wait_until(lambda: client.get_dump(dump.number).state == "complete")
     expected_records = export_records(dump=dump.number)
