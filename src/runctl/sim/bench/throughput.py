@@ -4,7 +4,6 @@ The front-ends offer more than the path can carry, from a ring that is deep enou
 one readout process drains that backlog is the highest rate that it can hold.
 """
 
-import mmap
 import os
 import tempfile
 import time
@@ -24,6 +23,7 @@ from runctl.sim.documents import Document
 from runctl.sim.frontend.generator import StreamGenerator
 from runctl.sim.frontend.ledger import read_ledgers
 from runctl.sim.profiles import RAW_RATE_FACTOR, Profile, build_profile
+from runctl.storage.file_disk import allocate_aligned
 
 OFFERED_BYTES_PER_S = 2e9
 THROUGHPUT_PROFILE = Profile(
@@ -42,19 +42,22 @@ PROBE_BLOCK_COUNT = 64
 
 
 def measure_disk_rate(directory: Path, writer_count: int) -> float:
-    """Return the bytes per second of concurrent writers that bypass the page cache and sync every block."""
+    """Return the bytes per second of concurrent writers that bypass the page cache and sync every block.
+
+    They write from huge pages, as storage does. Ordinary pages split each block into more device requests.
+    """
     with (
-        mmap.mmap(-1, PROBE_BLOCK_BYTES) as block,
+        allocate_aligned(PROBE_BLOCK_BYTES) as block,
         tempfile.TemporaryDirectory(dir=directory) as probe_directory,
         ThreadPoolExecutor(writer_count) as executor,
     ):
-        block.write(os.urandom(PROBE_BLOCK_BYTES))
+        block[:] = os.urandom(PROBE_BLOCK_BYTES)
         paths = [Path(probe_directory, str(index)) for index in range(writer_count)]
         start_time = time.monotonic()
         return sum(executor.map(partial(_write_blocks, block), paths)) / (time.monotonic() - start_time)
 
 
-def _write_blocks(block: mmap.mmap, path: Path) -> int:
+def _write_blocks(block: memoryview, path: Path) -> int:
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT, 0o600), "wb", buffering=0) as file:
         for _ in range(PROBE_BLOCK_COUNT):
             file.write(block)
