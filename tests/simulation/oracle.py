@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from runctl.etcd.keys import SEGMENTS, SLOTS
+from runctl.etcd.keys import DIRECTIVES, SEGMENTS, SLOTS
 from runctl.etcd.store import Outcome
 from runctl.log.chain import list_chunk_gaps
 from runctl.log.reader import LogReader
@@ -117,6 +117,7 @@ class Oracle:
         checks = {
             SEGMENTS: self._check_sealed_segment,
             SLOTS: self._check_slot_record,
+            DIRECTIVES: self._forget_lost_segments,
             CONTROL: self._check_control,
             RUNS: self._check_run,
             DUMPS: self._check_dump,
@@ -155,6 +156,15 @@ class Oracle:
             elif start_time := self._spool_start_times.pop((new.slot, stream), None):
                 self.peak_age_s = max(self.peak_age_s, self._world.loop.time() - start_time)
                 self.counts["linked_spools"] += 1
+
+    def _forget_lost_segments(self, _, directives):
+        """Once every replica of an open segment is declared lost, the next owner may save its ticks again."""
+        for record in self._world.read_table(SLOTS).values():
+            for stream, chain in record.chains.items():
+                if set(chain.open_segment.list_nodes()) <= set(directives.lost_nodes):
+                    epochs = self._saved_epochs[record.slot, stream]
+                    for tick in [tick for tick in epochs if tick >= chain.open_segment.start_tick]:
+                        del epochs[tick]
 
     def _check_control(self, old, new):
         for field in ("last_run_number", "last_dump_number", "schedule_version", "last_tick") if old else ():

@@ -9,11 +9,12 @@ from runctl.etcd.keys import DIRECTIVES, LOSSES, SEGMENTS, SLOTS, TRIMS, build_s
 from runctl.etcd.store import Transaction
 from runctl.log.reader import LogReader
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.ticks import to_ticks
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
 from tests.simulation.commands import Operator, update_directives
-from tests.simulation.world import build_payload
+from tests.simulation.world import FRONTEND, build_payload
 
 
 def list_nodes(segment):
@@ -124,21 +125,31 @@ async def keep_unlisted_segment_until_trimmed(world, operator, segment):
         assert all(start_tick >= segment.end_tick for start_tick, _ in list_held_ranges(world, node, segment))
 
 
-async def lose_partly_archived_open_segment(world, operator, segment):
+async def lose_partly_archived_open_segment(world, operator, segment, declaration_delay_s=3):
     open_segment = read_open_segment(world)
     trimmed_tick = open_segment.start_tick + 2 * world.spec.grid_ticks
     world.store.apply_transaction(Transaction({}, {TRIMS.build_key(0, Stream.RAW): TRIMS.encode(trimmed_tick)}))
     await asyncio.sleep(world.spec.ring_depth_s)
     for node in [*list_nodes(open_segment), world.read_table(SLOTS)[SLOTS.build_key(0)].owner.node]:
         world.kill_node(node)
-    await asyncio.sleep(3)
-    spool_tick = read_open_segment(world).start_tick
+    failure_tick = world.get_present_tick()
+    await asyncio.sleep(declaration_delay_s)
     update_directives(world, lost_nodes=tuple(list_nodes(open_segment)))
     await asyncio.sleep(5)
     losses = [gap for key, gap in world.read_table(LOSSES).items() if key.startswith(LOSSES.build_key(0, Stream.RAW))]
-    assert losses[0] == Gap(trimmed_tick, spool_tick, GapReason.STORAGE_LOST)
-    # A spool starts at the ring's oldest tick, which may be overwritten before the first read.
-    assert losses[1:] in ([], [Gap(spool_tick, spool_tick + world.spec.grid_ticks, GapReason.RING_OVERRUN)])
+    assert [(gap.start_tick, gap.reason) for gap in losses] == [(trimmed_tick, GapReason.STORAGE_LOST)]
+    assert losses[0].end_tick < failure_tick - to_ticks(world.spec.ring_depth_s - 2)
+
+
+async def lose_open_segment_while_ring_reads_are_slow(world, operator, segment):
+    """The spool's first ticks leave the ring before they are read. They had been saved, so they are no overrun."""
+    for name in world.list_names(NodeKind.READOUT):
+        world.fabric.extra_delays_s[world.nodes[name].address.host, FRONTEND.host] = 0.2
+    await lose_partly_archived_open_segment(world, operator, segment)
+
+
+async def lose_open_segment_before_takeover(world, operator, segment):
+    await lose_partly_archived_open_segment(world, operator, segment, declaration_delay_s=0)
 
 
 async def replace_failed_disk(world, operator, segment):
@@ -167,6 +178,8 @@ async def avoid_slow_disk(world, operator, segment):
         salvage_partial_copy,
         keep_unlisted_segment_until_trimmed,
         lose_partly_archived_open_segment,
+        lose_open_segment_while_ring_reads_are_slow,
+        lose_open_segment_before_takeover,
         replace_failed_disk,
         avoid_slow_disk,
     ],

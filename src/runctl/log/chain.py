@@ -63,8 +63,17 @@ def build_chain_update(
     )
 
 
+def skip_overrun(start_tick: Tick, gaps: Iterable[Gap]) -> Tick:
+    """A spool's first ticks can leave the ring before they are read. They belong to the loss of the segment before."""
+    overruns = merge_gaps(gap for gap in gaps if gap.reason is GapReason.RING_OVERRUN)
+    return next((gap.end_tick for gap in overruns if gap.start_tick == start_tick), start_tick)
+
+
 def plan_link(
-    chain: Chain, ends: Mapping[SegmentId, SegmentEnd], classify: Callable[[Tick, Tick], list[Gap]]
+    chain: Chain,
+    ends: Mapping[SegmentId, SegmentEnd],
+    open_gaps: Sequence[Gap],
+    classify: Callable[[Tick, Tick], list[Gap]],
 ) -> LinkPlan:
     """Keep each unlinked segment at its full length, cut the start of the next, and fill holes with gaps (S6)."""
     segments: list[Segment] = []
@@ -75,11 +84,15 @@ def plan_link(
         segments += seal_segment(segment, position, end.replicated_tick, end.gaps)
         bridge = [clipped for chunk in end.tail if (clipped := clip_chunk(chunk, position, MAX_TICK))]
         position = max(position, end.end_tick)
-        if position < successor.start_tick:
-            lost = Gap(position, successor.start_tick, GapReason.STORAGE_LOST)
-            gaps = [lost] if end.is_declared_lost else classify(position, successor.start_tick)
+        next_tick = successor.start_tick
+        if end.is_declared_lost:
+            own_gaps = successor.gaps if successor.is_sealed else open_gaps
+            next_tick = skip_overrun(next_tick, ends[successor.id].gaps if successor.id in ends else own_gaps)
+        if position < next_tick:
+            lost = Gap(position, next_tick, GapReason.STORAGE_LOST)
+            gaps = [lost] if end.is_declared_lost else classify(position, next_tick)
             bridge += [build_gap_chunk(gap, segment.id.epoch) for gap in gaps]
-            position = successor.start_tick
+            position = next_tick
         if bridge:
             bridges.append(bridge)
     return LinkPlan(segments, bridges)

@@ -182,10 +182,11 @@ class SlotLog:
         if chain is None:
             return Succession([], self._create_writer(stream, MIN_TICK, []))
         old = chain.open_segment
-        if not self._are_recovered([old]):
-            start_tick = max(old.start_tick, self._source.get_oldest_tick())
-            return Succession([*chain.unlinked, old], self._create_writer(stream, start_tick, []))
-        end = self._recoveries[old.id].result()
+        end = self._recoveries[old.id].result() if self._are_recovered([old]) else None
+        spool_tick = max(old.start_tick, self._source.get_oldest_tick())
+        # Only the linking of a spool records a hole as `storage_lost`.
+        if end is None or (end.is_declared_lost and end.end_tick < spool_tick):
+            return Succession([*chain.unlinked, old], self._create_writer(stream, spool_tick, []))
         if end.gaps and end.gaps[-1].end_tick == end.end_tick:
             self.final_gaps[stream] = end.gaps[-1]
         earlier = [*chain.unlinked, *seal_segment(old, MIN_TICK, end.replicated_tick, end.gaps)]
@@ -243,7 +244,8 @@ class SlotLog:
     def _plan_link(self, stream: Stream) -> LinkPlan:
         chain = self.record.chains[stream]
         ends = {item.id: self._recoveries[item.id].result() for item in chain.unlinked if not item.is_sealed}
-        return plan_link(chain, ends, partial(self._source.classify_gaps, stream))
+        open_gaps = [*self._gaps[stream], *list_chunk_gaps(chunk for chunk, _ in self.writers[stream].queue)]
+        return plan_link(chain, ends, open_gaps, partial(self._source.classify_gaps, stream))
 
     async def _write_bridges(self) -> dict[Stream, list[Segment]]:
         """Return sealed segments that replace the unlinked ones, or nothing if a replica failed meanwhile."""
