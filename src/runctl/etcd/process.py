@@ -148,6 +148,8 @@ class MemberProcess:
             "auto-compaction-retention": f"{self._settings.history_retention_s}s",
             "snapshot-count": self._settings.snapshot_entry_count,
             "max-wals": 2,
+            # Requests wait while etcd syncs its database, by default every 100 ms. Durability comes from the log alone.
+            "backend-batch-interval": "2s",
             "logger": "zap",
             "log-level": "error",
         }
