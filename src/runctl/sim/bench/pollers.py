@@ -7,6 +7,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from runctl.api.errors import ApiError
+from runctl.client.base import DEFAULT_TIMEOUT_S
 from runctl.client.client import Client
 from runctl.client.settings import ClientSettings
 
@@ -22,6 +23,7 @@ class StatusPollers:
         self.errors: list[ApiError] = []
         self._settings = settings
         self._stopped = threading.Event()
+        self._first_polls = threading.Semaphore(0)
         self._threads = [
             threading.Thread(target=self._poll_status, args=(index,), daemon=True) for index in range(client_count)
         ]
@@ -30,6 +32,9 @@ class StatusPollers:
         for thread in self._threads:
             thread.start()
             time.sleep(POLL_INTERVAL_S / len(self._threads))
+        # The TLS handshakes would otherwise delay the caller's next steps.
+        for _ in self._threads:
+            self._first_polls.acquire(timeout=DEFAULT_TIMEOUT_S)
         return self
 
     def __exit__(self, exception_type: object, *_: object) -> None:
@@ -41,7 +46,7 @@ class StatusPollers:
         endpoints = self._settings.endpoints
         offset = index % len(endpoints)
         with Client(replace(self._settings, endpoints=endpoints[offset:] + endpoints[:offset])) as client:
-            next_time = time.monotonic()
+            next_time = first_time = time.monotonic()
             while not self._stopped.wait(next_time - time.monotonic()):
                 start_time = time.monotonic()
                 try:
@@ -49,4 +54,6 @@ class StatusPollers:
                 except ApiError as error:
                     self.errors.append(error)
                 self.latencies_s.append(time.monotonic() - start_time)
+                if next_time == first_time:
+                    self._first_polls.release()
                 next_time = start_time + POLL_INTERVAL_S
