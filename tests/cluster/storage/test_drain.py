@@ -1,9 +1,18 @@
+import asyncio
+
+from runctl.etcd.addresses import format_url, get_client_address
+from runctl.etcd.gateway import StatusResponse, open_gateway
 from runctl.model.identifiers import NodeKind
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.progress import wait_for_capture
 from tests.support.promises import check_promises
 from tests.support.storage_cluster import build_unarchived_config, get_condition_keys
 from tests.support.waiting import wait_until
+
+
+async def fetch_member_status(cluster, address):
+    async with open_gateway(cluster.credentials_directory) as gateway:
+        return await gateway.call(format_url(address), "maintenance/status", {}, StatusResponse, 10)
 
 
 def test_drained_servers_can_be_rebooted_and_an_unsafe_drain_is_refused(start_cluster):
@@ -14,14 +23,17 @@ def test_drained_servers_can_be_rebooted_and_an_unsafe_drain_is_refused(start_cl
     status = client.get_status()
     # Between them, these two have slots, storage, the active controller and the etcd leader.
     servers = {status.active_controller, status.store_leader}
+    etcd_address = cluster.forward_address(get_client_address(cluster.spec.servers_by_name[status.store_leader]))
 
     for server in sorted(servers):
         assert "can be rebooted" in run_cli(cluster, "drain", server, "--reason", "kernel update").stdout
-    status = client.get_status()
-    assert servers.isdisjoint({status.active_controller, status.store_leader})
+    # An API server learns of a new leader only at its next probe, so the member itself is asked.
+    assert not asyncio.run(fetch_member_status(cluster, etcd_address)).is_leader
+    assert client.get_status().active_controller not in servers
     assert all(servers.isdisjoint({slot.server, *slot.storage_servers}) for slot in client.list_slots())
     assert {server.name for server in client.list_servers() if server.state == "drained"} == servers
     assert any("kernel update" in event.message for event in client.list_events())
+    wait_until(lambda: client.get_status().store_leader not in (None, *servers))
 
     etcd_server = min({node.server.name for node in cluster.spec.list_nodes(NodeKind.ETCD)} - servers)
     assert "1 of 3 etcd servers would remain" in run_cli(cluster, "drain", etcd_server, expected_code=1).stderr
