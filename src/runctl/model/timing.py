@@ -29,6 +29,11 @@ class Timing(Struct, frozen=True, kw_only=True):
     # Time without progress after which a slot leaves an owner that still sends heartbeats.
     lag_timeout_s: float
 
+    @property
+    def failure_spread_s(self) -> float:
+        """Nodes whose last heartbeats are this close expire together. Storage must still get to report a flush."""
+        return min(2 * self.heartbeat_interval_s, max(0.0, 0.6 * self.failure_timeout_s - 1.5 * self.flush_interval_s))
+
     def get_heartbeat_interval(self, kind: NodeKind) -> float:
         return self.heartbeat_interval_s if kind in CAPTURE_KINDS else self.agent_heartbeat_interval_s
 

@@ -31,11 +31,15 @@ class SilenceDetector:
         self._heard_times[node] = now
         self._heard_times.move_to_end(node)
 
-    def expire_nodes(self, now: float, timeout_s: float) -> list[str]:
-        """Return and forget the nodes that have been silent for longer than `timeout_s`."""
+    def expire_nodes(self, now: float, timeout_s: float, related_timeout_s: float) -> list[str]:
+        """Return and forget the nodes that have been silent for longer than `timeout_s`.
+
+        If there is one, the others need only `related_timeout_s`, because they have probably failed with it.
+        """
         expired = []
         while self._heard_times and now - next(iter(self._heard_times.values())) > timeout_s:
             expired.append(self._heard_times.popitem(last=False)[0])
+            timeout_s = related_timeout_s
         return expired
 
 

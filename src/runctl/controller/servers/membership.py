@@ -150,7 +150,8 @@ class Membership:
 
     def expire_silent_members(self) -> None:
         for kind, detector in self._detectors.items():
-            for name in detector.expire_nodes(self.clock.time, self.timing.get_failure_timeout(kind)):
+            timeout_s = self.timing.get_failure_timeout(kind)
+            for name in detector.expire_nodes(self.clock.time, timeout_s, timeout_s - self.timing.failure_spread_s):
                 if (member := self.members.get(name)) and member.is_alive:
                     logger.warning("%s went silent", name)
                     self._mark_failed(member)
