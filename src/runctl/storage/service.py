@@ -103,11 +103,14 @@ class StorageService:
         return self._build_fence_reply(request, synced)
 
     async def _build_fence_reply(self, request: Fence, synced: Awaitable[AppendResult]) -> FenceReply:
+        max_bytes = MAX_READ_BYTES // max(1, len(request.entries))
+        # The tails are read during the sync, and again afterwards if an append has changed them meanwhile.
+        early_results = await asyncio.gather(*(self._build_fence_result(entry, max_bytes) for entry in request.entries))
         outcome = await synced
         if outcome is not AppendResult.SYNCED:
             raise RefusedError(f"the fence could not be synced: {outcome}", outcome)
-        max_bytes = MAX_READ_BYTES // max(1, len(request.entries))
-        results = await asyncio.gather(*(self._build_fence_result(entry, max_bytes) for entry in request.entries))
+        pairs = zip(request.entries, early_results, strict=True)
+        results = await asyncio.gather(*(self._build_fence_result(entry, max_bytes, early) for entry, early in pairs))
         # Each tail may exceed its share by one chunk, and the reply must fit in a frame.
         tail_bytes = 0
         for result in results:
@@ -116,7 +119,9 @@ class StorageService:
                 result.tail = []
         return FenceReply(self.boot_id, results)
 
-    async def _build_fence_result(self, entry: FenceEntry, max_bytes: int) -> FenceResult:
+    async def _build_fence_result(
+        self, entry: FenceEntry, max_bytes: int, early: FenceResult | None = None
+    ) -> FenceResult:
         index, segment_id = self.log.index, entry.segment_id
         epoch = index.epochs.get(segment_id.slot, Epoch(0))
         segment = index.segments.get(segment_id)
@@ -130,7 +135,10 @@ class StorageService:
             gaps=index.list_gaps(segment_id),
         )
         tail = ReadSegment(segment_id, max(segment.start_tick, segment.replicated_tick), segment.end_tick, max_bytes)
-        result.tail = await read_chunks(self.log, tail, bypass_cache=True)
+        if early and (early.replicated_tick, early.end_tick) == (result.replicated_tick, result.end_tick):
+            result.tail = early.tail
+        else:
+            result.tail = await read_chunks(self.log, tail, bypass_cache=True)
         return result
 
     async def read_segment(self, request: ReadSegment) -> SegmentData:
