@@ -149,6 +149,7 @@ def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) ->
             "lookback_min_ring_headroom_s": lookback.min_ring_headroom_s,
             "fault": f"{failure.kind} {failure.target}",
             "fault_delay_s": fault_time - experiment.clock.to_monotonic_time(dump.accepted_tick),
+            "is_fault_in_lookback": any(save.is_lookback and save.time >= fault_time for save in saves),
             # On an overloaded machine, the injection itself can be late.
             "is_fault_late": fault_time >= experiment.clock.to_monotonic_time(dump.stop_tick),
             "lost_leaders": [kind for kind, server in leaders.items() if server in failure.servers],

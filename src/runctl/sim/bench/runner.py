@@ -169,6 +169,9 @@ def summarize_trials(trials: list[Figures]) -> Figures:
             summary[key] = sum(values)
         elif key.endswith("_samples_s"):
             summary[key.replace("_samples_", "_p99_")] = compute_p99([item for samples in values for item in samples])
+    if later_trials := [trial for trial in trials if trial.get("is_fault_in_lookback") is False]:
+        worst = {key: max(trial[key] for trial in later_trials) for key in ("peak_unsaved_age_s", "resume_s")}
+        summary["after_lookback"] = {"trial_count": len(later_trials), **worst}
     return summary | {"medians": medians}
 
 
