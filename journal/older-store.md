@@ -36,6 +36,26 @@ the lost history, because storage cannot tell a listed segment from an abandoned
 owner's epoch, and in 5 a gap record is shorter or gone. In the 4 of those that were examined, data had replaced it.
 In one more, a rebuilt segment lacked ticks on one replica when the scenario ended, which is left to repair.
 
+### A second pass
+
+A sweep with overlapping faults before the rollback, and a new check that no segment ID is listed twice, found these causes.
+Seeds change with the code, so each is pinned by a test in `test_rebuild.py`, and their gains were not measured apart.
+
+| Cause | Fix |
+|---|---|
+| The unacknowledged tail of a sealed segment came back after its successors, with one copy | Segments that are older than a sealed one are ignored if a newer one starts at its end. |
+| A spool replaced the tail that a bridge had linked, which changed epochs or made them decrease | A segment whose data is just an earlier owner's tail counts as a bridge. |
+| Unacknowledged data lay under a loss that the index lists | Remembered losses cut such a tail. |
+| A spool repeated a gap record from the middle of an older segment, and split it. Repair tracks one piece per ID. This was in 11 of 600 seeds, and the oracle had not looked for it. | Pieces are joined wherever that hides no data. |
+| A node that lacked the end of a segment was listed as its replica | It is listed as a partial copy. |
+
+A wrong guess: that any newer segment which starts at an old tail inside a spool is a bridge. An ordinary successor of an
+abandoned takeover looks the same, and the rule made epochs decrease in 1 of 600 seeds.
+
+About 1.5% of such seeds (9 of 600) still differ from the lost history, by an epoch or by data in place of a gap record. That
+is inherent: the disks can be identical whether or not etcd listed a segment, and preferring the gap could lose saved data.
+Closing it needs a "listed" flag in the log format.
+
 ## Backups
 
 A backup is a logical dump, because restoring etcd's own snapshot needs a tool that differs between versions and all
@@ -45,5 +65,22 @@ and replacing would destroy the records of every run since the backup.
 ## A stop just before the blackout
 
 One test run lost all of etcd about 0.2 s after a stop, and the run came back open. The likely cause is that the
-controllers wrote their files at most every 0.2 s, so run state is now written at once. The write is still not part of the
-command, so a window of one sync remains.
+controllers wrote their files at most every 0.2 s, so run state is now written at once. That left a window of one sync. The commit
+that finishes a transition, which commands wait for, now waits for the active controller's file, for at most 0.25 s so that a
+slow disk cannot block run control. That alone fixed only 1 of 6 seeds, because a standby with an older file won the election
+after the blackout. A controller now campaigns later if a peer's marks are ahead of its own record.
+
+## Controllers that forget too
+
+The rollback test had been relaxed to accept `alert_late` gaps when the controllers restart without their files. The cause
+was not the log's `not_requested` records: a stopped run came back open, and so requested ticks that had left the ring.
+Ending such a run at a guessed tick would stop the capture of one that is really open. Instead each schedule now carries the
+control record, readout processes and agents keep the latest form of each run and dump, and the recovery asks up to 32 of them.
+The test again demands no loss, and now also that every run and dump keeps its record. 300 of 300 seeds pass.
+
+## An alert recorded in the older store
+
+The cluster test failed in 2 of 6 runs with a settled record whose ticks were not all saved. The logs showed the active
+controller still committing after etcd had come back, before its mirror noticed the rollback. By reading, it can then record
+an alert from the agents as a new dump, which the recovery does not find in the remembered control record and marks as
+settled, so the dump is cut short. Recording an alert now refuses a control record that is older than the mirror's.

@@ -76,7 +76,7 @@ The middleware reports it as unknown.
 | 0.5 s wait before `check_stored_logs` | Justified: the final check includes ticks saved past the last window. It could hide an early settlement that is saved during the wait, so the oracle now checks each settlement at its commit. The new mutation, which settles 0.1 s early, is caught with or without that check. |
 | All disks slow | **Loosened twice.** The assertion of exactly one new epoch was removed; it passes, and is restored. The age limit rose from 5 s to the 10 s of P5; with 5 s, three of five seeds fail (5.4, 5.8 and 7.9 s). That remains. |
 | Chaos growth limits | **Loosened.** Open files may grow by 32 plus the server count instead of 32, and memory by a ring's backlog more. On `lab`, a leak of one descriptor per fault now passes a 100-fault run. |
-| Store rollback | **Loosened**, from no loss to `alert_late` gaps when the controllers restart too. Saved fragments are still all checked. |
+| Store rollback | **Loosened**, from no loss to `alert_late` gaps when the controllers restart too. Restored since, with the system fixed; see `older-store.md`. |
 | Audit's epoch order | Relaxed for a segment that holds only gaps and older fragments, which S6 requires. Sound. |
 | Racing clients | Fewer fault-free operations between faults; the faults and assertions are unchanged. |
 | Freed port, fault inside the dump, soak capacity, role of each route | Equivalent. |

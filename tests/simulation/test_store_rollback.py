@@ -1,12 +1,16 @@
 """The real daemons on a store that goes back in time after seeded faults and commands."""
 
 import asyncio
+from unittest.mock import patch
 
+import msgspec
 import pytest
 
-from runctl.etcd.keys import LOSSES, SLOTS, TERM
+from runctl.controller.daemon import Controller
+from runctl.controller.store.witness import WitnessState
+from runctl.etcd.keys import SEGMENTS, SLOTS, TERM
 from runctl.etcd.store import Snapshot
-from runctl.model.gaps import GapReason
+from runctl.model.control import RunState
 from runctl.model.identifiers import NodeKind
 from runctl.runs.tables import DUMPS, RUNS
 from tests.simulation import scenario
@@ -21,17 +25,15 @@ def read_start_ticks(world):
     return {key: record.start_tick for table in (RUNS, DUMPS) for key, record in world.read_table(table).items()}
 
 
-def count_requested_ticks(gap, record):
-    """Return how many ticks of `gap` the run or dump `record` was capturing."""
-    start_tick, end_tick = max(gap.start_tick, record.start_tick), min(gap.end_tick, record.stop_tick)
-    paused_ticks = sum(
-        max(0, min(end_tick, pause_end_tick) - max(start_tick, pause_start_tick))
-        for pause_start_tick, pause_end_tick in getattr(record, "pauses", ())
+def roll_back_store(world, oracle, snapshot):
+    # The oracle's checks of single transactions assume one history. Its checks of the stored data still apply.
+    oracle._check_transaction = lambda _: oracle._listed_segment_ids.update(
+        chain.open_segment.id for record in world.read_table(SLOTS).values() for chain in record.chains.values()
     )
-    return max(0, end_tick - start_tick) - paused_ticks
+    world.store.restore_snapshot(snapshot)
 
 
-async def play_rollback(world, oracle, faults, _is_tolerated):
+async def play_rollback(world, oracle, faults, is_tolerated):
     operator, random = Operator(world), world.random
     await world.boot()
     await scenario.wait_until_capturing(world, operator)
@@ -53,12 +55,7 @@ async def play_rollback(world, oracle, faults, _is_tolerated):
     await asyncio.sleep(0.5)
 
     epochs, start_ticks, term = read_epochs(world), read_start_ticks(world), world.read_table(TERM)[TERM.prefix].term
-    captures = [record for table in (RUNS, DUMPS) for record in world.read_table(table).values()]
-    # The oracle's checks of single transactions assume one history. Its checks of the stored data still apply.
-    oracle._check_transaction = lambda _: oracle._listed_segment_ids.update(
-        chain.open_segment.id for record in world.read_table(SLOTS).values() for chain in record.chains.values()
-    )
-    world.store.restore_snapshot(snapshot)
+    roll_back_store(world, oracle, snapshot)
     controllers = world.list_names(NodeKind.CONTROLLER)
     if not are_controllers_restarted:
         # One crash at a random moment often interrupts the recovery.
@@ -76,15 +73,12 @@ async def play_rollback(world, oracle, faults, _is_tolerated):
     await operator.start_run()
     await asyncio.sleep(0.5)
     await scenario.settle_runs(world, operator)
-    await oracle.check_stored_logs(operator)
-    # If no controller remembers that a run has stopped, it is open again, and its idle ticks count as requested late.
-    expected_reasons = {GapReason.ALERT_LATE} if are_controllers_restarted else set()
-    losses = world.read_table(LOSSES).values()
-    assert {loss.reason for loss in losses} <= expected_reasons
-    assert [loss for loss in losses if any(count_requested_ticks(loss, record) for record in captures)] == []
+    segment_ids = [segment.id for segment in world.read_table(SEGMENTS).values()]
+    assert len(set(segment_ids)) == len(segment_ids), f"repair needs unique segment IDs: {list(map(str, segment_ids))}"
+    assert await oracle.check_stored_logs(operator) == 0 or not is_tolerated
     assert operator.started_run_numbers == sorted(operator.started_run_numbers)
     assert world.read_table(TERM)[TERM.prefix].term > term
-    assert are_controllers_restarted or start_ticks.items() <= read_start_ticks(world).items()
+    assert start_ticks.items() <= read_start_ticks(world).items(), f"{start_ticks} became {read_start_ticks(world)}"
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -96,8 +90,48 @@ def test_rollback_loses_no_data_and_reuses_no_number(seed, monkeypatch):
 def test_recovery_that_ignores_the_inventories_is_caught(monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_rollback)
     monkeypatch.setattr(
-        "runctl.controller.store.chain_rebuilder.rebuild_log", lambda _, start_tick, __: ([], [], start_tick)
+        "runctl.controller.store.chain_rebuilder.rebuild_log", lambda _, start_tick, *__: ([], [], start_tick)
     )
     assert any(
         "P1" in (failure := scenario.run_seed(seed, is_tolerated=True).failure) or "P2" in failure for seed in range(5)
     )
+
+
+async def play_blackout_after_stop(world, oracle, _faults, _is_tolerated):
+    """Power fails at the moment that `run stop` would return. Only the active controller's disk is quick enough."""
+    operator, files = Operator(world), {}
+
+    async def write_file(_function, name, content):
+        await asyncio.sleep(0.1 if world.daemons[name].active else 2.0)
+        files[name] = content
+
+    def create_controller(context, store):
+        return Controller(context, store, msgspec.json.decode(files[context.node.name], type=WitnessState))
+
+    await world.boot()
+    await scenario.wait_until_capturing(world, operator)
+    with patch("asyncio.to_thread", write_file):
+        for name in world.list_names(NodeKind.CONTROLLER):
+            world.loop.create_task(
+                world.daemons[name].witness.save_changes(name), context=world.processes[name].context
+            )
+        await operator.start_run()
+        await asyncio.sleep(5)
+        snapshot = world.store.take_snapshot()
+        await operator.stop_run()
+        while (run := world.read_table(RUNS)[RUNS.build_key(1)]).state is not RunState.STOPPED:
+            await asyncio.sleep(0.001)
+        for name in world.nodes:
+            world.kill_node(name)
+    roll_back_store(world, oracle, snapshot)
+    with patch("tests.simulation.world.Controller", create_controller):
+        for name in world.nodes:
+            world.start_node(name)
+        await scenario.wait_until_capturing(world, operator)
+    assert list(world.read_table(RUNS).values()) == [run]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_finished_stop_survives_a_blackout_with_a_rollback(seed, monkeypatch):
+    monkeypatch.setattr(scenario, "play_scenario", play_blackout_after_stop)
+    assert scenario.run_seed(seed, is_tolerated=True).failure == ""

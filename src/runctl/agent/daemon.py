@@ -60,11 +60,12 @@ class Agent:
         router.add(SpecVersion, self._accept_spec_version)
         router.add(ReplicaAssignment, self._accept_assignment)
         router.add(RunStateUpdate, lambda _, update: self._supervisor.follow_run_states(update.states))
-        router.add(ScheduleUpdate, lambda *_: cache.set_marks(self._link.marks))
+        router.add(ScheduleUpdate, self._save_run_state)
         router.add(RestartAgent, lambda *_: self._exit_requested.set())
         router.add(RestartProcess, self._restart_process)
         self._link = ControllerLink(context, router)
         self._link.marks = cache.record.marks
+        self._link.run_memory = cache.record.run_memory
         self._link.on_leadership = self._accept_leadership
         self._relay = AlertRelay(context, self._link, lambda: cache.spec)
 
@@ -141,6 +142,10 @@ class Agent:
         self._cache.set_marks(self._link.marks)
         self._sent_report = None
         self._status_changed.notify()
+
+    def _save_run_state(self, _connection: Connection, _update: ScheduleUpdate) -> None:
+        self._cache.set_marks(self._link.marks)
+        self._cache.set_run_memory(self._link.run_memory)
 
     def _accept_spec_version(self, _: Connection, version: SpecVersion) -> None:
         self._spec_version = version

@@ -50,6 +50,7 @@ async def run_reconcilers(context: ActiveContext, witness: StoreWitness, activat
     """An exception in any reconciler ends the process, and a standby takes over."""
     add_query_handlers(context)
     context.router.add(GetMarks, lambda *_: MarksReport(witness.state.marks))
+    context.wait_for_witness = witness.wait_until_saved
     async with asyncio.TaskGroup() as group:
         group.create_task(context.batches.run())
         group.create_task(context.monitor_store())

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 from runctl.controller.batching import BatchCommitter
@@ -81,6 +81,8 @@ class ActiveContext:
         self.greeting_listeners: list[Callable[[Member], None]] = []
         # A loop that sends to many members calls this for each, so that heartbeats continue meanwhile.
         self.record_message: Callable[[], None] = lambda: None
+        # Returns when this controller's disk has the mirrored control record, or after a timeout.
+        self.wait_for_witness: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self._term_revision = mirror.get_view(TERM).get_revision()
         self._has_seen_higher_term = False
         self.slots.listeners.append(self._index_slot_record)
@@ -135,7 +137,7 @@ class ActiveContext:
     def publish_schedule(self, schedule: Schedule) -> None:
         if schedule != self.schedule:
             self.schedule = schedule
-            update = ScheduleUpdate(schedule, self.clock.get_present_tick())
+            update = ScheduleUpdate(schedule, self.clock.get_present_tick(), self.control)
             for kind in SCHEDULE_RECEIVERS:
                 self.broadcast(kind, update)
 
@@ -156,7 +158,7 @@ class ActiveContext:
             return
         member.connection.send(self._build_leadership())
         if self.schedule and member.node.kind in SCHEDULE_RECEIVERS:
-            member.connection.send(ScheduleUpdate(self.schedule, self.clock.get_present_tick()))
+            member.connection.send(ScheduleUpdate(self.schedule, self.clock.get_present_tick(), self.control))
         for listener in self.greeting_listeners:
             listener(member)
 

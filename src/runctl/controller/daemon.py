@@ -167,11 +167,14 @@ class Controller(Router):
         server = self._node.node.server.name
         directives = self._mirror.get_view(DIRECTIVES).get() or Directives()
         # The controller that remembers the most should be the one to recover an older store.
-        is_handicapped = server in directives.draining_servers or self.witness.has_missed_transitions()
+        peers = self._list_peer_reports()
+        is_handicapped = server in directives.draining_servers or self.witness.has_missed_transitions(
+            peer.heartbeat.marks for peer in peers
+        )
         return self._node.node.name in membership.members and self._election.decide_campaign(
             membership.clock.time,
             record,
-            self._list_peer_reports(),
+            peers,
             membership.alive_count,
             membership.timing.failure_timeout_s + (HANDICAP_S if is_handicapped else 0),
             is_active_server_down=record is not None and membership.is_server_down(record.node),

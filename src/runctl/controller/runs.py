@@ -100,6 +100,8 @@ class RunReconciler:
             change = ControlChange(control, context.spec, present_tick, context.node.node.name)
             self._decide_change(change)
             if not change.is_empty and await self._index_late_requests(change):
+                # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
+                await context.wait_for_witness()
                 await context.commit(change.build_transaction(*revisions))
             await self._changed.wait(self._compute_timeout(change))
 

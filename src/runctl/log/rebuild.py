@@ -7,7 +7,10 @@ keeps what it knows to be replicated, as it does when a spool is linked (S6), an
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import combinations, permutations
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
 from runctl.model.segments import Replica, Segment, SegmentId
@@ -17,6 +20,12 @@ from runctl.protocol.storage import SegmentInventory
 StoredCopy = tuple[Replica, SegmentInventory]
 
 
+class Piece(NamedTuple):
+    start_tick: Tick
+    end_tick: Tick
+    segment_id: SegmentId
+
+
 class RebuiltLog(NamedTuple):
     # They tile [start_tick, end_tick).
     segments: list[Segment]
@@ -24,14 +33,21 @@ class RebuiltLog(NamedTuple):
     end_tick: Tick
 
 
-def rebuild_log(copies: Iterable[StoredCopy], start_tick: Tick, listed: Sequence[Segment] = ()) -> RebuiltLog:
+def rebuild_log(
+    copies: Iterable[StoredCopy],
+    start_tick: Tick,
+    listed: Sequence[Segment] = (),
+    losses: Sequence[Gap] = (),
+    earlier: Sequence[Segment] = (),
+) -> RebuiltLog:
     """`listed` are consecutive segments from `start_tick` that etcd is known to have sealed. They are kept as they are.
 
-    After them, ticks that no node holds, though later ones are held, become a `storage_lost` gap.
+    After them, ticks that no node holds, though later ones are held, become a `storage_lost` gap. `losses` are the
+    known entries of the loss index, and `earlier` are the sealed segments before `start_tick`.
     """
-    copies_by_id: defaultdict[SegmentId, list[StoredCopy]] = defaultdict(list)
+    copies_by_id: dict[SegmentId, list[StoredCopy]] = defaultdict(list)
     for replica, inventory in copies:
-        copies_by_id[inventory.segment_id].append((replica, inventory))
+        copies_by_id[inventory.segment_id].append((replica, _truncate_at_losses(inventory, losses)))
     segments = list(listed)
     gaps = [
         gap
@@ -41,6 +57,9 @@ def rebuild_log(copies: Iterable[StoredCopy], start_tick: Tick, listed: Sequence
     ]
     position = listed[-1].end_tick if listed else start_tick
 
+    _discard_superseded_segments(copies_by_id, [*earlier, *listed], position)
+    uncut_copies = {segment_id: list(copies) for segment_id, copies in copies_by_id.items()}
+    _cut_spools_at_bridges(copies_by_id)
     _discard_enclosed_segments(copies_by_id)
     unassigned = [(position, MAX_TICK)]
     assigned: defaultdict[SegmentId, list[TickRange]] = defaultdict(list)
@@ -50,7 +69,8 @@ def rebuild_log(copies: Iterable[StoredCopy], start_tick: Tick, listed: Sequence
             assigned[segment_id] += [part for item in offered for part in clip_ranges(unassigned, *item)]
             unassigned = subtract_ranges(unassigned, offered)
 
-    pieces = sorted((*piece, key) for key, ranges in assigned.items() for piece in merge_ranges(ranges))
+    pieces = sorted(Piece(*piece, key) for key, ranges in assigned.items() for piece in merge_ranges(ranges))
+    _join_split_segments(pieces, uncut_copies)
     for piece_start, piece_end, segment_id in pieces:
         holders = [
             (replica, copy)
@@ -60,9 +80,23 @@ def rebuild_log(copies: Iterable[StoredCopy], start_tick: Tick, listed: Sequence
         if position < piece_start:
             gaps.append(Gap(position, piece_start, GapReason.STORAGE_LOST))
         gaps += clip_gaps((gap for _, copy in holders for gap in copy.gaps), piece_start, piece_end)
-        segments.append(Segment(segment_id, tuple(replica for replica, _ in holders), position, piece_end))
+        replicas = tuple(replica for replica, copy in holders if piece_end <= copy.end_tick)
+        partial_nodes = tuple(replica.node for replica, _ in holders if replica not in replicas)
+        segments.append(Segment(segment_id, replicas, position, piece_end, partial_nodes=partial_nodes))
         position = piece_end
     return RebuiltLog(segments, merge_gaps(gaps), position)
+
+
+def _discard_superseded_segments(
+    copies_by_id: dict[SegmentId, list[StoredCopy]], sealed: Sequence[Segment], end_tick: Tick
+) -> None:
+    """If a newer segment follows `sealed` at `end_tick`, what older ones hold beyond it was never acknowledged."""
+    if not sealed or sealed[-1].end_tick != end_tick:
+        return
+    last_id = max(segment.id for segment in sealed)
+    if any(key > last_id and copy.start_tick == end_tick for key, copies in copies_by_id.items() for _, copy in copies):
+        for segment_id in [key for key in copies_by_id if key <= last_id]:
+            del copies_by_id[segment_id]
 
 
 def _discard_enclosed_segments(copies_by_id: dict[SegmentId, list[StoredCopy]]) -> None:
@@ -74,6 +108,61 @@ def _discard_enclosed_segments(copies_by_id: dict[SegmentId, list[StoredCopy]]) 
         if any(start <= first_tick and end_tick < end for start, end in older_data):
             del copies_by_id[segment_id]
         older_data = merge_ranges([*older_data, *(item for copy in copies for item in _list_data_ranges(copy))])
+
+
+def _cut_spools_at_bridges(copies_by_id: dict[SegmentId, list[StoredCopy]]) -> None:
+    """A bridge holds no data but an earlier owner's tail. A spool that was created between the two follows it (S6)."""
+    inventories = [copy for copies in copies_by_id.values() for _, copy in copies]
+    for old, bridge in permutations(inventories, 2):
+        if old.replicated_tick != bridge.start_tick:
+            continue
+        tail = _list_data_ranges(bridge)
+        for spool_id, copies in copies_by_id.items() if tail and tail[-1][1] <= old.end_tick else ():
+            if old.segment_id.epoch < spool_id.epoch and spool_id < bridge.segment_id:
+                copies[:] = [
+                    (replica, replace(copy, ranges=subtract_ranges(copy.ranges, tail))) for replica, copy in copies
+                ]
+
+
+def _join_split_segments(pieces: list[Piece], copies_by_id: dict[SegmentId, list[StoredCopy]]) -> None:
+    """Repair identifies a segment by its ID, so give each one a single piece wherever that hides no data."""
+
+    def list_data(segment_id: SegmentId) -> list[TickRange]:
+        return merge_ranges(item for _, copy in copies_by_id[segment_id] for item in _list_data_ranges(copy))
+
+    def join_pieces(first: int, last: int, segment_id: SegmentId) -> bool:
+        joined = Piece(pieces[first].start_tick, pieces[last].end_tick, segment_id)
+        data = [
+            item for start, end, key in pieces[first : last + 1] for item in clip_ranges(list_data(key), start, end)
+        ]
+        held = [item for _, copy in copies_by_id[segment_id] for item in copy.ranges]
+        if subtract_ranges(data, list_data(segment_id)) or subtract_ranges([joined[:2]], held):
+            return False
+        pieces[first : last + 1] = [joined]
+        return True
+
+    # The segment takes what lies between its two pieces, or else yields one of them to the segment in between.
+    while any(
+        join_pieces(first, last, pieces[first].segment_id)
+        or join_pieces(first, first + 1, pieces[first + 1].segment_id)
+        or join_pieces(last - 1, last, pieces[last - 1].segment_id)
+        for first, last in combinations(range(len(pieces)), 2)
+        if pieces[first].segment_id == pieces[last].segment_id
+    ):
+        pass
+
+
+def _truncate_at_losses(copy: SegmentInventory, losses: Sequence[Gap]) -> SegmentInventory:
+    """Data that contradicts a saved loss record is not part of the log, and neither is the rest of an unsaved tail."""
+    tail = clip_ranges(_list_data_ranges(copy), copy.replicated_tick, copy.end_tick)
+    lost = [
+        item
+        for gap in losses
+        if gap.reason is not GapReason.STORAGE_LOST
+        for item in clip_ranges(tail, gap.start_tick, gap.end_tick)
+    ]
+    end_tick = min([copy.end_tick, *(start_tick for start_tick, _ in lost)])
+    return replace(copy, end_tick=end_tick, ranges=clip_ranges(copy.ranges, copy.start_tick, end_tick))
 
 
 def _list_replicated_ranges(copy: SegmentInventory) -> list[TickRange]:

@@ -8,11 +8,21 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from runctl.model.identifiers import Address, NodeKind
+from runctl.model.run_memory import RunMemory
 from runctl.model.timing import derive_timing
 from runctl.node.context import NodeContext
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message, ReplyT, Request
-from runctl.protocol.membership import NOT_ACTIVE, Heartbeat, HighWaterMarks, Leadership, Register, ScheduleUpdate
+from runctl.protocol.membership import (
+    NOT_ACTIVE,
+    GetRunMemory,
+    Heartbeat,
+    HighWaterMarks,
+    Leadership,
+    Register,
+    RunMemoryReport,
+    ScheduleUpdate,
+)
 from runctl.protocol.storage import WriterStatus
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import AuthenticationError, RefusedError, UnreachableError
@@ -35,12 +45,14 @@ class ControllerLink(Router):
         self._active_changed = Broadcast()
         self.timing = derive_timing(context.spec)
         self.marks = HighWaterMarks(spec_generation=context.spec.generation)
+        self.run_memory = RunMemory()
         # Called after Register on each new connection, to send the state that every controller needs.
         self.on_connect: Callable[[Connection], None] = lambda connection: None
         # Called on each Leadership message, to send the state that only the active controller needs.
         self.on_leadership: Callable[[], None] = lambda: None
         self.collect_writers: Callable[[], tuple[WriterStatus, ...]] = tuple
         self.add(Leadership, self._accept_leadership)
+        router.add(GetRunMemory, lambda *_: RunMemoryReport(self.run_memory))
 
     @property
     def is_connected(self) -> bool:
@@ -78,6 +90,7 @@ class ControllerLink(Router):
         if connection is not self._active:
             raise RefusedError(f"the sender is not the controller of term={self.marks.term}", NOT_ACTIVE)
         if isinstance(message, ScheduleUpdate):
+            self.run_memory = self.run_memory.add_control(message.control)
             self.marks = replace(
                 self.marks,
                 schedule_version=max(self.marks.schedule_version, message.schedule.version),

@@ -2,7 +2,9 @@
 
 from msgspec import Struct
 
+from runctl.model.control import ControlRecord
 from runctl.model.identifiers import Address, Incarnation
+from runctl.model.run_memory import RunMemory
 from runctl.model.schedule import Schedule, Window
 from runctl.model.segments import SegmentId
 from runctl.model.ticks import Tick
@@ -107,6 +109,16 @@ class ScheduleUpdate(Message):
     schedule: Schedule
     # None until the controller has reached a front-end.
     present_tick: Tick | None
+    # The record that `schedule` derives from. The receiver only remembers it.
+    control: ControlRecord = ControlRecord()
+
+
+class RunMemoryReport(Message):
+    memory: RunMemory
+
+
+class GetRunMemory(Request[RunMemoryReport]):
+    """From a controller that recovers an older store to readout processes and agents."""
 
 
 class SetAlertWindows(Request[Done]):

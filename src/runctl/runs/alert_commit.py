@@ -26,8 +26,12 @@ async def commit_alert(
     spec_view = mirror.get_view(SPEC)
     for _ in range(MAX_ATTEMPT_COUNT):
         keys = [CONTROL.build_key(), build_alert_key(alert.id, alert.is_drill)]
+        mirrored = mirror.get_view(CONTROL).get()
         control_entry, alert_entry = (await mirror.store.get_keys(keys)).entries
         control = CONTROL.decode(control_entry.value) if control_entry.value else None
+        # The mirror notices a rollback late. A dump that began in the older store would be cut short by the recovery.
+        if mirrored and (control.schedule_version if control else 0) < mirrored.schedule_version:
+            raise StoreUnavailableError("it is older than the cluster, and is being recovered")
         if control and is_request_open:
             alert = postpone_acceptance(spec, alert, control.dumps.values())
         if alert_entry.value and is_duplicate(alert, recorded := ALERTS.decode(alert_entry.value)):

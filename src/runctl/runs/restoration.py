@@ -1,15 +1,12 @@
 """Brings the control record and the registry of an older store up to what the cluster has seen."""
 
-from typing import TypeVar
-
 from msgspec.structs import replace
 
-from runctl.model.control import DumpRecord, RunRecord, RunState
+from runctl.model.control import DumpRecord, RunState
+from runctl.model.run_memory import RecordT
 from runctl.model.ticks import MAX_TICK, Tick, clip_ranges
 from runctl.protocol.membership import HighWaterMarks
 from runctl.runs.change import ControlChange
-
-RecordT = TypeVar("RecordT", RunRecord, DumpRecord)
 
 # A client may have been given numbers that no surviving daemon had heard of yet, so this many are skipped.
 SKIPPED_NUMBER_COUNT = 10

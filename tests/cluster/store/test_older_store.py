@@ -132,6 +132,8 @@ def test_no_number_is_reused_after_a_blackout_that_rolls_back_the_controllers_to
     wait_for_recovery(cluster, epochs)
     cluster.client.stop_run()
     assert cluster.client.read_log(log_range._replace(end_tick=first_block.end_tick))[0].gap_reason is None
+    check_runs_are_intact(cluster, runs)
+    assert cluster.client.get_dump(dump.number).stop_tick == dump.stop_tick
     check_promises(cluster)
 
 

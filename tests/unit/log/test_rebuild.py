@@ -13,17 +13,22 @@ from runctl.model.segments import Replica, Segment, SegmentId
 from runctl.protocol.storage import FenceResult, SegmentInventory
 
 
-def build_copy(node, epoch, start_tick, end_tick, gaps=(), ranges=None):
+def build_copy(node, epoch, start_tick, end_tick, gaps=(), ranges=None, *, sequence=0, replicated_tick=None):
     ranges = [(start_tick, end_tick)] if ranges is None else ranges
     inventory = SegmentInventory(
-        SegmentId(0, Stream.RAW, epoch, 0), start_tick, end_tick, start_tick, ranges, list(gaps)
+        SegmentId(0, Stream.RAW, epoch, sequence),
+        start_tick,
+        end_tick,
+        replicated_tick or start_tick,
+        ranges,
+        list(gaps),
     )
     return Replica(node, 1), inventory
 
 
 def describe_segments(log):
     return [
-        (segment.id.epoch, segment.start_tick, segment.end_tick, "".join(item.node for item in segment.replicas))
+        (segment.id.epoch, segment.start_tick, segment.end_tick, "".join(sorted(segment.list_nodes())))
         for segment in log.segments
     ]
 
@@ -79,3 +84,35 @@ def test_segments_tile_the_log_and_serve_every_stored_tick(layouts, start_tick):
     gap_ticks = [tick for gap in log.gaps for tick in range(gap.start_tick, gap.end_tick)]
     assert [tick for tick, _ in owners] == sorted(served + gap_ticks) == list(range(start_tick, log.end_tick))
     assert set(served) == set().union(*data_ticks)
+
+
+def test_unacknowledged_tail_of_a_listed_segment_stays_out_of_the_log():
+    replica, old = build_copy("a", 1, 0, 12, replicated_tick=10)
+    skipped = Gap(10, 15, GapReason.NOT_REQUESTED)
+    log = rebuild_log(
+        [(replica, old), build_copy("b", 2, 10, 20, [skipped])], 0, [Segment(old.segment_id, (replica,), 0, 10)]
+    )
+    assert (describe_segments(log), log.gaps) == ([(1, 0, 10, "a"), (2, 10, 20, "b")], [skipped])
+
+
+def test_unacknowledged_data_does_not_replace_an_indexed_loss():
+    loss = Gap(0, 5, GapReason.STORAGE_FULL)
+    log = rebuild_log([build_copy("a", 1, 0, 3), build_copy("b", 2, 0, 9, [loss])], 0, losses=[loss])
+    assert (describe_segments(log), log.gaps) == ([(2, 0, 9, "b")], [loss])
+
+
+def test_spool_does_not_replace_a_tail_that_a_bridge_has_linked():
+    old, spool = build_copy("a", 1, 0, 12, replicated_tick=10), build_copy("b", 2, 4, 20, replicated_tick=18)
+    log = rebuild_log([old, spool, build_copy("c", 2, 10, 12, sequence=1)], 0)
+    assert describe_segments(log) == [(1, 0, 12, "a"), (2, 12, 20, "b")]
+
+
+def test_gap_record_that_a_spool_repeats_does_not_split_the_older_segment():
+    gaps = [Gap(5, 7, GapReason.NOT_REQUESTED)]
+    log = rebuild_log([build_copy("a", 1, 0, 12, gaps, replicated_tick=10), build_copy("b", 2, 4, 20, gaps)], 0)
+    assert (describe_segments(log), log.gaps) == ([(1, 0, 10, "a"), (2, 10, 20, "b")], gaps)
+
+
+def test_node_that_lacks_the_end_of_a_segment_is_not_its_replica():
+    [segment] = rebuild_log([build_copy("a", 1, 0, 12), build_copy("b", 1, 0, 10)], 0).segments
+    assert (segment.replicas, segment.partial_nodes) == ((Replica("a", 1),), ("b",))

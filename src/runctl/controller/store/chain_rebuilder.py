@@ -57,11 +57,14 @@ class ChainRebuilder:
         trimmed_tick = max([context.get_trimmed_tick(*log), *self._trimmed_ticks[log]])
         start_tick = max(trimmed_tick, old_chain.linked_segment.start_tick if old_chain else MIN_TICK)
         seen_segments = self._list_seen_segments(log, start_tick)
-        segments, gaps, end_tick = rebuild_log(self._copies[log], start_tick, seen_segments)
+        known_losses = [*self._seen_losses[log], *context.losses.list_losses(*log)]
+        segments, gaps, end_tick = rebuild_log(
+            self._copies[log], start_tick, seen_segments, known_losses, context.segments.list_values(*log)
+        )
         if len(segments) > len(seen_segments):
             # The next owner recovers the last segment as in any takeover, which replicates its tail (S2).
             last = segments.pop()
-            replicas = tuple(Replica(replica.node, UNKNOWN_BOOT_ID) for replica in last.replicas)
+            replicas = tuple(Replica(node, UNKNOWN_BOOT_ID) for node in last.list_nodes())
             open_segment = Segment(last.id, replicas, last.start_tick)
         else:
             # Nobody writes this segment. Any one of its nodes proves to the next owner that it is empty.

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Mapping
 from msgspec.structs import replace
 
 from runctl.controller.batching import merge_transactions
-from runctl.controller.context import ActiveContext
+from runctl.controller.context import SCHEDULE_RECEIVERS, ActiveContext
 from runctl.controller.servers.membership import Member
 from runctl.controller.store.chain_rebuilder import ChainRebuilder
 from runctl.controller.store.witness import StoreWitness
@@ -29,12 +29,14 @@ from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
+from runctl.model.run_memory import RecordT, merge_records
 from runctl.model.segments import SegmentId
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
+from runctl.protocol.membership import GetRunMemory
 from runctl.protocol.storage import Fence, FenceEntry, GetInventory, Inventory
 from runctl.runs.change import ControlChange
-from runctl.runs.restoration import RecordT, settle_record, skip_used_numbers
+from runctl.runs.restoration import settle_record, skip_used_numbers
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError, TransportError
@@ -43,16 +45,16 @@ from runctl.transport.errors import RefusedError, TransportError
 RECOVERY = Table(STATE_PREFIX + "recovery", str)
 # An owner may hold an epoch that no storage node has seen, so this many are skipped.
 SKIPPED_EPOCH_COUNT = 1000
-EPOCH_QUERY_TIMEOUT_S = 1.0
+QUERY_TIMEOUT_S = 1.0
 STORAGE_CALL_TIMEOUT_S = 10.0
+# All daemons remember about the same run state, so only this many are asked for it.
+MAX_MEMORY_SOURCE_COUNT = 32
 # How long a rebuild waits for storage nodes that it could do without.
 ABSENT_STORAGE_TIMEOUT_S = 3.0
 RETRY_INTERVAL_S = 0.1
 
 
-async def call_storage_nodes(
-    members: Iterable[Member], request: Request[ReplyT], timeout_s: float
-) -> dict[str, ReplyT]:
+async def call_members(members: Iterable[Member], request: Request[ReplyT], timeout_s: float) -> dict[str, ReplyT]:
     """Return the replies by node name, without those of the nodes that fail."""
     replies: dict[str, ReplyT] = {}
 
@@ -67,7 +69,7 @@ async def call_storage_nodes(
 
 async def find_unrecorded_epoch(context: ActiveContext, members: Iterable[Member]) -> str | None:
     """Name an epoch that one of `members` has seen and the store has not granted."""
-    for node, inventory in (await call_storage_nodes(members, GetInventory([]), EPOCH_QUERY_TIMEOUT_S)).items():
+    for node, inventory in (await call_members(members, GetInventory([]), QUERY_TIMEOUT_S)).items():
         for slot, epoch in inventory.epochs.items():
             stored_epoch = record.epoch if (record := context.slot_records.get(slot)) else 0
             if epoch > stored_epoch:
@@ -93,6 +95,7 @@ class StoreRecovery:
         activate()
         self._evidence = self._evidence or await find_unrecorded_epoch(context, self._list_storage_members())
         if evidence := self._evidence:
+            await self._collect_run_memories()
             while not await self._restore_control(evidence):
                 await asyncio.sleep(RETRY_INTERVAL_S)
             context.record_event("store_older", f"etcd is older than the cluster: {evidence}")
@@ -109,6 +112,17 @@ class StoreRecovery:
         context.condition_sources.remove(self._list_conditions)
         self._witness.has_seen_active_controller = True
 
+    async def _collect_run_memories(self) -> None:
+        """This controller may have been down, or its disk may have gone back together with etcd's."""
+        members = [member for kind in SCHEDULE_RECEIVERS for member in self._context.membership.list_members(kind)]
+        # An agent's memory survives its restart.
+        members.sort(
+            key=lambda item: (item.is_reachable, item.marks.schedule_version, item.node.kind is NodeKind.AGENT)
+        )
+        reports = await call_members(members[-MAX_MEMORY_SOURCE_COUNT:], GetRunMemory(), QUERY_TIMEOUT_S)
+        for report in reports.values():
+            self._witness.add_run_memory(report.memory)
+
     async def _restore_control(self, evidence: str) -> bool:
         """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""
         context, seen = self._context, self._witness.state
@@ -119,13 +133,17 @@ class StoreRecovery:
         if change.control.schedule_version < seen.marks.schedule_version:
             change.add_event(
                 "run_records_lost",
-                f"no controller remembers the transitions after tick {change.control.last_tick}; their data is kept "
+                f"no daemon remembers the transitions after tick {change.control.last_tick}; their data is kept "
                 "and archived, but check the state of each partition with `runctl status`",
             )
         skip_used_numbers(change, seen.marks)
         try:
-            puts = await self._settle_records(RUNS, (stored.runs | seen.runs).values(), change.control)
-            puts |= await self._settle_records(DUMPS, (stored.dumps | seen.dumps).values(), change.control)
+            puts = await self._settle_records(
+                RUNS, merge_records(stored.runs, seen.runs.values()).values(), change.control
+            )
+            puts |= await self._settle_records(
+                DUMPS, merge_records(stored.dumps, seen.dumps.values()).values(), change.control
+            )
         except StoreUnavailableError:
             return False
         if self._marker.get() is None:
@@ -158,8 +176,10 @@ class StoreRecovery:
         """Return the puts for those of `records` that have left `control` but are not final in the registry."""
         unsettled = {(type(record), record.number) for record in control.list_records()}
         ended = {table.build_key(item.number): item for item in records if (type(item), item.number) not in unsettled}
+        # A run whose stop nobody remembers must not claim ticks that may never have been captured.
+        end_tick = self._context.control.last_tick
         return {
-            key: table.encode(settle_record(ended[key], control.last_tick))
+            key: table.encode(settle_record(ended[key], end_tick))
             for key, value, _ in (await self._context.store.get_keys(list(ended))).entries
             if value is None or not table.decode(value).is_settled
         }
@@ -186,17 +206,17 @@ class StoreRecovery:
         if not self._hold_every_segment(serving_nodes) or (is_early and self._list_absent_members(serving_nodes)):
             return False
         epochs = {slot: Epoch(SKIPPED_EPOCH_COUNT) for slot in context.spec.slots_by_id}
-        reports = await call_storage_nodes(members, GetInventory([]), STORAGE_CALL_TIMEOUT_S)
+        reports = await call_members(members, GetInventory([]), STORAGE_CALL_TIMEOUT_S)
         stored_epochs = {slot: record.epoch for slot, record in context.slot_records.items()}
         for known_epochs in (stored_epochs, *(report.epochs for report in reports.values())):
             for slot, epoch in known_epochs.items():
                 epochs[slot] = Epoch(max(epochs.get(slot, 0), epoch + SKIPPED_EPOCH_COUNT))
         fence = Fence([FenceEntry(SegmentId(slot, Stream.RAW, epoch, 0), epoch) for slot, epoch in epochs.items()])
-        fenced = await call_storage_nodes(
+        fenced = await call_members(
             (item for item in members if item.node.name in reports), fence, STORAGE_CALL_TIMEOUT_S
         )
         members = [member for member in members if member.node.name in fenced]
-        inventories = await call_storage_nodes(members, GetInventory(), STORAGE_CALL_TIMEOUT_S)
+        inventories = await call_members(members, GetInventory(), STORAGE_CALL_TIMEOUT_S)
         return self._hold_every_segment(inventories) and await self._commit_chains(epochs, inventories)
 
     async def _commit_chains(self, epochs: Mapping[SlotId, Epoch], inventories: Mapping[str, Inventory]) -> bool:

@@ -15,12 +15,12 @@ from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap
+from runctl.model.run_memory import RecordT, RunMemory, merge_records
 from runctl.model.segments import Segment, SlotRecord
 from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
-from runctl.node.signals import Signal
+from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.membership import HighWaterMarks
-from runctl.runs.restoration import RecordT
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
 logger = logging.getLogger(__name__)
@@ -34,6 +34,8 @@ MAX_RECORD_COUNT = 500
 MAX_LOSS_COUNT = 10_000
 MAX_SEGMENT_COUNT = 5000
 SAVE_INTERVAL_S = 0.2
+# The longest that a slow disk of the active controller delays a step of a transition.
+SAVE_TIMEOUT_S = 0.25
 REGISTRY_READ_INTERVAL_S = 0.1
 # Exceeds the number of segments that one owner creates.
 VERSIONS_PER_EPOCH = 2**20
@@ -67,6 +69,9 @@ class StoreWitness:
         self._changed = Signal()
         self._control_changed = Signal()
         self._run_state_changed = Signal()
+        self._saved = Broadcast()
+        # The schedule version of the latest finished write, or None if `save_changes` does not run.
+        self._saved_version: int | None = None
         self.state = state
         # Whether this process has seen any controller, itself included, serve a term.
         self.has_seen_active_controller = False
@@ -102,36 +107,60 @@ class StoreWitness:
                 return f"it has {name} {stored}, but the cluster has seen {seen}"
         return None
 
-    def has_missed_transitions(self) -> bool:
-        return self.state.control.schedule_version < self.state.marks.schedule_version
+    def has_missed_transitions(self, peer_marks: Iterable[HighWaterMarks]) -> bool:
+        version = self.state.control.schedule_version
+        return any(version < marks.schedule_version for marks in (self.state.marks, *peer_marks))
+
+    def add_run_memory(self, memory: RunMemory) -> None:
+        self._remember_records(memory.runs.values(), memory.dumps.values())
+        if memory.control.schedule_version > self.state.control.schedule_version:
+            self._observe_control(CONTROL.prefix, None, memory.control)
+
+    async def wait_until_saved(self) -> None:
+        version = self.state.control.schedule_version
+        await self._saved.wait_until(
+            lambda: self._saved_version is None or self._saved_version >= version, SAVE_TIMEOUT_S
+        )
 
     async def follow_registry(self) -> None:
         """Read the final form of recent runs and dumps, also of those that ended while this controller was down."""
         while True:
             await self._control_changed.wait()
             try:
-                await self._read_final_records(RUNS, self.state.runs, self.state.control.last_run_number)
-                await self._read_final_records(DUMPS, self.state.dumps, self.state.control.last_dump_number)
+                runs = await self._read_final_records(RUNS, self.state.runs, self.state.control.last_run_number)
+                dumps = await self._read_final_records(DUMPS, self.state.dumps, self.state.control.last_dump_number)
+                if runs or dumps:
+                    self._remember_records(runs, dumps)
             except StoreUnavailableError:
                 self._control_changed.notify()
             await asyncio.sleep(REGISTRY_READ_INTERVAL_S)
 
-    async def _read_final_records(self, table: Table[RecordT], records: dict[int, RecordT], last_number: int) -> None:
+    async def _read_final_records(
+        self, table: Table[RecordT], records: dict[int, RecordT], last_number: int
+    ) -> list[RecordT]:
         numbers = range(max(0, last_number - MAX_RECORD_COUNT) + 1, last_number + 1)
-        if keys := [table.build_key(item) for item in numbers if not (item in records and records[item].is_settled)]:
-            stored = [table.decode(value) for _, value, _ in (await self._mirror.store.get_keys(keys)).entries if value]
-            _remember_values(records, ((item.number, item) for item in stored if item.is_settled), MAX_RECORD_COUNT)
-            self._run_state_changed.notify()
-            self._changed.notify()
+        keys = [table.build_key(item) for item in numbers if not (item in records and records[item].is_settled)]
+        entries = (await self._mirror.store.get_keys(keys)).entries if keys else []
+        return [record for _, value, _ in entries if value and (record := table.decode(value)).is_settled]
+
+    def _remember_records(self, runs: Iterable[RunRecord], dumps: Iterable[DumpRecord]) -> None:
+        self.state.runs = merge_records(self.state.runs, runs, MAX_RECORD_COUNT)
+        self.state.dumps = merge_records(self.state.dumps, dumps, MAX_RECORD_COUNT)
+        self._run_state_changed.notify()
+        self._changed.notify()
 
     async def save_changes(self, path: Path) -> None:
+        self._saved_version = self.state.control.schedule_version
         while True:
             await self._changed.wait()
+            version = self.state.control.schedule_version
             try:
                 await asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(self.state))
             except OSError as error:
                 logger.warning("cannot write %s: %s", path, error)
-            # Run state does not wait, because a stop that is missing from the file would reopen its run.
+            self._saved_version = version
+            self._saved.notify()
+            # Run state is written at once, because transitions wait for it.
             await self._run_state_changed.wait(SAVE_INTERVAL_S)
 
     def _observe_term(self, _key: str, _old: TermRecord | None, record: TermRecord | None) -> None:
@@ -145,12 +174,9 @@ class StoreWitness:
         if control is None or control.schedule_version < state.control.schedule_version:
             return
         state.control = control
-        self._run_state_changed.notify()
         self._control_changed.notify()
-        _remember_values(state.runs, control.runs.items(), MAX_RECORD_COUNT)
-        _remember_values(state.dumps, control.dumps.items(), MAX_RECORD_COUNT)
+        self._remember_records(control.runs.values(), control.dumps.values())
         self.add_marks([HighWaterMarks(0, control.schedule_version, control.last_run_number, control.last_dump_number)])
-        self._changed.notify()
 
     def _observe_slot(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
         self._chain_version += compute_slot_version(new) - compute_slot_version(old)

@@ -1,0 +1,49 @@
+"""The copy of the run state that daemons keep outside etcd, from which an older store is repaired."""
+
+import sys
+from collections.abc import Iterable, Mapping
+from typing import Any, TypeVar
+
+from msgspec import Struct
+
+from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
+from runctl.model.ticks import MAX_TICK
+
+RecordT = TypeVar("RecordT", RunRecord, DumpRecord)
+
+MAX_REMEMBERED_COUNT = 100
+
+
+class RunMemory(Struct, frozen=True):
+    """The newest control record that a daemon has seen, and the latest forms of its most recent runs and dumps."""
+
+    control: ControlRecord = ControlRecord()
+    runs: dict[int, RunRecord] = {}
+    dumps: dict[int, DumpRecord] = {}
+
+    def add_control(self, control: ControlRecord) -> "RunMemory":
+        if control.schedule_version < self.control.schedule_version:
+            return self
+        return RunMemory(
+            control,
+            merge_records(self.runs, control.runs.values(), MAX_REMEMBERED_COUNT),
+            merge_records(self.dumps, control.dumps.values(), MAX_REMEMBERED_COUNT),
+        )
+
+
+def merge_records(
+    records: Mapping[Any, RecordT], updates: Iterable[RecordT], max_count: int = sys.maxsize
+) -> dict[int, RecordT]:
+    """Return the latest form of each of the `max_count` records with the highest numbers."""
+    merged = dict(records)
+    for update in updates:
+        merged[update.number] = max(update, merged.get(update.number, update), key=_rank_record)
+    return {number: merged[number] for number in sorted(merged)[-max_count:]}
+
+
+def _rank_record(record: CaptureRecord) -> tuple[int, ...]:
+    """Return a key that increases with every change of the ticks that `record` requests."""
+    if isinstance(record, DumpRecord):
+        return record.is_settled, record.is_closed, bool(record.cancelled_by), record.alert_count
+    pause_tick_count = sum(tick != MAX_TICK for pause in record.pauses for tick in pause)
+    return record.is_settled, record.stop_tick != MAX_TICK, pause_tick_count

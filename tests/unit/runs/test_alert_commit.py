@@ -1,0 +1,23 @@
+import pytest
+
+from runctl.etcd.keys import LIVE_PREFIX
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import StoreUnavailableError
+from runctl.model.ticks import to_ticks
+from runctl.runs.alert_commit import commit_alert
+from runctl.runs.dumps import build_alert
+from tests.support.memory_store import MemoryStore
+from tests.support.run_control import SPEC
+from tests.support.storage_node import run_in_loop
+
+
+@run_in_loop
+async def test_alert_is_not_recorded_in_a_store_whose_rollback_the_mirror_has_not_noticed():
+    mirror = Mirror(MemoryStore(), LIVE_PREFIX)
+    snapshot = mirror.store.take_snapshot()
+    first, second = (build_alert(SPEC, str(time_s), "source", None, to_ticks(time_s), False) for time_s in (100, 900))
+    await commit_alert(mirror, mirror.commit, SPEC, first)
+    mirror.store.restore_snapshot(snapshot)
+    with pytest.raises(StoreUnavailableError, match="older than the cluster"):
+        await commit_alert(mirror, mirror.commit, SPEC, second)
+    assert not mirror.store.entries
