@@ -41,7 +41,7 @@ Checked by experiment with h5py 3.16 and HDF5 2.0.
 - The configuration accepts IPv6 hosts, but the heartbeat sockets were IPv4 only. They now follow the address. Only the
   sockets are tested; the simulator has no IPv6.
 - The token cache had no format version, and the archive manifest had no sample. Both now do. The sample of the etcd keys
-  has no directives, restart or recovery record.
+  had no directives, restart or recovery record; a test now demands a sample of every table.
 - The quorum size, the parent-death signal and the version header of state files each existed two to four times. vulture
   found one dead function; its other reports were callbacks and commands that are registered by name.
 - Left alone: the client builds a default request ID in two ways, which differ for an empty ID (one refuses it, the other

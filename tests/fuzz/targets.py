@@ -9,6 +9,7 @@ from contextlib import suppress
 from crc32c import crc32c
 
 from runctl.model.chunks import build_gap_chunk, clip_chunk, is_chunk_intact
+from runctl.model.formats import UnsupportedFormatError
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.protocol.frontend import RingData
@@ -70,7 +71,7 @@ def check_log_file(data):
             position += item.size
             if isinstance(item, Commit):
                 index_commit(item, file, index)
-    except log_format.UnsupportedFormatError:
+    except UnsupportedFormatError:
         return
     assert position == len(log)
     index.drop_trimmed()

@@ -12,10 +12,11 @@ from pathlib import Path
 import msgspec
 
 from runctl.model.control import Alert
+from runctl.model.formats import decode_versioned
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, iterate_server_nodes
 from runctl.node.context import NodeContext
-from runctl.node.files import decode_format_version, write_file_atomically
+from runctl.node.files import write_file_atomically
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.protocol.membership import SetAlertWindows
@@ -42,11 +43,7 @@ class AlertFile(msgspec.Struct):
 
 def load_alerts(path: Path) -> list[Alert]:
     try:
-        content = path.read_bytes()
-        version = decode_format_version(content)
-        if version > FORMAT_VERSION:
-            raise ValueError(f"{path} has format_version={version}; upgrade runctl to read it")
-        return msgspec.json.decode(content, type=AlertFile).alerts
+        return decode_versioned(path.read_bytes(), AlertFile, FORMAT_VERSION, path).alerts
     except FileNotFoundError:
         return []
     except msgspec.DecodeError as error:

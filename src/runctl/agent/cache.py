@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.startup import StartupError
+from runctl.model.formats import decode_versioned
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.run_memory import RunMemory
 from runctl.model.spec import ClusterSpec
-from runctl.node.files import decode_format_version, write_file_atomically
+from runctl.node.files import write_file_atomically
 from runctl.node.signals import Signal
 from runctl.node.spec_codec import compute_spec_digest, pack_spec, unpack_spec
 from runctl.protocol.membership import HighWaterMarks
@@ -112,10 +113,7 @@ class AgentCache:
     def _read_record(self) -> CacheRecord | None:
         try:
             content = gzip.decompress(self._path.read_bytes())
-            version = decode_format_version(content)
-            if version > FORMAT_VERSION:
-                raise StartupError(f"{self._path} has format_version={version}; upgrade runctl to read it")
-            stored = msgspec.json.decode(content, type=CacheRecord)
+            stored = decode_versioned(content, CacheRecord, FORMAT_VERSION, self._path)
         except FileNotFoundError:
             return None
         except (gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError) as error:

@@ -18,10 +18,11 @@ import msgspec
 from runctl.api.context import ApiContext
 from runctl.api.errors import UnauthenticatedError
 from runctl.api.schemas.tokens import Principal, Role
-from runctl.etcd.format import FORMAT_VERSION, decode_versioned
+from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.etcd.store import StoreUnavailableError
+from runctl.model.formats import decode_versioned
 from runctl.node.credentials import CLUSTER_KEY_FILE, read_expert_token, read_keys
 from runctl.node.files import write_file_atomically
 from runctl.node.replica_tokens import TOKEN_PREFIX, ReplicaClaims, verify_replica_token
@@ -41,7 +42,7 @@ class _CacheFile(msgspec.Struct):
 
 
 def read_cached_tokens(path: Path) -> dict[str, TokenRecord]:
-    return decode_versioned(path.read_bytes(), _CacheFile, str(path)).tokens
+    return decode_versioned(path.read_bytes(), _CacheFile, FORMAT_VERSION, path).tokens
 
 
 def compute_token_digest(token: str) -> str:

@@ -3,12 +3,13 @@
 import asyncio
 import os
 
-from runctl.archive.hdf5_reader import Hdf5Reader, UnsupportedFormatError
+from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.repository import FileRepository
 from runctl.archive.scrub import Scrubber
 from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import Block, compute_blocks_checksum, find_corrupt_fragment
 from runctl.model.chunks import Blob
+from runctl.model.formats import UnsupportedFormatError
 from runctl.model.identifiers import SlotId
 from runctl.protocol.archive import ArchivedBlocks, FileBytes, ReadArchivedBlocks, ReadArchiveFile, ScrubArchiveFile
 from runctl.transport.connection import Connection, Router

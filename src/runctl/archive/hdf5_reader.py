@@ -11,23 +11,13 @@ from crc32c import crc32c
 from runctl.archive.hdf5_writer import FORMAT_VERSION
 from runctl.archive.tables import Table, build_data_block
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
+from runctl.model.formats import check_format_version
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.identifiers import SlotId, Stream
 
 
 class DamagedFileError(Exception):
     pass
-
-
-class UnsupportedFormatError(Exception):
-    pass
-
-
-def check_format_version(path: Path, version: int) -> None:
-    if version > FORMAT_VERSION:
-        raise UnsupportedFormatError(
-            f"{path} has format_version={version}, but this release reads at most {FORMAT_VERSION}; upgrade runctl"
-        )
 
 
 class _OpenLog(NamedTuple):
@@ -41,7 +31,7 @@ class Hdf5Reader:
     def __init__(self, path: Path) -> None:
         self._file = h5py.File(path, "r", locking=False, rdcc_nbytes=0)
         self._open_log: _OpenLog | None = None
-        check_format_version(path, self._file.attrs["format_version"])
+        check_format_version(self._file.attrs["format_version"], FORMAT_VERSION, path)
 
     def close(self) -> None:
         self._file.close()

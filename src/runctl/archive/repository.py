@@ -12,9 +12,9 @@ from pathlib import Path
 
 import msgspec
 
-from runctl.archive.hdf5_reader import check_format_version
 from runctl.archive.hdf5_writer import FORMAT_VERSION, WRITING_SUFFIX
 from runctl.model.archive import ArchiveFile
+from runctl.model.formats import decode_versioned
 from runctl.node.files import sync_directory, write_file_atomically
 from runctl.protocol.archive import CopyState, FileCopy
 
@@ -27,8 +27,16 @@ _FILE_SYSTEM_RESERVE_FRACTION = 0.02
 
 
 class _Manifest(msgspec.Struct):
+    """The content of a manifest, and of one line of the release log."""
+
     format_version: int
-    file: msgspec.Raw
+    file: ArchiveFile
+
+
+def read_released_files(node_directory: Path) -> list[ArchiveFile]:
+    path = node_directory / RELEASE_LOG_NAME
+    complete_lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
+    return [decode_versioned(line, _Manifest, FORMAT_VERSION, path).file for line in complete_lines]
 
 
 class FileRepository:
@@ -81,7 +89,7 @@ class FileRepository:
 
     async def stage_copy(self, file: ArchiveFile) -> None:
         """Record the synced and verified data file at the STAGED path."""
-        manifest = msgspec.json.encode(_Manifest(FORMAT_VERSION, msgspec.Raw(msgspec.json.encode(file))))
+        manifest = msgspec.json.encode(_Manifest(FORMAT_VERSION, file))
         async with self._lock:
             await asyncio.to_thread(write_file_atomically, self._get_manifest_path(file.name), manifest)
             await asyncio.to_thread(self.get_path(file.name, CopyState.DAMAGED).unlink, missing_ok=True)
@@ -116,7 +124,7 @@ class FileRepository:
 
     def _log_release(self, file: ArchiveFile) -> None:
         with self._release_log_path.open("ab", buffering=0) as log:
-            log.write(msgspec.json.encode(file) + b"\n")
+            log.write(msgspec.json.encode(_Manifest(FORMAT_VERSION, file)) + b"\n")
             os.fsync(log.fileno())
         sync_directory(self._release_log_path.parent)
 
@@ -125,9 +133,7 @@ class FileRepository:
 
     def _load_copy(self, manifest_path: Path) -> FileCopy | None:
         try:
-            manifest = msgspec.json.decode(manifest_path.read_bytes(), type=_Manifest)
-            check_format_version(manifest_path, manifest.format_version)
-            file = msgspec.json.decode(manifest.file, type=ArchiveFile)
+            file = decode_versioned(manifest_path.read_bytes(), _Manifest, FORMAT_VERSION, manifest_path).file
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             logger.warning("discarding the malformed manifest %s: %s", manifest_path, error)
             return None

@@ -15,8 +15,8 @@ from runctl.api.schemas.store import (
 )
 from runctl.client.base import ClientBase
 from runctl.etcd.backup import decode_backup
-from runctl.etcd.format import StoreFormatError
 from runctl.etcd.keys import STATE_PREFIX
+from runctl.model.formats import UnsupportedFormatError
 from runctl.node.files import write_file_atomically
 
 BACKUP_TIMEOUT_S = 300.0
@@ -37,7 +37,7 @@ class StoreMethods(ClientBase):
         try:
             backup = decode_backup(content, "the API's response")
             write_file_atomically(path, content)
-        except (OSError, ValueError, StoreFormatError) as error:
+        except (OSError, ValueError, UnsupportedFormatError) as error:
             raise BadInputError(f"cannot write {path}: {error}") from error
         return BackupInfo(file=str(path), revision=backup.revision, key_count=len(backup.values))
 
@@ -45,7 +45,7 @@ class StoreMethods(ClientBase):
         """Add the records of the backup `path` that the store lacks. An interrupted restore can be repeated."""
         try:
             backup = decode_backup(path.read_bytes(), str(path))
-        except (OSError, ValueError, StoreFormatError) as error:
+        except (OSError, ValueError, UnsupportedFormatError) as error:
             raise BadInputError(str(error)) from error
 
         def send_pages(is_dry_run: bool) -> RestoreResult:

@@ -5,7 +5,8 @@ import zlib
 
 import msgspec
 
-from runctl.etcd.format import FORMAT_VERSION, decode_versioned
+from runctl.etcd.format import FORMAT_VERSION
+from runctl.model.formats import decode_versioned
 from runctl.model.ticks import Tick
 
 
@@ -24,8 +25,8 @@ def encode_backup(backup: Backup) -> bytes:
 
 
 def decode_backup(content: bytes, source: str) -> Backup:
-    """Raise ValueError if `content` is damaged or no backup, and StoreFormatError if a later release wrote it."""
+    """Raise ValueError if `content` is damaged or no backup, and UnsupportedFormatError if a later release wrote it."""
     try:
-        return decode_versioned(gzip.decompress(content), Backup, source)
+        return decode_versioned(gzip.decompress(content), Backup, FORMAT_VERSION, source)
     except (OSError, EOFError, zlib.error, ValueError) as error:
         raise ValueError(f"{source} is not an intact file from `runctl store backup`: {error}") from error

@@ -8,7 +8,7 @@ from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanage
 from pathlib import Path
 
 from runctl.etcd.addresses import get_client_url, list_member_servers
-from runctl.etcd.format import FORMAT, check_format_version
+from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.gateway import (
     Gateway,
     GatewayError,
@@ -41,6 +41,7 @@ from runctl.etcd.store import (
     compute_prefix_end,
     validate_transaction,
 )
+from runctl.model.formats import check_format_version
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import MIN_FLUSH_INTERVAL_S, derive_timing
 from runctl.node.context import NodeContext
@@ -84,7 +85,7 @@ class EtcdStore:
             entries += parse_reads(page, response)
             revision = revision or response.header.revision
         if entries[0].value is not None:
-            check_format_version(FORMAT.decode(entries[0].value), "the store")
+            check_format_version(FORMAT.decode(entries[0].value), FORMAT_VERSION, "the store")
         self._is_format_checked = True
         return Snapshot(entries[1:], revision)
 

@@ -20,7 +20,6 @@ from runctl.etcd.addresses import (
 )
 from runctl.etcd.client import EtcdStore, open_store
 from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start, is_voting
-from runctl.etcd.format import StoreFormatError
 from runctl.etcd.gateway import GatewayError, Member, RangeResponse, StatusResponse
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
@@ -29,6 +28,7 @@ from runctl.etcd.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
 from runctl.etcd.process import MemberProcess, MemberSettings
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
+from runctl.model.formats import UnsupportedFormatError
 from runctl.model.spec import ServerSpec
 from runctl.node.context import NodeContext
 from runctl.protocol.store_members import GetMemberReport, LogPosition, MemberReport, MemberState, SkipAbsentMembers
@@ -52,7 +52,7 @@ TRANSFER_TIMEOUT_S = 1.0
 SLOW_SYNC_LATENCY_S = 0.04
 SLOW_DISK_RATIO = 5
 NOT_DECLARED_REASON = "the configuration does not give this server the etcd role"
-STORE_ERRORS = (GatewayError, StoreUnavailableError, StoreFormatError)
+STORE_ERRORS = (GatewayError, StoreUnavailableError, UnsupportedFormatError)
 
 
 class MemberSupervisor:

@@ -9,10 +9,13 @@ import msgspec
 from runctl.api.errors import BadInputError, CommandRefusedError
 from runctl.client.settings import ClientSettings, write_client_settings
 from runctl.config import load_config, load_config_file, read_config_text
+from runctl.model.formats import decode_versioned
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.node import credentials
 from runctl.node.files import write_file_atomically
 
+# Of MANIFEST_FILE and OPTIONS_FILE, and so of the directories that hold them.
+FORMAT_VERSION = 1
 CONFIG_FILE = "cluster.yaml"
 CLIENT_FILE = "client.yaml"
 MANIFEST_FILE = "server.json"
@@ -51,6 +54,7 @@ WantedBy=multi-user.target
 class InstallationOptions(msgspec.Struct, frozen=True, kw_only=True):
     """The paths are those on the servers. A later `init` keeps the options that it is not given."""
 
+    format_version: int = FORMAT_VERSION
     cluster_name: str
     user: str = "runctl"
     executable: str = "/opt/runctl/current/bin/runctl"
@@ -61,6 +65,7 @@ class InstallationOptions(msgspec.Struct, frozen=True, kw_only=True):
 class Manifest(msgspec.Struct, frozen=True):
     server: str
     data_directory: str
+    format_version: int = FORMAT_VERSION
 
 
 @dataclass(frozen=True)
@@ -105,7 +110,7 @@ def write_installation(
 def load_bundle(bundle_directory: Path, data_directory: Path | None = None) -> Bundle:
     manifest_path = bundle_directory / MANIFEST_FILE
     try:
-        manifest = msgspec.json.decode(manifest_path.read_bytes(), type=Manifest)
+        manifest = decode_versioned(manifest_path.read_bytes(), Manifest, FORMAT_VERSION, manifest_path)
     except (OSError, ValueError) as error:
         raise BadInputError(
             f"cannot read {manifest_path} ({error}); --bundle must be a copy of servers/NAME from `runctl init`"
@@ -129,8 +134,13 @@ def _resolve_options(output_directory: Path, spec: ClusterSpec, overrides: dict[
         if name != "user" and not value.startswith("/"):
             raise BadInputError(f"{name}={value!r} must be an absolute path on the servers")
     options = InstallationOptions(cluster_name=spec.name)
-    if (output_directory / OPTIONS_FILE).exists():
-        options = msgspec.json.decode((output_directory / OPTIONS_FILE).read_bytes(), type=InstallationOptions)
+    if (options_path := output_directory / OPTIONS_FILE).exists():
+        try:
+            options = decode_versioned(options_path.read_bytes(), InstallationOptions, FORMAT_VERSION, options_path)
+        except ValueError as error:
+            raise BadInputError(
+                f"{options_path} is damaged ({error}); repair it, or choose another --output"
+            ) from error
     elif any((output_directory / name).exists() for name in (CLIENT_FILE, CREDENTIALS_DIRECTORY, SERVERS_DIRECTORY)):
         raise CommandRefusedError(f"`init` would overwrite files in {output_directory}; choose another --output")
     if options.cluster_name != spec.name:

@@ -1,4 +1,4 @@
-"""State files: atomic, durable replacement, and their format version."""
+"""Atomic, durable replacement of files."""
 
 import os
 import tempfile
@@ -6,8 +6,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
-
-import msgspec
 
 
 @contextmanager
@@ -37,12 +35,3 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
-
-
-class _VersionHeader(msgspec.Struct):
-    format_version: int
-
-
-def decode_format_version(content: bytes) -> int:
-    """Return the `format_version` of a JSON file, whose other fields may be those of a later release."""
-    return msgspec.json.decode(content, type=_VersionHeader).format_version

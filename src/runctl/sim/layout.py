@@ -10,10 +10,14 @@ import msgspec
 import yaml
 
 from runctl.api.errors import BadInputError
+from runctl.model.formats import decode_versioned
 from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
 from runctl.sim.documents import Document
 from runctl.sim.errors import SimulationError
+
+# Of all the simulator's own files in a cluster's directory.
+FORMAT_VERSION = 1
 
 
 class ClusterRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -24,6 +28,7 @@ class ClusterRecord(msgspec.Struct, frozen=True, kw_only=True):
     subnet: str
     intercepts_disk_calls: bool
     is_directory_created: bool
+    format_version: int = FORMAT_VERSION
 
     @property
     def has_private_network(self) -> bool:
@@ -79,7 +84,7 @@ class ClusterLayout:
         try:
             if self.simulator_directory.stat().st_uid != os.geteuid():
                 raise SimulationError(f"the simulated cluster in {self.directory} belongs to another user")
-            return msgspec.json.decode(self.record_path.read_bytes(), type=ClusterRecord)
+            return decode_versioned(self.record_path.read_bytes(), ClusterRecord, FORMAT_VERSION, self.record_path)
         except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError) as error:
             raise BadInputError(
                 f"{self.directory} holds no simulated cluster; pass the --directory that `runctl sim up` was given"

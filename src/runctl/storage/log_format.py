@@ -14,6 +14,7 @@ from crc32c import crc32c
 from msgspec import Struct
 
 from runctl.model.chunks import Chunk, is_chunk_intact
+from runctl.model.formats import check_format_version
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.segments import SegmentId
 from runctl.model.ticks import MAX_TICK, Tick
@@ -31,10 +32,6 @@ DESCRIPTOR_SIZE = DESCRIPTOR_FIELDS.size + CHECKSUM.size
 # Upper bounds on the encoding of a record without its chunks, and of a chunk without its data.
 MAX_RECORD_BYTES = 80
 MAX_CHUNK_BYTES = 64
-
-
-class UnsupportedFormatError(Exception):
-    """A later release wrote the file."""
 
 
 class EpochRecord(Struct, frozen=True, array_like=True, gc=False, tag=1):
@@ -167,11 +164,7 @@ def parse_descriptor(file_number: int, data: memoryview, offset: int) -> Descrip
     end_offset = descriptor.offset + descriptor.size
     if descriptor.file_number != file_number or offset not in (descriptor.offset, end_offset - DESCRIPTOR_SIZE):
         return None
-    if descriptor.version > FORMAT_VERSION:
-        raise UnsupportedFormatError(
-            f"log file {build_file_name(file_number)} has format version {descriptor.version}, but this release "
-            f"reads versions up to {FORMAT_VERSION}; upgrade runctl on this server"
-        )
+    check_format_version(descriptor.version, FORMAT_VERSION, f"log file {build_file_name(file_number)}")
     min_size = 2 * (DESCRIPTOR_SIZE + descriptor.records_size)
     is_complete = end_offset <= len(data) and descriptor.size >= min_size and descriptor.size % BLOCK_SIZE == 0
     return descriptor if is_complete and descriptor.offset % BLOCK_SIZE == 0 else None

@@ -10,9 +10,10 @@ import pytest
 
 from runctl.etcd.addresses import get_client_url, get_peer_url
 from runctl.etcd.client import RESEND_INTERVAL_S
-from runctl.etcd.format import FORMAT, FORMAT_VERSION, StoreFormatError
+from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.gateway import GatewayError, Response
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
+from runctl.model.formats import UnsupportedFormatError
 from runctl.node.credentials import API_IDENTITY_FILE, CA_BUNDLE_FILE, ETCD_IDENTITY_FILE, generate_credentials
 from tests.support.etcd_cluster import WAIT_TIMEOUT_S, poll_until, put_value, read_value, run_with_store
 
@@ -208,7 +209,7 @@ def test_newer_key_format_is_refused(start_etcd):
                 new_store.commit(CREATE_KEY, WAIT_TIMEOUT_S),
                 new_store.get_range("/", "0", timeout_s=WAIT_TIMEOUT_S),
             ):
-                with pytest.raises(StoreFormatError, match=f"version {FORMAT_VERSION + 1}.*upgrade"):
+                with pytest.raises(UnsupportedFormatError, match=f"format_version={FORMAT_VERSION + 1}.*upgrade"):
                     await operation
 
 

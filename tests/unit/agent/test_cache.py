@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from runctl.agent.cache import FILE_NAME, AgentCache
 from runctl.agent.launcher import AgentSettings
-from runctl.agent.startup import StartupError
+from runctl.model.formats import UnsupportedFormatError
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.node.spec_codec import pack_spec
 from runctl.protocol.membership import HighWaterMarks
@@ -59,5 +59,5 @@ def test_the_version_1_sample_opens(tmp_path):
 
 def test_a_newer_format_is_refused(tmp_path):
     (tmp_path / FILE_NAME).write_bytes(gzip.compress(b'{"format_version": 2}'))
-    with pytest.raises(StartupError, match="format_version=2; upgrade runctl"):
+    with pytest.raises(UnsupportedFormatError, match=r"format_version=2.*upgrade runctl"):
         open_cache(tmp_path)

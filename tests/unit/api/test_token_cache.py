@@ -3,7 +3,7 @@ from pathlib import Path
 import pytest
 
 from runctl.api.token_registry import compute_token_digest, read_cached_tokens
-from runctl.etcd.format import StoreFormatError
+from runctl.model.formats import UnsupportedFormatError
 
 
 def test_version_1_sample_opens():
@@ -14,5 +14,5 @@ def test_version_1_sample_opens():
 
 def test_newer_format_is_refused(tmp_path):
     (tmp_path / "tokens.json").write_text('{"format_version": 2, "tokens": []}')
-    with pytest.raises(StoreFormatError, match=r"version 2.*upgrade runctl"):
+    with pytest.raises(UnsupportedFormatError, match=r"format_version=2.*upgrade runctl"):
         read_cached_tokens(tmp_path / "tokens.json")

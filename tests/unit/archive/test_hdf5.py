@@ -7,11 +7,12 @@ from pathlib import Path
 import h5py
 import pytest
 
-from runctl.archive.hdf5_reader import DamagedFileError, Hdf5Reader, UnsupportedFormatError
+from runctl.archive.hdf5_reader import DamagedFileError, Hdf5Reader
 from runctl.archive.hdf5_writer import Hdf5Writer
 from runctl.archive.tables import convert_chunks
 from runctl.model.blocks import LogRange, SavedFragment, decode_blocks, encode_blocks, iterate_records
 from runctl.model.chunks import build_gap_chunk
+from runctl.model.formats import UnsupportedFormatError
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from tests.support.archive import FRAGMENT_TICKS, build_block, build_chunk, build_payload

@@ -6,12 +6,13 @@ import pytest
 from runctl.archive import transfers
 from runctl.archive.disk import RateLimiter
 from runctl.archive.file_server import FileServer
-from runctl.archive.hdf5_reader import DamagedFileError, UnsupportedFormatError
-from runctl.archive.repository import FileRepository
+from runctl.archive.hdf5_reader import DamagedFileError
+from runctl.archive.repository import RELEASE_LOG_NAME, FileRepository, read_released_files
 from runctl.archive.scrub import Scrubber
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.archive import Extent
 from runctl.model.blocks import LogRange
+from runctl.model.formats import UnsupportedFormatError
 from runctl.model.identifiers import Stream
 from runctl.protocol.archive import CopyState, CopyTask, ReadArchivedBlocks, WriteTask
 from runctl.protocol.queries import LogLayout
@@ -138,3 +139,15 @@ def test_version_1_manifest_opens_and_a_newer_one_is_refused_and_kept(tmp_path):
     with pytest.raises(UnsupportedFormatError, match=r"format_version=2.*upgrade runctl"):
         open_repository(tmp_path)
     assert manifest_path.exists()
+
+
+@run_in_loop
+async def test_release_log_of_version_1_is_extended_and_a_newer_one_is_refused(tmp_path):
+    sample = (Path(__file__).with_name("samples") / "released_v1.jsonl").read_text()
+    repository, _ = await serve_published_file(tmp_path)
+    (tmp_path / RELEASE_LOG_NAME).write_text(sample)
+    await repository.delete_copy(NAME, is_released=True)
+    assert [file.extents for file in read_released_files(tmp_path)] == [EXTENTS, EXTENTS]
+    (tmp_path / RELEASE_LOG_NAME).write_text(sample.replace('"format_version":1', '"format_version":2'))
+    with pytest.raises(UnsupportedFormatError, match=r"released\.jsonl has format_version=2"):
+        read_released_files(tmp_path)

@@ -1,6 +1,7 @@
 """Later releases must read these samples, which a `small` cluster wrote with key format version 1."""
 
 import importlib
+import json
 import pkgutil
 from pathlib import Path
 
@@ -9,8 +10,9 @@ import pytest
 
 from runctl.controller.store.witness import load_witness_state
 from runctl.etcd.backup import decode_backup
-from runctl.etcd.format import FORMAT, FORMAT_VERSION, StoreFormatError
+from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.keys import SLOTS, Table
+from runctl.model.formats import UnsupportedFormatError
 from runctl.runs.tables import RUNS
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples"
@@ -29,9 +31,12 @@ def list_tables():
 def test_every_key_of_version_1_is_readable():
     backup = decode_backup((SAMPLE_DIRECTORY / "backup_v1.json.gz").read_bytes(), "the sample")
     tables, records = list_tables(), {}
-    for key, value in backup.values.items():
+    # The cluster of the backup had none of these records.
+    other_values = json.loads((SAMPLE_DIRECTORY / "other_keys_v1.json").read_bytes())
+    for key, value in (backup.values | {key: json.dumps(value) for key, value in other_values.items()}).items():
         [table] = [table for table in tables if key.startswith(table.prefix)]
         records[key] = table.decode(value.encode())
+    assert [table.prefix for table in tables if not any(key.startswith(table.prefix) for key in records)] == []
     assert records[FORMAT.build_key()] == 1
     assert records[RUNS.build_key(1)].is_settled
     assert records[SLOTS.build_key(0)].epoch == 2
@@ -44,5 +49,5 @@ def test_witness_file_of_version_1_is_readable():
 
 def test_newer_witness_file_is_refused(tmp_path):
     (tmp_path / "witness").write_bytes(msgspec.json.encode({"format_version": FORMAT_VERSION + 1, "marks": []}))
-    with pytest.raises(StoreFormatError, match="upgrade runctl"):
+    with pytest.raises(UnsupportedFormatError, match="upgrade runctl"):
         load_witness_state(tmp_path / "witness")

@@ -1,12 +1,16 @@
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from runctl.client.settings import load_client_settings
+from runctl.install.bundles import load_bundle
 from tests.support.bundles import build_loopback_config, write_config
 from tests.support.cli import run_cli
+
+SAMPLE_DIRECTORY = Path(__file__).with_name("samples")
 
 
 def run_init(tmp_path, config, *options, expected_code=0):
@@ -55,3 +59,27 @@ def test_systemd_accepts_the_unit(tmp_path):
     unit_path.chmod(0o644)
     result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True, check=True)
     assert unit_path.name not in result.stderr
+
+
+def test_version_1_files_are_read(tmp_path):
+    run_init(tmp_path, build_loopback_config())
+    bundle_directory = min((tmp_path / "output" / "servers").iterdir())
+    shutil.copy(SAMPLE_DIRECTORY / "installation_v1.json", tmp_path / "output" / "installation.json")
+    run_init(tmp_path, build_loopback_config())
+    assert "User=daq" in (bundle_directory / "runctl-agent.service").read_text()
+    shutil.copy(SAMPLE_DIRECTORY / "server_v1.json", bundle_directory / "server.json")
+    assert load_bundle(bundle_directory).data_directory == Path("/data/sample")
+
+
+def test_newer_files_are_refused_and_kept(tmp_path):
+    run_init(tmp_path, build_loopback_config())
+    bundle_directory = min((tmp_path / "output" / "servers").iterdir())
+    paths = [tmp_path / "output" / "installation.json", bundle_directory / "server.json"]
+    for path in paths:
+        path.write_text('{"format_version": 2}')
+    assert (
+        "installation.json has format_version=2" in run_init(tmp_path, build_loopback_config(), expected_code=1).stderr
+    )
+    result = run_cli(None, "agent", "--bundle", bundle_directory, expected_code=1)
+    assert "server.json has format_version=2" in result.stderr
+    assert {path.read_text() for path in paths} == {'{"format_version": 2}'}

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from runctl.agent.alerts import load_alerts
+from runctl.model.formats import UnsupportedFormatError
 from runctl.runs.tables import ALERTS, build_alert_key
 from tests.support.run_control import describe_coverage
 
@@ -24,5 +25,5 @@ def test_stored_records_are_read(scenario):
 def test_alert_file_is_read_and_a_newer_version_is_refused(tmp_path):
     assert [alert.id for alert in load_alerts(SAMPLES_DIRECTORY / "agent_alerts_v1.json")] == ["alert-120"]
     (tmp_path / "newer.json").write_text('{"format_version": 2, "alerts": "another layout"}')
-    with pytest.raises(ValueError, match="format_version=2"):
+    with pytest.raises(UnsupportedFormatError, match="format_version=2"):
         load_alerts(tmp_path / "newer.json")

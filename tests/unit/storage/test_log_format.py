@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from runctl.model.formats import UnsupportedFormatError
 from runctl.model.gaps import Gap, GapReason
 from runctl.protocol.storage import Presence
 from runctl.storage import log_format
@@ -18,7 +19,6 @@ from runctl.storage.log_format import (
     EpochRecord,
     SegmentRecord,
     UnreadableRegion,
-    UnsupportedFormatError,
     encode_commit,
     iterate_chunks,
     parse_log,
@@ -90,7 +90,7 @@ async def test_node_refuses_to_start_on_a_newer_format(monkeypatch):
         patch.setattr(log_format, "FORMAT_VERSION", log_format.FORMAT_VERSION + 1)
         await node.append_chunks(build_chunk(0, 1))
     snapshot = node.disk.take_snapshot()
-    with pytest.raises(UnsupportedFormatError, match=r"format version 2.*upgrade runctl"):
+    with pytest.raises(UnsupportedFormatError, match=r"format_version=2.*upgrade runctl"):
         await node.restart()
     assert node.disk.take_snapshot() == snapshot
 

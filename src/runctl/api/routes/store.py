@@ -13,10 +13,11 @@ from runctl.api.store_guard import StoreGuard
 from runctl.api.store_restore import decode_restored_values, plan_restore
 from runctl.etcd.addresses import get_supervisor_address, list_member_servers
 from runctl.etcd.backup import Backup, encode_backup
-from runctl.etcd.format import StoreFormatError, check_format_version
+from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.keys import ROOT_PREFIX
 from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
 from runctl.etcd.store import Outcome, compute_prefix_end
+from runctl.model.formats import UnsupportedFormatError, check_format_version
 from runctl.model.health import format_names
 from runctl.model.spec import compute_quorum
 from runctl.model.ticks import floor_to_grid
@@ -82,11 +83,11 @@ async def restore_keys(context: Context, principal: Expert, request: RestoreRequ
     if request.cluster != context.spec.name:
         raise CommandRefusedError(f"the backup is of cluster {request.cluster!r}, and this is {context.spec.name!r}")
     try:
-        check_format_version(request.format_version, "the backup")
+        check_format_version(request.format_version, FORMAT_VERSION, "the backup")
         if sum(len((key + value).encode()) for key, value in request.values.items()) > MAX_RESTORED_BYTES:
             raise TooLargeError(f"the keys and values of one request exceed the limit of {MAX_RESTORED_BYTES} bytes")
         records = decode_restored_values(request.values)
-    except (StoreFormatError, ValueError) as error:
+    except (UnsupportedFormatError, ValueError) as error:
         raise BadInputError(str(error)) from error
     for _ in range(MAX_ATTEMPT_COUNT):
         transaction = await plan_restore(context.store, records, request.tick)

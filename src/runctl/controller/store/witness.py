@@ -9,11 +9,12 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import astuple
 
-from runctl.etcd.format import FORMAT_VERSION, decode_versioned
+from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TRIMS, Table, TermRecord
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.formats import decode_versioned
 from runctl.model.gaps import Gap
 from runctl.model.run_memory import RecordT, RunMemory, merge_records
 from runctl.model.segments import Segment, SlotRecord
@@ -196,7 +197,7 @@ class StoreWitness:
 
 def load_witness_state(path: Path) -> WitnessState:
     try:
-        return decode_versioned(path.read_bytes(), WitnessState, str(path))
+        return decode_versioned(path.read_bytes(), WitnessState, FORMAT_VERSION, path)
     except (OSError, ValueError) as error:
         logger.info("starting without a record of the store: %s", error)
         return WitnessState()

@@ -7,10 +7,9 @@ from datetime import UTC, datetime
 from multiprocessing import get_context
 from pathlib import Path
 
-import msgspec
 from msgspec import Struct
 
-from runctl.archive.repository import RELEASE_LOG_NAME
+from runctl.archive.repository import read_released_files
 from runctl.model.archive import ArchiveFile
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MIN_TICK, Tick, convert_time_to_tick
@@ -53,16 +52,10 @@ def digest_nodes(node_directories: Sequence[Path], traffic: list[StreamTraffic])
     with ProcessPoolExecutor(worker_count, get_context("fork"), _start_worker, (FileComparer(traffic),)) as pool:
         digests = dict(zip(all_paths, pool.map(_digest_file, all_paths), strict=True))
     nodes = [
-        NodeDigest(directory.name, [digests[path] for path in node_paths], _read_released_files(directory))
+        NodeDigest(directory.name, [digests[path] for path in node_paths], read_released_files(directory))
         for directory, node_paths in paths.items()
     ]
     return MachineDigest(traffic, nodes, scan_tick=scan_tick)
-
-
-def _read_released_files(node_directory: Path) -> list[ArchiveFile]:
-    path = node_directory / RELEASE_LOG_NAME
-    complete_lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
-    return [msgspec.json.decode(line, type=ArchiveFile) for line in complete_lines]
 
 
 _worker_comparer: FileComparer

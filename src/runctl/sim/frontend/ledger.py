@@ -11,10 +11,11 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from runctl.model.formats import check_format_version
 from runctl.model.identifiers import SlotId
 from runctl.model.ticks import Tick
 from runctl.node.files import write_file_atomically
-from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, TrafficError, read_plan
+from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, read_plan
 
 FORMAT_VERSION = 1
 # format_version, start_tick, produced_tick
@@ -67,8 +68,7 @@ def list_session_files(frontend_directory: Path) -> list[Path]:
 def read_session(path: Path) -> Session:
     content = path.read_bytes()
     version, start_tick, produced_tick = HEADER.unpack_from(content)
-    if version > FORMAT_VERSION:
-        raise TrafficError(f"{path} has format_version={version}, but this release reads up to {FORMAT_VERSION}")
+    check_format_version(version, FORMAT_VERSION, path)
     records = content[HEADER.size : len(content) - (len(content) - HEADER.size) % SEEK_RECORD.size]
     return Session(start_tick, produced_tick, [Seek(*fields) for fields in SEEK_RECORD.iter_unpack(records)])
 
