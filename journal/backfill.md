@@ -32,6 +32,21 @@ Only the last was built; the others were rejected by reasoning.
 - **A spooling owner backfills without knowing the skipped ranges.** The unrecovered segment is kept at its full length
   (S6), so a `not_requested` record in it replaces the spool's data. Such an owner stores up to one ring twice per dump.
 
+## Cost
+
+CPU time of all daemons in the seeded simulation with 24 slots, in three alternating pairs of runs. No `lab` benchmark was
+run, so the effect on peak unsaved age is not measured.
+
+| | Before | After |
+|---|---|---|
+| A run, ms per second | 78, 62, 89 | 78, 56, 89 |
+| The first 0.5 s of an ordinary dump, ms | 65, 82, 98 | 107, 70, 108 |
+| A takeover, ms per slot | 1.69, 2.08, 2.41 | 2.20, 2.58, 3.11 |
+| A slot's record in etcd, bytes | 507 | 660 |
+
+A takeover costs 24 to 30% more. The second row is too noisy to show a difference; an ordinary look-back reads and writes
+the same chunks as before.
+
 ## What the first version missed
 
 - 2 of 150 seeds failed the new check that `alert_late` covers only ticks that had left the ring at acceptance. The
@@ -42,3 +57,6 @@ Only the last was built; the others were rejected by reasoning.
 - Owners remembered four `not_requested` records, and a new owner cannot find trimmed ones. A late alert that overlapped
   a forgotten record gave a dump that was `complete` with a gap in its export. That bug was older than the backfill log.
   Owners now keep every record that an alert can reach, and the controller copies a record to etcd before trimming it.
+- Asking who finalizes a pending range of a removed slot exposed another old bug. Such a slot has no owner to report its
+  saved tick, so under the next controller its open segments were unreadable and never archived. The controller now
+  stores the last report in the slot's record. That fails if no controller with a quorum gets one after the removal.

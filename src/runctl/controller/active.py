@@ -11,6 +11,7 @@ from runctl.controller.context import ActiveContext
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.processes.reconciler import ProcessReconciler
 from runctl.controller.queries import add_query_handlers
+from runctl.controller.removed_slots import RemovedSlotRecorder
 from runctl.controller.runs import RunReconciler
 from runctl.controller.segments.repair import RepairReconciler
 from runctl.controller.segments.trims import TrimReconciler
@@ -35,6 +36,7 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     LeaseReconciler,
     ChainService,
     BackfillLossCopier,
+    RemovedSlotRecorder,
     TrimReconciler,
     RepairReconciler,
     DrainReconciler,

@@ -35,7 +35,8 @@ def list_pending_ranges(context: ActiveContext, slot: SlotId, stream: Stream) ->
         return []
     pending = [(gap.start_tick, gap.end_tick) for gap in _list_uncopied_losses(context, slot, stream, overlaid)]
     # A removed slot has no owner, so its backfill log ends at the reported tick.
-    if slot in context.spec.slots_by_id or slot not in context.progress.reports:
+    is_reported = slot in context.progress.reports or context.slot_records[slot].chains[stream].saved_tick > MIN_TICK
+    if slot in context.spec.slots_by_id or not is_reported:
         pending += clip_ranges(overlaid, context.progress.get_saved_tick(slot, Stream.BACKFILL), MAX_TICK)
     return merge_ranges(pending)
 
@@ -78,7 +79,7 @@ def _list_skipped(context: ActiveContext, slot: SlotId, stream: Stream) -> list[
 
 def _list_overlaid_ranges(context: ActiveContext, slot: SlotId, stream: Stream) -> list[TickRange]:
     record = context.slot_records.get(slot)
-    is_dump_stream = record is not None and stream is record.dump_stream
+    is_dump_stream = record is not None and stream is record.dump_stream and stream in record.chains
     return list_skipped_ranges(_list_skipped(context, slot, stream)) if is_dump_stream else []
 
 

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Epoch, Incarnation, SlotId, Stream
-from runctl.model.ticks import MAX_TICK, Tick
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 
 
 class SegmentId(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
@@ -52,6 +52,8 @@ class Chain(Struct, frozen=True, omit_defaults=True):
     unlinked: tuple[Segment, ...] = ()
     # The most recent `not_requested` records before `open_segment`. A late alert may overlap them.
     skipped: tuple[Gap, ...] = ()
+    # Set only for a slot that has left the configuration. `skipped` then includes the records of `open_segment`.
+    saved_tick: Tick = MIN_TICK
 
     @property
     def linked_segment(self) -> Segment:

@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from runctl.archive.tables import get_fragment_table
 from runctl.archive.verification import check_block
-from runctl.model.blocks import build_gap_block
+from runctl.model.blocks import build_gap_block, mark_overruns
 from runctl.model.chunks import Blob
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
@@ -45,3 +45,13 @@ def test_disagreement_with_the_loss_index_is_a_violation():
     assert check_block(BLOCK, 100, GRID_TICKS, [LOSS]) == ["tick=100 is both stored and listed as ring_overrun"]
     [problem] = check_block(build_gap_block(0, Stream.RAW, LOSS), 100, GRID_TICKS, [replace(LOSS, end_tick=110)])
     assert "tick=110 is missing from the loss index" in problem
+
+
+def test_skipped_range_is_split_only_at_an_indexed_overrun():
+    block = build_gap_block(0, Stream.RAW, Gap(50, 150, GapReason.NOT_REQUESTED))
+    parts = mark_overruns(block, [Gap(80, 100, GapReason.ALERT_LATE), LOSS])
+    assert [(part.start_tick, part.end_tick, part.gap_reason) for part in parts] == [
+        (50, 100, "not_requested"),
+        (100, 120, "ring_overrun"),
+        (120, 150, "not_requested"),
+    ]

@@ -46,7 +46,8 @@ class ProgressTable:
         progress, record = self._streams.get((slot, stream)), self._records.get(slot)
         chain = record.chains.get(stream) if record else None
         return max(
-            progress.saved_tick if progress else MIN_TICK, chain.linked_segment.start_tick if chain else MIN_TICK
+            progress.saved_tick if progress else MIN_TICK,
+            max(chain.linked_segment.start_tick, chain.saved_tick) if chain else MIN_TICK,
         )
 
     def list_skipped(self, slot: SlotId, stream: Stream) -> list[Gap]:

@@ -79,7 +79,7 @@ class ChainRebuilder:
         ]
         # The next owner drops those that no window can request.
         skipped = select_skipped([*(old_chain.skipped if old_chain else ()), *gaps], MIN_TICK)
-        chain = Chain(open_segment, (), tuple(skipped))
+        chain = Chain(open_segment, (), tuple(skipped), min(old_chain.saved_tick, end_tick) if old_chain else MIN_TICK)
         return chain, merge_transactions([Transaction({}, puts), context.losses.build_insertion(*log, losses)])
 
     def _list_seen_segments(self, log: LogId, start_tick: Tick) -> list[Segment]:

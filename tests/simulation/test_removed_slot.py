@@ -1,0 +1,38 @@
+"""The saved data of a slot that has left the configuration, and therefore has no owner to report it."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from runctl.etcd.keys import SPEC, TERM
+from runctl.etcd.store import Transaction
+from runctl.protocol.queries import GetLogLayouts
+from tests.simulation.scenario import run_script, settle_runs
+
+
+async def remove_slot_and_replace_controller(world, operator):
+    await operator.send_alert()
+    await asyncio.sleep(0.5)
+    await operator.send_alert(2.0)
+    await settle_runs(world, operator)
+    spec = replace(world.spec, generation=2, slots=world.spec.slots[:2])
+    world.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
+    await asyncio.sleep(5)
+    expected_layouts = (await operator.controller.call(GetLogLayouts(slots=[2]))).layouts
+    world.kill_node(world.read_table(TERM)[TERM.prefix].node)
+    await asyncio.sleep(5)
+    assert (await operator.controller.call(GetLogLayouts(slots=[2]))).layouts == expected_layouts
+
+
+async def remove_slot_and_add_it_again(world, operator):
+    await remove_slot_and_replace_controller(world, operator)
+    world.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(replace(world.spec, generation=3))}))
+    await operator.send_alert()
+
+
+def test_removed_slot_continues_its_logs_when_it_is_added_again():
+    run_script(remove_slot_and_add_it_again)
+
+
+def test_removed_slot_stays_readable_under_a_new_controller():
+    run_script(remove_slot_and_replace_controller)
