@@ -233,6 +233,8 @@ class EtcdStore:
         finally:
             for task in tasks:
                 task.cancel()
+            # A cancelled task's traceback refers to this list, and the cycle would keep the response in memory.
+            tasks.clear()
         if answer.done():
             return answer.result()
         if self.monitor.route is None:
