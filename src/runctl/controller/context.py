@@ -220,3 +220,5 @@ class ActiveContext:
             self.slot_records[new.slot] = new
             if new.owner:
                 self.slots_by_node[new.owner.node].add(new.slot)
+        if record := new or old:
+            self.progress.index_state(record.slot)

@@ -56,7 +56,7 @@ def get_slot_state(context: ActiveContext, slot: SlotId) -> CaptureState:
 
 
 def list_live_servers(context: ActiveContext) -> set[str]:
-    return {member.node.server.name for member in context.membership.members.values() if member.is_alive}
+    return set(context.membership.alive_nodes.values())
 
 
 def list_cluster_conditions(context: ActiveContext, spare_capacity: SpareCapacityCheck) -> Iterator[Condition]:
@@ -80,9 +80,12 @@ def _list_slot_conditions(context: ActiveContext) -> Iterator[Condition]:
     exclusions = context.schedule.exclusions if context.schedule else ()
     excluded_slots = {slot for exclusion in exclusions if exclusion.stop_tick == MAX_TICK for slot in exclusion.slots}
     slots_by_state: defaultdict[CaptureState, list[SlotSpec]] = defaultdict(list)
-    for spec in context.spec.slots:
-        if spec.slot not in excluded_slots:
-            slots_by_state[get_slot_state(context, spec.slot)].append(spec)
+    specs = context.spec.slots_by_id
+    unconfirmed_slots = specs.keys() - context.progress.capturing_slots
+    for node in context.slots_by_node.keys() - context.membership.alive_nodes:
+        unconfirmed_slots |= context.slots_by_node[node] & specs.keys()
+    for slot in sorted(unconfirmed_slots - excluded_slots):
+        slots_by_state[get_slot_state(context, slot)].append(specs[slot])
     for state, (health, description, remedy) in SLOT_CONDITIONS.items():
         if slots := tuple(spec.slot for spec in slots_by_state[state]):
             yield Condition(
@@ -102,8 +105,11 @@ def _list_server_conditions(context: ActiveContext, live_servers: set[str]) -> I
         for member in context.membership.list_members(kind):
             if not member.is_alive:
                 failed_nodes[member.node.server.rack].append(member.node.name)
+    servers_by_rack: defaultdict[str, list[str]] = defaultdict(list)
+    for spec in context.spec.servers if failed_nodes else ():
+        servers_by_rack[spec.rack].append(spec.name)
     for rack, nodes in failed_nodes.items():
-        servers = [server.name for server in context.spec.servers if server.rack == rack]
+        servers = servers_by_rack[rack]
         down_servers = [server for server in servers if server not in live_servers]
         remedy = f"check the power and network of rack {rack}; when it is back, `runctl rebalance`"
         if down_servers == servers:

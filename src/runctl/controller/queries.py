@@ -1,6 +1,7 @@
 """Answers to questions about health, slots, servers and logs."""
 
 import asyncio
+from collections.abc import Collection
 from functools import partial
 
 from msgspec.structs import replace
@@ -65,20 +66,24 @@ def add_query_handlers(context: ActiveContext) -> None:
     context.router.add(GetLogLayouts, get_log_layouts)
 
 
-def estimate_lag(context: ActiveContext, slot: SlotId) -> tuple[float, float]:
-    """Return the unsaved age and the ring headroom. While a report is overdue, both are assumed to get worse."""
-    report = context.progress.reports.get(slot)
-    if report is None:
-        return 0.0, context.spec.ring_depth_s
-    report_age_s = context.membership.clock.time - context.progress.report_times[slot]
-    if report_age_s > 2 * context.timing.progress_interval_s and context.schedule and context.schedule.windows:
-        return report.unsaved_age_s + report_age_s, max(0.0, report.ring_headroom_s - report_age_s)
-    return report.unsaved_age_s, report.ring_headroom_s
+def estimate_lag(context: ActiveContext, slots: Collection[SlotId]) -> tuple[float, float]:
+    """Return the worst unsaved age and ring headroom of `slots`. While a report is overdue, both get worse."""
+    progress, now = context.progress, context.membership.clock.time
+    reports = list(filter(None, map(progress.reports.get, slots)))
+    ages_s = [report.unsaved_age_s for report in reports]
+    headrooms_s = [report.ring_headroom_s for report in reports]
+    if context.schedule and context.schedule.windows:
+        report_times, overdue_time = progress.report_times, now - 2 * context.timing.progress_interval_s
+        for report in [report for report in reports if report_times[report.slot] < overdue_time]:
+            report_age_s = now - report_times[report.slot]
+            ages_s.append(report.unsaved_age_s + report_age_s)
+            headrooms_s.append(max(0.0, report.ring_headroom_s - report_age_s))
+    return max(ages_s, default=0.0), min(headrooms_s, default=context.spec.ring_depth_s)
 
 
 def build_health_report(context: ActiveContext) -> HealthReport:
     spec = context.spec
-    lags = [estimate_lag(context, slot) for slot in spec.slots_by_id]
+    max_unsaved_age_s, min_ring_headroom_s = estimate_lag(context, spec.slots_by_id)
     storage_reports = [member.storage_report for member in context.membership.list_members(NodeKind.STORAGE)]
     return HealthReport(
         controller_server=context.node.node.server.name,
@@ -87,8 +92,8 @@ def build_health_report(context: ActiveContext) -> HealthReport:
         present_tick=context.clock.get_present_tick(),
         conditions=context.list_conditions(),
         bytes_per_s=sum(map(context.progress.get_rate, spec.slots_by_id)),
-        max_unsaved_age_s=max((age_s for age_s, _ in lags), default=0.0),
-        min_ring_headroom_s=min((headroom_s for _, headroom_s in lags), default=spec.ring_depth_s),
+        max_unsaved_age_s=max_unsaved_age_s,
+        min_ring_headroom_s=min_ring_headroom_s,
         stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
     )
 
@@ -103,7 +108,7 @@ def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
         owner = None
     chains = record.chains.values() if record else ()
     nodes = [context.spec.nodes_by_name.get(item.node) for chain in chains for item in chain.open_segment.replicas]
-    unsaved_age_s, ring_headroom_s = estimate_lag(context, slot)
+    unsaved_age_s, ring_headroom_s = estimate_lag(context, [slot])
     streams = report.streams if report else []
     return SlotStatus(
         slot=slot,

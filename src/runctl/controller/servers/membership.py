@@ -16,7 +16,7 @@ from runctl.transport.connection import Connection
 logger = logging.getLogger(__name__)
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Member:
     node: NodeSpec
     incarnation: Incarnation | None = None
@@ -60,13 +60,18 @@ class Membership:
         self.spec = spec
         self.timing = derive_timing(spec)
         self.members = {name: self.members.get(name) or Member(node) for name, node in spec.nodes_by_name.items()}
-        self.alive_count = sum(member.is_alive for member in self.members.values())
         self._members_by_kind: dict[NodeKind, list[Member]] = {kind: [] for kind in NodeKind}
         self._members_by_server: defaultdict[str, list[Member]] = defaultdict(list)
         for name, member in self.members.items():
             member.node = spec.nodes_by_name[name]
             self._members_by_kind[member.node.kind].append(member)
             self._members_by_server[member.node.server.name].append(member)
+        # The server of each member that is alive, by the member's name.
+        self.alive_nodes = {name: member.node.server.name for name, member in self.members.items() if member.is_alive}
+
+    @property
+    def alive_count(self) -> int:
+        return len(self.alive_nodes)
 
     def list_members(self, kind: NodeKind) -> list[Member]:
         return self._members_by_kind[kind]
@@ -186,13 +191,13 @@ class Membership:
         self._detectors[member.node.kind].record_heartbeat(member.node.name, member.heard_time)
         if not member.is_alive:
             member.is_alive = True
-            self.alive_count += 1
+            self.alive_nodes[member.node.name] = member.node.server.name
             if member.node.kind is NodeKind.READOUT:
                 self.probations[member.node.server.name].record_return(self.clock.time)
             self.notify_change(member)
 
     def _mark_failed(self, member: Member) -> None:
-        self.alive_count -= member.is_alive
+        self.alive_nodes.pop(member.node.name, None)
         member.is_alive = False
         if member.node.kind is NodeKind.READOUT:
             self.probations[member.node.server.name].record_failure(self.clock.time)

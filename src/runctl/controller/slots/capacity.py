@@ -1,5 +1,7 @@
 """Builds the snapshot that placement decides on."""
 
+import math
+from collections import Counter
 from collections.abc import Container
 
 from runctl.controller.context import ActiveContext
@@ -17,6 +19,11 @@ def compute_slot_capacity(node: NodeSpec) -> int:
     """Return the readout process's share of its server's `slot_capacity`."""
     process_index = int(node.name.rpartition("-")[2])
     return len(range(process_index, node.server.slot_capacity, node.server.readout_process_count))
+
+
+def compute_bandwidth(node: NodeSpec) -> float:
+    """Return the readout process's share of its server's `bandwidth_bytes_per_s`."""
+    return (node.server.bandwidth_bytes_per_s or math.inf) / node.server.readout_process_count
 
 
 def list_captured_slots(context: ActiveContext, member: Member) -> list[SlotId]:
@@ -70,13 +77,32 @@ class CapacitySnapshot:
                         server.name,
                         server.rack,
                         slot_capacity,
-                        (server.bandwidth_bytes_per_s or float("inf")) / server.readout_process_count,
+                        compute_bandwidth(member.node),
                         context.membership.is_on_probation(server.name) or is_suspected,
                         [self.build_demand(slot) for slot in list_captured_slots(context, member)],
                         is_suspected,
                     )
                 )
         return candidates
+
+
+def has_ample_capacity(context: ActiveContext) -> bool:
+    """Return True only if any rack's slots fit elsewhere. It counts slots, which is far cheaper than placing them."""
+    max_bytes_per_s = max([slot.dump_bytes_per_s for slot in context.spec.slots], default=0.0)
+    draining_servers = context.directives.draining_servers
+    free_count = 0
+    # The slots that each rack owns, plus its part of `free_count`.
+    rack_counts: Counter[str] = Counter()
+    for member in context.membership.list_members(NodeKind.READOUT):
+        server = member.node.server
+        if member.is_reachable and server.name not in draining_servers:
+            owned_count = len(context.slots_by_node[member.node.name])
+            capacity = compute_slot_capacity(member.node)
+            is_unconstrained = capacity * max_bytes_per_s < compute_bandwidth(member.node)
+            spare_count = max(0, capacity - owned_count) if is_unconstrained else 0
+            free_count += spare_count
+            rack_counts[server.rack] += owned_count + spare_count
+    return free_count >= max(rack_counts.values(), default=0)
 
 
 class SpareCapacityCheck:
@@ -95,7 +121,9 @@ class SpareCapacityCheck:
         ]
         inputs = (context.spec, context.directives, readouts)
         if inputs != self._inputs:
-            self._inputs, self._shortage = inputs, find_unabsorbable_rack(CapacitySnapshot(context).list_candidates())
+            self._inputs, self._shortage = inputs, None
+            if not has_ample_capacity(context):
+                self._shortage = find_unabsorbable_rack(CapacitySnapshot(context).list_candidates())
         return self._shortage
 
     def _invalidate_on_grant(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:

@@ -5,11 +5,12 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
+from msgspec import Struct
+
 from runctl.model.identifiers import SlotId
 
 
-@dataclass(frozen=True, slots=True)
-class Demand:
+class Demand(Struct, frozen=True, gc=False):
     slot: SlotId
     dump_bytes_per_s: float = 0.0
     # The slot's share of the load. It grows with the measured rate.

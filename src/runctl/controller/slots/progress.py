@@ -35,6 +35,9 @@ class ProgressTable:
         self.reports: dict[SlotId, SlotProgress] = {}
         self.report_times: dict[SlotId, float] = {}
         self.state_change_times: dict[SlotId, float] = {}
+        self._rates: dict[SlotId, float] = {}
+        # The slots for which `get_state` returns CAPTURING, so that health has to examine only the others.
+        self.capturing_slots: set[SlotId] = set()
         # The schedule version that each slot's owner follows, and when it first reported that version.
         self.schedule_versions: dict[SlotId, tuple[int, float]] = {}
         # The owners' chain changes that are waiting for etcd.
@@ -70,8 +73,14 @@ class ProgressTable:
         )
 
     def get_rate(self, slot: SlotId) -> float:
-        report = self.reports.get(slot)
-        return sum([stream.bytes_per_s for stream in report.streams]) if report else 0.0
+        return self._rates.get(slot, 0.0)
+
+    def index_state(self, slot: SlotId) -> None:
+        """Call this whenever the record or the report of `slot` changes."""
+        if self.get_state(slot) is CaptureState.CAPTURING:
+            self.capturing_slots.add(slot)
+        else:
+            self.capturing_slots.discard(slot)
 
     def handle_report(self, _: Connection, report: ReportProgress) -> Awaitable[None] | None:
         insertions = [
@@ -100,6 +109,8 @@ class ProgressTable:
                 self.state_change_times[progress.slot] = self._clock.time
             self.reports[progress.slot] = progress
             self.report_times[progress.slot] = self._clock.time
+            self._rates[progress.slot] = sum([stream.bytes_per_s for stream in progress.streams])
+            self.index_state(progress.slot)
             if self.schedule_versions.get(progress.slot, (-1,))[0] != report.schedule_version:
                 self.schedule_versions[progress.slot] = (report.schedule_version, self._clock.time)
             for stream in progress.streams:
