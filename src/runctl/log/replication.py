@@ -77,7 +77,7 @@ class Replicator:
         self.writers: dict[SegmentWriter, WriterObserver] = {}
         # Notified when the selector's view of the storage nodes may have changed.
         self.changed = Broadcast()
-        self.writer_status: WriterStatus | None = None
+        self.get_writer_status: Callable[[], WriterStatus | None] = lambda: None
 
     def set_storage_map(self, storage_map: StorageMap) -> None:
         self.selector.set_storage_map(storage_map)
@@ -165,7 +165,7 @@ class Replicator:
         timeout_s = max(self.get_timing().append_timeout_s + transfer_s, self._append_timeout.estimate_s)
         pending = PendingAppend(name, batch, self._loop.time())
         self._start_timer(pending, timeout_s)
-        call = connection.call(Append([delivery.entry for delivery in batch], self.writer_status), CALL_TIMEOUT_S)
+        call = connection.call(Append([delivery.entry for delivery in batch], self.get_writer_status()), CALL_TIMEOUT_S)
         call.add_done_callback(partial(self._handle_reply, pending))
 
     def _start_timer(self, pending: PendingAppend, timeout_s: float) -> None:

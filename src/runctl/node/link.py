@@ -51,6 +51,7 @@ class ControllerLink(Router):
         # Called on each Leadership message, to send the state that only the active controller needs.
         self.on_leadership: Callable[[], None] = lambda: None
         self.collect_writers: Callable[[], tuple[WriterStatus, ...]] = tuple
+        self.heartbeat_sequence = 0
         self.add(Leadership, self._accept_leadership)
         router.add(GetRunMemory, lambda *_: RunMemoryReport(self.run_memory))
 
@@ -68,6 +69,7 @@ class ControllerLink(Router):
                         dialers[address] = group.create_task(self._maintain_connection(address))
                 heartbeat = Heartbeat(context.node.name, context.incarnation, sequence, self.collect_writers())
                 context.network.send_datagram(self._addresses, heartbeat)
+                self.heartbeat_sequence = sequence
                 await asyncio.sleep(self.timing.get_heartbeat_interval(context.node.kind))
 
     async def call(self, request: Request[ReplyT], timeout_s: float) -> ReplyT:

@@ -57,6 +57,8 @@ class WriterStatus(Struct, frozen=True, array_like=True, gc=False):
 
     incarnation: Incarnation
     schedule_version: int
+    # The sequence of the last heartbeat that the process sent before the append.
+    heartbeat_sequence: int = 0
 
 
 class AppendReply(Message):

@@ -46,6 +46,9 @@ class Readout:
         self._storage_peers = PeerPool(context.network)
         self._frontend_peers = PeerPool(context.frontend_network)
         self._replicator = Replicator(self._storage_peers, lambda: self._link.timing)
+        self._replicator.get_writer_status = self._build_writer_status
+        # The version of the schedule that all slots kept up with at the latest report, if they did.
+        self._followed_version: int | None = None
         self._chain_client = ChainClient(self._link)
         self._report_requested = Signal()
         self._relay_counter = itertools.count()
@@ -181,6 +184,11 @@ class Readout:
             self._flush_timer = None
         self._replicator.schedule_flush()
 
+    def _build_writer_status(self) -> WriterStatus | None:
+        if self._followed_version is None:
+            return None
+        return WriterStatus(self._context.incarnation, self._followed_version, self._link.heartbeat_sequence)
+
     async def _report_progress(self) -> None:
         report_time = self._loop.time()
         while True:
@@ -191,12 +199,12 @@ class Readout:
             report = ReportProgress(
                 [capture.build_progress(elapsed_s) for capture in captures], self.services.schedule.version
             )
-            self._replicator.writer_status = None
+            self._followed_version = None
             if self._schedule and all(
                 slot.state is CaptureState.CAPTURING and slot.unsaved_age_s < self._link.timing.lag_timeout_s
                 for slot in report.slots
             ):
-                self._replicator.writer_status = WriterStatus(self._context.incarnation, self._schedule.version)
+                self._followed_version = self._schedule.version
             if captures:
                 self._group.create_task(self._send_report(captures, report))
 

@@ -11,6 +11,7 @@ from runctl.model.identifiers import Incarnation, NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.model.timing import CAPTURE_KINDS, derive_timing
 from runctl.protocol.membership import Heartbeat, HighWaterMarks, NodeExit, Register, StorageReport
+from runctl.protocol.storage import WriterStatus
 from runctl.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
@@ -52,8 +53,8 @@ class Membership:
         self._lag_times: dict[str, float] = {}
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
         self._members_by_connection: dict[Connection, Member] = {}
-        # For each writer, when a storage node last admitted its appends, and the schedule version that it followed.
-        self._writer_activity: dict[Incarnation | None, tuple[float, int]] = {}
+        # For each writer, when a storage node last admitted its appends, and the status that they carried.
+        self._writer_activity: dict[Incarnation | None, tuple[float, WriterStatus]] = {}
         self.set_spec(spec)
 
     def set_spec(self, spec: ClusterSpec) -> None:
@@ -114,9 +115,14 @@ class Membership:
 
     def is_writing(self, member: Member, schedule_version: int, after_time: float) -> bool:
         """Return whether storage has seen `member` keep up with `schedule_version`, recently and after `after_time`."""
-        time, version = self._writer_activity.get(member.incarnation, (0.0, -1))
+        if member.has_exited or member.incarnation not in self._writer_activity:
+            return False
+        time, status = self._writer_activity[member.incarnation]
+        # However late storage relays it, an append says nothing unless it followed a heartbeat that was lost.
+        if not member.is_alive and member.heartbeat and status.heartbeat_sequence <= member.heartbeat.sequence:
+            return False
         is_recent = self.clock.time - time < self.timing.failure_timeout_s + self.timing.flush_interval_s
-        return is_recent and time > after_time and version == schedule_version and not member.has_exited
+        return is_recent and time > after_time and status.schedule_version == schedule_version
 
     def record_registration(self, connection: Connection, registration: Register) -> Member | None:
         member = self.members.get(registration.node)
@@ -138,7 +144,9 @@ class Membership:
             return
         member.heartbeat = heartbeat
         for writer in heartbeat.writers:
-            self._writer_activity[writer.incarnation] = (self.clock.time, writer.schedule_version)
+            previous = self._writer_activity.get(writer.incarnation)
+            if previous is None or previous[1].heartbeat_sequence <= writer.heartbeat_sequence:
+                self._writer_activity[writer.incarnation] = (self.clock.time, writer)
         self._mark_heard(member)
 
     def record_exit(self, _: Connection, report: NodeExit) -> None:
