@@ -106,9 +106,11 @@ class EvictionPolicy:
         sync_latency_s = context.membership.compute_typical_sync_latency()
         self._lagging_slots = set()
         elapsed_s, self._scan_time = now - self._scan_time, now
+        # An owner that has reported a new schedule version since the previous scan is following the schedule.
+        stuck_time = now - max(elapsed_s, context.timing.progress_interval_s)
         for slot, record in context.slot_records.items():
             history = self._get_history(slot)
-            if not can_save or not self._is_owner_at_fault(record, sync_latency_s):
+            if not can_save or not self._is_owner_at_fault(record, sync_latency_s, stuck_time):
                 history.healthy_time = now
                 if now - history.grant_time > context.spec.ring_depth_s:
                     history.lag_backoff = 1
@@ -120,7 +122,7 @@ class EvictionPolicy:
                 self._lagging_slots.add(slot)
         return self._lagging_slots
 
-    def _is_owner_at_fault(self, record: SlotRecord, sync_latency_s: float) -> bool:
+    def _is_owner_at_fault(self, record: SlotRecord, sync_latency_s: float, stuck_time: float) -> bool:
         context, slot = self._context, record.slot
         spec = context.spec.slots_by_id.get(slot)
         if record.owner is None or record.is_gap_only or spec is None:
@@ -134,8 +136,7 @@ class EvictionPolicy:
             return not (member and has_taken_over and self._is_writing(member, 0.0))
         report = context.progress.reports[slot]
         version, version_time = context.progress.schedule_versions[slot]
-        is_version_stuck = self._clock.time - version_time > context.timing.progress_interval_s
-        if context.schedule and version != context.schedule.version and is_version_stuck:
+        if context.schedule and version != context.schedule.version and version_time < stuck_time:
             return True
         # While most disks are slow, another owner would be no faster, and would have to repeat the takeover.
         if (
