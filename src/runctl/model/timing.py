@@ -7,6 +7,7 @@ from runctl.model.spec import ClusterSpec
 
 STALL_TOLERANCE_S = 0.25
 MIN_FLUSH_INTERVAL_S = 0.1
+LONG_FLUSH_INTERVAL_S = 0.5
 MIN_HEARTBEAT_INTERVAL_S = 0.023
 # The heartbeat rate that one controller absorbs with about a tenth of a core.
 HEARTBEATS_PER_SECOND = 6000
@@ -53,7 +54,9 @@ def derive_timing(spec: ClusterSpec) -> Timing:
     # One interval precedes a stall, two heartbeats may be lost, and the rest is for scheduling delay.
     scheduling_delay_s = min(0.1, max(0.015, 2.5 * server_count / HEARTBEATS_PER_SECOND))
     failure_timeout_s = STALL_TOLERANCE_S + 3 * heartbeat_interval_s + scheduling_delay_s
-    flush_interval_s = min(0.5, max(MIN_FLUSH_INTERVAL_S, server_count / 2000))
+    # A flush shares the wake-up of a heartbeat when its interval is a multiple of the heartbeat's.
+    heartbeats_per_flush = min(3, max(1, round(LONG_FLUSH_INTERVAL_S / heartbeat_interval_s)))
+    flush_interval_s = max(MIN_FLUSH_INTERVAL_S, heartbeats_per_flush * heartbeat_interval_s)
     recovery_s = failure_timeout_s + flush_interval_s
     if 2 * recovery_s > spec.ring_depth_s:
         raise ValueError(

@@ -30,6 +30,8 @@ from runctl.transport.errors import AuthenticationError, RefusedError, Unreachab
 logger = logging.getLogger(__name__)
 
 REDIAL_INTERVAL_S = 0.25
+# A timer can fire up to a millisecond early, and must not then fire again for the same period.
+MIN_TIMER_DELAY_S = 0.002
 
 
 class ControllerLink(Router):
@@ -70,7 +72,15 @@ class ControllerLink(Router):
                 heartbeat = Heartbeat(context.node.name, context.incarnation, sequence, self.collect_writers())
                 context.network.send_datagram(self._addresses, heartbeat)
                 self.heartbeat_sequence = sequence
-                await asyncio.sleep(self.timing.get_heartbeat_interval(context.node.kind))
+                await asyncio.sleep(self.get_phase_delay(self.timing.get_heartbeat_interval(context.node.kind)))
+
+    def get_phase_delay(self, interval_s: float) -> float:
+        """Return the time until a periodic timer is due. The timers of a process share a phase, and so wake-ups.
+
+        Processes have different phases, which evens out the load.
+        """
+        phase_s = self._context.incarnation % 1_000_000 / 1000
+        return MIN_TIMER_DELAY_S + (phase_s - asyncio.get_running_loop().time() - MIN_TIMER_DELAY_S) % interval_s
 
     async def call(self, request: Request[ReplyT], timeout_s: float) -> ReplyT:
         """Call the active controller, waiting up to `timeout_s` for one. A change of controller fails the call."""

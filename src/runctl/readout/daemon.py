@@ -21,7 +21,7 @@ from runctl.protocol.membership import ScheduleUpdate, SetAlertWindows
 from runctl.protocol.storage import WriterStatus
 from runctl.readout.capture import CaptureServices, SlotCapture
 from runctl.readout.chain_client import ChainClient
-from runctl.readout.poller import MIN_DELAY_S, FrontendPoller
+from runctl.readout.poller import FrontendPoller
 from runctl.readout.trace import SaveTrace
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import TransportError
@@ -167,10 +167,7 @@ class Readout:
             timer.cancel()
 
     def _get_flush_delay(self) -> float:
-        """All pollers of a process share one phase. Processes have different phases, which evens out the load."""
-        interval_s = self._link.timing.flush_interval_s
-        phase_s = interval_s * (self._context.incarnation % 1000) / 1000
-        return MIN_DELAY_S + (phase_s - self._loop.time() - MIN_DELAY_S) % interval_s
+        return self._link.get_phase_delay(self._link.timing.flush_interval_s)
 
     def _request_flush(self) -> None:
         if not any(poller.is_reading for poller in self._pollers.values()):

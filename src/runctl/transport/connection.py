@@ -158,9 +158,12 @@ class Connection(ABC):
         if self._silent_intervals > MAX_SILENT_INTERVALS:
             self.close(f"the peer was silent for {MAX_SILENT_INTERVALS * KEEPALIVE_INTERVAL_S:g} s")
             return
-        self._keepalive = self._loop.call_later(KEEPALIVE_INTERVAL_S, self._check_silence)
+        self._keepalive = self._loop.call_later(self._get_keepalive_delay(), self._check_silence)
         if self._silent_intervals > 1:
             self._transmit(FrameKind.PING, 0, None)
+
+    def _get_keepalive_delay(self) -> float:
+        return KEEPALIVE_INTERVAL_S
 
 
 def convert_to_refusal(error: BaseException) -> Refusal:

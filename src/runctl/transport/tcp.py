@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import weakref
 from collections.abc import Iterator, Sequence
@@ -11,7 +12,7 @@ from typing import cast
 from runctl.model.identifiers import Address
 from runctl.protocol.base import MESSAGE_TYPES, Message
 from runctl.transport.codec import decode_value, encode_value
-from runctl.transport.connection import Connection, Router
+from runctl.transport.connection import KEEPALIVE_INTERVAL_S, Connection, Router
 from runctl.transport.datagrams import UdpListener, UdpSender, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, UnreachableError
 from runctl.transport.frames import MAX_FRAME_BYTES, Frame, FrameKind, FrameReader, FrameWriter
@@ -23,6 +24,8 @@ logger = logging.getLogger(__name__)
 CONNECT_TIMEOUT_S = 0.5
 MAX_SEND_QUEUE_BYTES = 2 * MAX_FRAME_BYTES
 SCRATCH_BYTES = 65536
+# The golden ratio spreads the phases of consecutive PIDs evenly.
+PHASE_PER_PID = 0.618034
 # Larger than an archiver's read of 1 MiB fragments, so the link to the surface keeps the host's congestion control.
 BULK_FRAME_BYTES = 7 * 2**19
 
@@ -125,6 +128,13 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
             replace_bbr(self._transport.get_extra_info("socket"))
         type_code = message.type_code if message else 0
         self._transport.writelines(self._writer.build_frame(kind, call_id, type_code, header, buffers))
+
+    def _get_keepalive_delay(self) -> float:
+        """The connections that a process has dialled share one wake-up, at a phase that its PID selects."""
+        if not self._is_client:
+            return KEEPALIVE_INTERVAL_S
+        position = self._loop.time() / KEEPALIVE_INTERVAL_S + os.getpid() * PHASE_PER_PID
+        return (round(position) + 1 - position) * KEEPALIVE_INTERVAL_S
 
     def _close_channel(self) -> None:
         if self._transport and self._writer:
