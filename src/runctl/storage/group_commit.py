@@ -7,6 +7,7 @@ from collections.abc import Callable
 from statistics import median_low
 from typing import Any, NamedTuple, TypeVar
 
+from runctl.node.signals import Signal
 from runctl.protocol.storage import AppendResult
 from runctl.storage.admission import Batch
 from runctl.storage.disk import DiskFailedError, NoSpaceError
@@ -20,10 +21,9 @@ ResultT = TypeVar("ResultT")
 # Bounds the time that a fence waits for the commit in progress.
 MAX_COMMIT_BYTES = 32 * 2**20
 MAX_QUEUED_BYTES = 512 * 2**20
-# A small commit costs the same CPU time for one append as for several, so it waits for `commit_interval_s`. It does
-# so in steps, between which fences are committed.
+# A small commit costs the same CPU time for one append as for several, so it waits for `commit_interval_s`.
 MAX_DEFERRED_BYTES = 2**20
-DEFERRAL_STEP_COUNT = 4
+MIN_DEFERRAL_S = 0.002
 OVERLOADED = "overloaded"
 STUCK_COMMIT_S = 1.0
 LATENCY_WINDOW_S = 30.0
@@ -51,6 +51,7 @@ class GroupCommitter:
         self._latencies: deque[tuple[float, float]] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         self.commit_interval_s = 0.0
         self._next_commit_time = 0.0
+        self._deferral_interrupted = Signal()
         self.is_disk_failed = False
         # Called after each commit, before its requests are answered.
         self.on_commit: Callable[[], None] = lambda: None
@@ -65,7 +66,14 @@ class GroupCommitter:
         future: asyncio.Future[ResultT] = self._loop.create_future()
         (self._metadata_writes if is_metadata else self._data_writes).append(PendingWrite(admit, payload_bytes, future))
         self._has_work.set()
+        if is_metadata or self._queued_bytes >= MAX_DEFERRED_BYTES:
+            self._deferral_interrupted.notify()
         return future
+
+    def expedite_commit(self) -> None:
+        """Start the next data commit without waiting for `commit_interval_s`."""
+        self._next_commit_time = 0.0
+        self._deferral_interrupted.notify()
 
     def mark_disk_failed(self, error: Exception) -> None:
         logger.error("the disk is out of service until this node restarts: %s", error)
@@ -86,8 +94,9 @@ class GroupCommitter:
             # is quick, and a damaged chunk cannot make it look torn.
             while queue := self._metadata_writes or self._data_writes:
                 if queue is self._data_writes and self.commit_interval_s:
-                    if self._queued_bytes < MAX_DEFERRED_BYTES and self._loop.time() < self._next_commit_time:
-                        await asyncio.sleep(self.commit_interval_s / DEFERRAL_STEP_COUNT)
+                    delay_s = self._next_commit_time - self._loop.time()
+                    if self._queued_bytes < MAX_DEFERRED_BYTES and delay_s > MIN_DEFERRAL_S:
+                        await self._deferral_interrupted.wait(delay_s)
                         continue
                     self._next_commit_time = self._loop.time() + self.commit_interval_s
                 writes = []

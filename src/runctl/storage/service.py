@@ -63,6 +63,7 @@ class StorageService:
         sizes = [sum([len(chunk.data.view) for chunk in entry.chunks]) for entry in request.entries]
         if any(entry.chunks and entry.segment_id not in self.log.index.segments for entry in request.entries):
             self.pacer.record_failover()
+            self.committer.expedite_commit()
         arrival_time = self._loop.time()
         if request.writer:
             self._arrival_times[request.writer.incarnation] = arrival_time
