@@ -8,6 +8,7 @@ data, at ten times the rate, stays spread over the dump reserves of all nodes.
 
 from collections import Counter
 from collections.abc import Iterable
+from functools import partial
 
 from runctl.model.segments import Replica
 from runctl.protocol.leases import StorageMap, StorageNode
@@ -37,6 +38,7 @@ class ReplicaSelector:
         self.nodes: dict[str, StorageNode] = {}
         self._replica_count = 0
         self._process_index = 0
+        self._is_any_node_full = False
         self._suspicion_times: dict[str, float] = {}
         # The best replicas for a new segment with data of each priority. Empty if too few racks have a working node.
         self.selections: dict[Priority, tuple[Replica, ...]] = {}
@@ -52,8 +54,9 @@ class ReplicaSelector:
         previous_nodes = self.nodes
         self.nodes = {node.name: node for node in interleave_nodes(storage_map.nodes)}
         self._replica_count = storage_map.replica_count
+        self._is_any_node_full = any(node.min_priority is not Priority.RUN for node in storage_map.nodes)
         # An old suspicion must not keep a writer on a node that has run out of space.
-        has_filled = any(
+        has_filled = self._is_any_node_full and any(
             node.min_priority > previous_nodes.get(node.name, node).min_priority for node in storage_map.nodes
         )
         for name in list(self._suspicion_times):
@@ -62,8 +65,9 @@ class ReplicaSelector:
         self._select_replicas()
 
     def set_process_index(self, process_index: int) -> None:
-        self._process_index = process_index
-        self._select_replicas()
+        if process_index != self._process_index:
+            self._process_index = process_index
+            self._select_replicas()
 
     def suspect_node(self, name: str, now: float) -> bool:
         """Return whether the suspicion is new."""
@@ -103,6 +107,8 @@ class ReplicaSelector:
         return len(replicas) != self._replica_count or cost_change < 0 or (cost_change == 0 and is_overflow)
 
     def get_min_priority(self, replicas: tuple[Replica, ...]) -> Priority:
+        if not self._is_any_node_full:
+            return Priority.RUN
         nodes = [self.nodes[replica.node] for replica in replicas if replica.node in self.nodes]
         return max([node.min_priority for node in nodes], default=Priority.RUN)
 
@@ -143,7 +149,9 @@ class ReplicaSelector:
             node for node in nodes[offset:] + nodes[:offset] if node.boot_id is not None and not node.is_declared_lost
         ]
         chosen: list[StorageNode] = []
+        compute_cost = partial(self._compute_node_cost, others=chosen, priority=priority)
         while nodes and len(chosen) < self._replica_count:
-            chosen.append(min(nodes, key=lambda node: self._compute_node_cost(node, chosen, priority)))
+            costless_node = next((node for node in nodes if not compute_cost(node)), None)
+            chosen.append(costless_node or min(nodes, key=compute_cost))
             nodes = [node for node in nodes if node.rack != chosen[-1].rack]
         return tuple(Replica(node.name, node.boot_id) for node in chosen if node.boot_id is not None)
