@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 # Heartbeats are timestamped by the check that reads them, so the check interval adds to the detection time.
 ACTIVE_CHECKS_PER_HEARTBEAT = 3
+MAX_ACTIVE_CHECK_INTERVAL_S = 0.02
 MESSAGES_PER_HEARTBEAT = 64
 
 
@@ -116,19 +117,23 @@ class Controller(Router):
 
     async def _observe_heartbeats(self, datagrams: DatagramListener) -> None:
         membership = self._membership
-        for check_index in itertools.count():
+        heartbeat_time = 0.0
+        while True:
             interval_s = membership.timing.heartbeat_interval_s
-            check_count = ACTIVE_CHECKS_PER_HEARTBEAT if self.active else 1
+            check_interval_s = interval_s
+            if self.active:
+                check_interval_s = min(interval_s / ACTIVE_CHECKS_PER_HEARTBEAT, MAX_ACTIVE_CHECK_INTERVAL_S)
             membership.clock.advance(asyncio.get_running_loop().time(), max_step_s=1.5 * interval_s)
             for message in datagrams.receive_datagrams():
                 if isinstance(message, Heartbeat):
                     membership.record_heartbeat(message)
             membership.expire_silent_members()
             self.witness.has_seen_active_controller |= self._election.heard_term > 0
-            if check_index % check_count == 0:
+            if membership.clock.time >= heartbeat_time:
+                heartbeat_time = membership.clock.time + interval_s - check_interval_s / 2
                 self._send_heartbeat()
             self._checked.notify()
-            await asyncio.sleep(interval_s / check_count)
+            await asyncio.sleep(check_interval_s)
 
     def _record_message(self) -> None:
         """With thousands of members, one iteration of the event loop can delay the heartbeat timer past the timeout."""
