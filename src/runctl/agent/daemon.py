@@ -40,7 +40,9 @@ logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_S = 5.0
 RETRY_INTERVAL_S = 0.5
-CACHE_WRITE_DELAY_RANGE_S = (0.25, 1.0)
+MIN_CACHE_WRITE_DELAY_S = 0.25
+# Of all agents together, after a transition. Their writes are spread over at least one second.
+CACHE_WRITES_PER_S = 150
 
 
 class Agent:
@@ -91,7 +93,8 @@ class Agent:
         with contextlib.closing(await context.network.listen(context.node.address, router)):
             async with asyncio.TaskGroup() as group:
                 self._supervisor = Supervisor(supervision, group, adopted)
-                write_cache = self._cache.run(random.uniform(*CACHE_WRITE_DELAY_RANGE_S))
+                max_delay_s = max(1.0, len(context.spec.servers) / CACHE_WRITES_PER_S)
+                write_cache = self._cache.run(random.uniform(MIN_CACHE_WRITE_DELAY_S, max_delay_s))
                 loops = [self._follow_spec(), self._link.run(), self._relay.run(), self._send_reports(), write_cache]
                 tasks = [group.create_task(loop) for loop in loops]
                 await self._exit_requested.wait()
