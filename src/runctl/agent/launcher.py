@@ -44,7 +44,9 @@ def run_process(settings: AgentSettings, launch: Launch) -> None:
         return
     spec = unpack_spec(launch.packed_spec) if launch.packed_spec else settings.bootstrap_spec
     if spec.generation != launch.spec_generation:
-        spec = replace(spec, generation=launch.spec_generation)
+        # The cached indexes are kept, because all processes that are forked with them share their memory.
+        indexes, spec = vars(spec), replace(spec, generation=launch.spec_generation)
+        vars(spec).update(indexes)
     run_node(spec.nodes_by_name[launch.identity.name], spec, settings.server_directory, settings.credentials_directory)
 
 

@@ -159,6 +159,10 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         return {node.name: node for server in self.servers for node in iterate_server_nodes(server)}
 
     @cached_property
+    def nodes_by_kind(self) -> dict[NodeKind, list[NodeSpec]]:
+        return {kind: [node for node in self.nodes_by_name.values() if node.kind is kind] for kind in NodeKind}
+
+    @cached_property
     def dump_reserve_bytes(self) -> int:
         """Each storage node's share of two dumps at the declared rates (S8)."""
         dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
@@ -168,7 +172,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         return [format_url(node.address) for node in self.list_nodes(NodeKind.API)]
 
     def list_nodes(self, kind: NodeKind) -> list[NodeSpec]:
-        return [node for node in self.nodes_by_name.values() if node.kind is kind]
+        return list(self.nodes_by_kind[kind])
 
 
 def iterate_server_nodes(server: ServerSpec) -> Iterator[NodeSpec]:

@@ -72,7 +72,10 @@ class Supervisor:
                     serve_call(self._connection, self)
 
     def start_machines(self, frontend_directories: dict[Address, Path]) -> None:
-        for machine in self._machines.add_machines(self._machines.layout.read_spec(), frontend_directories):
+        spec = self._machines.layout.read_spec()
+        # This builds the spec's indexes once, instead of in each of the processes that are forked below.
+        _ = spec.servers_by_name, spec.nodes_by_kind, spec.dump_reserve_bytes
+        for machine in self._machines.add_machines(spec, frontend_directories):
             machine.call_init(Init.set_program_enabled, True)
         self._spec_watcher.record_hardware(self._machines.spec)
 
