@@ -1,14 +1,16 @@
 """Decides which slots need a new owner, and says why."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import Enum
+from statistics import median_low
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.servers.membership import Member
 from runctl.controller.slots.capacity import compute_slot_capacity, list_captured_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.segments import SlotRecord
-from runctl.protocol.leases import CaptureState
+from runctl.protocol.leases import CaptureState, SlotProgress
 
 ISOLATION_CRASH_COUNT = 3
 CRASH_MEMORY_S = 60.0
@@ -17,6 +19,10 @@ MAX_LAG_BACKOFF = 32
 MAX_LAG_FRACTION = 0.3
 # A takeover syncs a fence, a spool, a tail, a chain change and new data, and each can wait for a sync in progress.
 TAKEOVER_SYNC_COUNT = 10
+# In an overloaded cluster, a slot moves only if its unsaved age exceeds the median by this factor.
+OVERLOAD_AGE_FACTOR = 3
+# With fewer capturing slots, the median may be that of one faulty owner.
+MIN_OVERLOAD_SLOT_COUNT = 100
 
 
 class Cause(Enum):
@@ -43,6 +49,13 @@ class SlotHistory:
     lag_backoff: int = 1
     crash_count: int = 0
     crash_time: float = float("-inf")
+
+
+def compute_overload_age(reports: Iterable[SlotProgress], ring_depth_s: float) -> float:
+    """Return the unsaved age that an overload of the whole cluster explains, or 0 if most slots keep up."""
+    ages_s = [report.unsaved_age_s for report in reports if report.state is CaptureState.CAPTURING]
+    typical_age_s = median_low(ages_s) if len(ages_s) >= MIN_OVERLOAD_SLOT_COUNT else 0.0
+    return OVERLOAD_AGE_FACTOR * typical_age_s if typical_age_s > MAX_LAG_FRACTION * ring_depth_s / 2 else 0.0
 
 
 class EvictionPolicy:
@@ -104,13 +117,16 @@ class EvictionPolicy:
         storage_racks = {member.node.server.rack for member in storage_members if member.is_serving_storage}
         can_save = len(storage_racks) >= context.spec.replica_count and context.is_store_reachable
         sync_latency_s = context.membership.compute_typical_sync_latency()
+        tolerated_age_s = compute_overload_age(context.progress.reports.values(), context.spec.ring_depth_s)
+        if sync_latency_s > context.timing.flush_interval_s:
+            tolerated_age_s = max(tolerated_age_s, TAKEOVER_SYNC_COUNT * sync_latency_s)
         self._lagging_slots = set()
         elapsed_s, self._scan_time = now - self._scan_time, now
         # An owner that has reported a new schedule version since the previous scan is following the schedule.
         stuck_time = now - max(elapsed_s, context.timing.progress_interval_s)
         for slot, record in context.slot_records.items():
             history = self._get_history(slot)
-            if not can_save or not self._is_owner_at_fault(record, sync_latency_s, stuck_time):
+            if not can_save or not self._is_owner_at_fault(record, tolerated_age_s, stuck_time):
                 history.healthy_time = now
                 if now - history.grant_time > context.spec.ring_depth_s:
                     history.lag_backoff = 1
@@ -122,7 +138,7 @@ class EvictionPolicy:
                 self._lagging_slots.add(slot)
         return self._lagging_slots
 
-    def _is_owner_at_fault(self, record: SlotRecord, sync_latency_s: float, stuck_time: float) -> bool:
+    def _is_owner_at_fault(self, record: SlotRecord, tolerated_age_s: float, stuck_time: float) -> bool:
         context, slot = self._context, record.slot
         spec = context.spec.slots_by_id.get(slot)
         if record.owner is None or record.is_gap_only or spec is None:
@@ -138,12 +154,8 @@ class EvictionPolicy:
         version, version_time = context.progress.schedule_versions[slot]
         if context.schedule and version != context.schedule.version and version_time < stuck_time:
             return True
-        # While most disks are slow, another owner would be no faster, and would have to repeat the takeover.
-        if (
-            sync_latency_s > context.timing.flush_interval_s
-            and report.unsaved_age_s < TAKEOVER_SYNC_COUNT * sync_latency_s
-            and report.state is not CaptureState.FRONTEND_UNREACHABLE
-        ):
+        # While most disks or owners are slow, another owner would be no faster, and would have to repeat the takeover.
+        if report.unsaved_age_s < tolerated_age_s and report.state is not CaptureState.FRONTEND_UNREACHABLE:
             return False
         match report.state:
             case CaptureState.CAPTURING:
