@@ -30,6 +30,7 @@ from runctl.model.ticks import (
     to_seconds,
     to_ticks,
 )
+from runctl.model.timing import MIN_FLUSH_INTERVAL_S
 from runctl.protocol.leases import CaptureState, Lease, SlotProgress, StreamProgress
 from runctl.protocol.storage import Priority
 from runctl.readout.backfill import has_unrecovered_segment, list_skippable_ranges
@@ -173,7 +174,9 @@ class SlotCapture:
     def handle_log_change(self) -> None:
         self._update_backfill_demand()
         self.request_read()
-        if self.log.has_taken_over:
+        # In a large cluster, hundreds of extra reports would delay the chain changes of the remaining slots.
+        is_cluster_large = self._services.replicator.get_timing().flush_interval_s > MIN_FLUSH_INTERVAL_S
+        if self.log.has_taken_over and not is_cluster_large:
             self._services.request_report()
 
     def handle_durable_chunks(self, stream: Stream, chunks: list[Chunk]) -> None:
