@@ -78,7 +78,7 @@ class EvictionPolicy:
             return Cause.EXITED
         # Busy storage relays a dead writer's last appends late, so only the most recent flush counts as evidence.
         timeout_s = context.timing.failure_timeout_s - context.timing.failure_spread_s
-        relay_delay_s = max(0.4 * timeout_s, timeout_s - 1.5 * context.timing.flush_interval_s)
+        relay_delay_s = timeout_s - 1.5 * context.timing.flush_interval_s
         if not member.is_alive and not self._is_writing(member, member.heard_time + relay_delay_s):
             return Cause.SILENT
         if member.node.server.name in context.directives.draining_servers:
