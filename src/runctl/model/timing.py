@@ -35,6 +35,11 @@ class Timing(Struct, frozen=True, kw_only=True):
         """Nodes whose last heartbeats are this close expire together. Storage must still get to report a flush."""
         return min(2 * self.heartbeat_interval_s, max(0.0, 0.6 * self.failure_timeout_s - 1.5 * self.flush_interval_s))
 
+    @property
+    def keepalive_interval_s(self) -> float:
+        """For the connections to controllers. It is long enough that progress reports make pings unnecessary."""
+        return min(2.0, max(1.0, 1.3 * self.progress_interval_s))
+
     def get_heartbeat_interval(self, kind: NodeKind) -> float:
         return self.heartbeat_interval_s if kind in CAPTURE_KINDS else self.agent_heartbeat_interval_s
 

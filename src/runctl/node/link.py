@@ -138,6 +138,7 @@ class ControllerLink(Router):
                 pass
             else:
                 self._connections[address] = connection
+                connection.keepalive_interval_s = self.timing.keepalive_interval_s
                 try:
                     self._register(connection)
                     self.on_connect(connection)

@@ -51,6 +51,7 @@ class Connection(ABC):
         self._closed = asyncio.Event()
         self._silent_intervals = 0
         self._keepalive = self._loop.call_later(KEEPALIVE_INTERVAL_S, self._check_silence)
+        self.keepalive_interval_s = KEEPALIVE_INTERVAL_S
         self.close_reason = ""
 
     @abstractmethod
@@ -156,14 +157,14 @@ class Connection(ABC):
         # Counting intervals, not seconds, discounts a stall of this process.
         self._silent_intervals += 1
         if self._silent_intervals > MAX_SILENT_INTERVALS:
-            self.close(f"the peer was silent for {MAX_SILENT_INTERVALS * KEEPALIVE_INTERVAL_S:g} s")
+            self.close(f"the peer was silent for {MAX_SILENT_INTERVALS * self.keepalive_interval_s:g} s")
             return
         self._keepalive = self._loop.call_later(self._get_keepalive_delay(), self._check_silence)
         if self._silent_intervals > 1:
             self._transmit(FrameKind.PING, 0, None)
 
     def _get_keepalive_delay(self) -> float:
-        return KEEPALIVE_INTERVAL_S
+        return self.keepalive_interval_s
 
 
 def convert_to_refusal(error: BaseException) -> Refusal:

@@ -12,7 +12,7 @@ from typing import cast
 from runctl.model.identifiers import Address
 from runctl.protocol.base import MESSAGE_TYPES, Message
 from runctl.transport.codec import decode_value, encode_value
-from runctl.transport.connection import KEEPALIVE_INTERVAL_S, Connection, Router
+from runctl.transport.connection import Connection, Router
 from runctl.transport.datagrams import UdpListener, UdpSender, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, UnreachableError
 from runctl.transport.frames import MAX_FRAME_BYTES, Frame, FrameKind, FrameReader, FrameWriter
@@ -132,9 +132,9 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
     def _get_keepalive_delay(self) -> float:
         """The connections that a process has dialled share one wake-up, at a phase that its PID selects."""
         if not self._is_client:
-            return KEEPALIVE_INTERVAL_S
-        position = self._loop.time() / KEEPALIVE_INTERVAL_S + os.getpid() * PHASE_PER_PID
-        return (round(position) + 1 - position) * KEEPALIVE_INTERVAL_S
+            return self.keepalive_interval_s
+        position = self._loop.time() / self.keepalive_interval_s + os.getpid() * PHASE_PER_PID
+        return (round(position) + 1 - position) * self.keepalive_interval_s
 
     def _close_channel(self) -> None:
         if self._transport and self._writer:

@@ -133,6 +133,7 @@ class Membership:
             self._disconnect(member)
         member.connection, member.pid, member.marks = connection, registration.pid, registration.marks
         self._members_by_connection[connection] = member
+        connection.keepalive_interval_s = self.timing.keepalive_interval_s
         self._mark_heard(member)
         return member
 
