@@ -75,7 +75,7 @@ def derive_timing(spec: ClusterSpec) -> Timing:
         agent_timeout_s=max(2.0, 20 * heartbeat_interval_s),
         flush_interval_s=flush_interval_s,
         # Longer than one TCP retransmission, yet early enough that replica changes reach etcd before the takeovers do.
-        append_timeout_s=max(STALL_TOLERANCE_S, failure_timeout_s - 1.5 * MIN_FLUSH_INTERVAL_S),
+        append_timeout_s=max(STALL_TOLERANCE_S, failure_timeout_s / 2),
         progress_interval_s=max(0.25, server_count / 700),
         seal_timeout_s=3 * failure_timeout_s,
         lag_timeout_s=max(1.5, 4 * failure_timeout_s),
