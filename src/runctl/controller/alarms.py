@@ -40,7 +40,7 @@ class AlarmReconciler:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._deliver_notifications())
             while True:
-                await asyncio.sleep(POLL_INTERVAL_S)
+                await asyncio.sleep(max(POLL_INTERVAL_S, self._context.timing.progress_interval_s))
                 await self._reconcile_alarms()
 
     async def _wait_for_first_boot(self) -> None:
