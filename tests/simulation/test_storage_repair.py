@@ -152,6 +152,23 @@ async def lose_open_segment_before_takeover(world, operator, segment):
     await lose_partly_archived_open_segment(world, operator, segment, declaration_delay_s=0)
 
 
+async def repair_loss_record(world, operator, segment):
+    """After a rollback of etcd, the log is the only record of a loss."""
+    await lose_partly_archived_open_segment(world, operator, segment)
+    [bridge] = [
+        item
+        for item in world.read_table(SEGMENTS).values()
+        if (item.id.slot, item.id.stream, item.start_tick) == (0, Stream.RAW, segment.end_tick)
+    ]
+    node = list_nodes(bridge)[0]
+    expected_ranges = list_held_ranges(world, node, bridge)
+    world.kill_node(node)
+    world.disks[node].restore_snapshot({})
+    world.start_node(node)
+    await asyncio.sleep(5)
+    assert list_held_ranges(world, node, bridge) == expected_ranges != []
+
+
 async def replace_failed_disk(world, operator, segment):
     failed_node = list_nodes(read_open_segment(world))[0]
     world.disks[failed_node].is_sync_failing = True
@@ -180,6 +197,7 @@ async def avoid_slow_disk(world, operator, segment):
         lose_partly_archived_open_segment,
         lose_open_segment_while_ring_reads_are_slow,
         lose_open_segment_before_takeover,
+        repair_loss_record,
         replace_failed_disk,
         avoid_slow_disk,
     ],

@@ -72,7 +72,7 @@ class InventoryTracker:
         segment = self.sealed_segments.get(segment_id) or self._find_chain_segment(segment_id)
         if segment is None:
             return None
-        replication = self._assess_ranges(segment, self._list_required_ranges(segment))
+        replication = self._assess_ranges(segment, self._list_untrimmed_ranges(segment))
         # A loss record with no copy left needs none, because readers find it in the loss index.
         indexed = [
             (gap.start_tick, gap.end_tick)
@@ -97,9 +97,7 @@ class InventoryTracker:
 
     def count_required_segments(self, node: str) -> int:
         """Count the sealed segments that list `node` and are neither trimmed nor lost."""
-        return sum(
-            bool(self._list_required_ranges(self.sealed_segments[key])) for key in self._sealed_ids_by_node[node]
-        )
+        return sum(self._is_required(self.sealed_segments[key]) for key in self._sealed_ids_by_node[node])
 
     def list_unverified_copies(self) -> list[tuple[SegmentId, str]]:
         """Return the copies on failed or restarted nodes that no refresh has assessed yet, so health need not wait."""
@@ -193,13 +191,16 @@ class InventoryTracker:
         segments = (*chain.unlinked, chain.open_segment) if chain else ()
         return next((segment for segment in segments if segment.id == segment_id), None)
 
-    def _list_required_ranges(self, segment: Segment) -> list[TickRange]:
+    def _list_untrimmed_ranges(self, segment: Segment) -> list[TickRange]:
         context, log = self._context, (segment.id.slot, segment.id.stream)
         start_tick = max(segment.start_tick, context.get_trimmed_tick(*log))
         end_tick = segment.end_tick if segment.is_sealed else context.progress.get_saved_tick(*log)
-        losses = context.losses.list_losses(*log, start_tick, end_tick)
+        return [(start_tick, end_tick)] if start_tick < end_tick else []
+
+    def _is_required(self, segment: Segment) -> bool:
+        losses = self._context.losses.list_losses(segment.id.slot, segment.id.stream)
         lost = [(gap.start_tick, gap.end_tick) for gap in losses if gap.reason is GapReason.STORAGE_LOST]
-        return subtract_ranges([(start_tick, end_tick)], lost)
+        return bool(subtract_ranges(self._list_untrimmed_ranges(segment), lost))
 
     def _get_held_ranges(self, node: str, segment_id: SegmentId) -> list[TickRange] | None:
         member, inventory = self._context.membership.members.get(node), self._inventories.get(node)
