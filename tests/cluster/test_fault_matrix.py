@@ -141,6 +141,7 @@ def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase)
         cluster.inject_fault("kill", target)
     wait_for_capture(cluster, 0)
     cluster.wait_until_healthy()
+    wait_until(lambda: {server.state for server in cluster.client.list_servers()} <= {"ready", "probation"})
 
     stops_owner = case.kind in ("kill", "pause", "power-loss", "network-partition")
     erases_ring = case.role == "frontend" and case.kind in ("kill", "power-loss", "frontend-down")
