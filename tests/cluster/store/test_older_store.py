@@ -1,7 +1,6 @@
 """A whole cluster whose etcd goes back three runs, or is lost, without anyone telling it."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 from runctl.api.errors import ApiError
 from runctl.etcd.addresses import list_member_servers
@@ -40,12 +39,16 @@ def take_runs(cluster, run_count):
 
 def repeat_until_accepted(command):
     """Send `command` without a pause, so that one attempt reaches the store in its first moments."""
+    error_messages = set()
 
     def try_command():
-        with suppress(ApiError):
+        try:
             return command()
+        except ApiError as error:
+            error_messages.add(str(error))
+            return None
 
-    return wait_until(try_command, 60, interval_s=0.01)
+    return wait_until(try_command, 60, ("a result other than", error_messages), interval_s=0.01)
 
 
 def wait_for_recovery(cluster, old_epochs):
