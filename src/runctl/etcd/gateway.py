@@ -171,6 +171,10 @@ class Gateway:
         except NoAnswerError:
             self._drop_channel(url, channel)
             raise
+        finally:
+            # A channel that was dropped while this call was connecting it has a new connection.
+            if self._channels.get(url) is not channel:
+                channel.close()
 
     def _drop_channel(self, url: str, channel: Channel | None) -> None:
         """After a cut, TCP can take many seconds to resume the one connection that all commits share."""
