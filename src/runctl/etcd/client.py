@@ -216,7 +216,7 @@ class EtcdStore:
 
         async def follow_routes() -> None:
             used_routes: set[Route | None] = {None}
-            interval_s = RESEND_INTERVAL_S
+            interval_s = RESEND_INTERVAL_S + 2 * self.monitor.loop_delay_s
             while True:
                 if not await self.monitor.changed.wait_until(lambda: self.monitor.route not in used_routes, interval_s):
                     interval_s *= 2
@@ -328,9 +328,10 @@ async def connect_store(
     """Return at once, whether or not etcd is reachable."""
     urls = {server.name: get_client_url(server) for server in list_member_servers(spec)}
     # In a large cluster, a request is usually late because of the caller's own event loop.
-    late_timeout_s = LATE_REQUEST_TIMEOUT_S * derive_timing(spec).flush_interval_s / MIN_FLUSH_INTERVAL_S
+    flush_interval_s = derive_timing(spec).flush_interval_s
+    late_timeout_s = LATE_REQUEST_TIMEOUT_S * flush_interval_s / MIN_FLUSH_INTERVAL_S
     async with open_gateway(credentials_directory) as gateway:
-        monitor = MemberMonitor(gateway, urls, probe_interval_s)
+        monitor = MemberMonitor(gateway, urls, probe_interval_s, loop_delay_s=flush_interval_s - MIN_FLUSH_INTERVAL_S)
         task = asyncio.create_task(monitor.run())
         try:
             yield EtcdStore(gateway, monitor, late_timeout_s)

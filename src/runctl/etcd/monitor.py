@@ -50,7 +50,12 @@ class ProbedMember:
 class MemberMonitor:
     """Call `run` in a task."""
 
-    def __init__(self, gateway: Gateway, urls_by_server: Mapping[str, str], interval_s: float) -> None:
+    def __init__(
+        self, gateway: Gateway, urls_by_server: Mapping[str, str], interval_s: float, loop_delay_s: float = 0.0
+    ) -> None:
+        """`loop_delay_s` is the time that the caller's own event loop may add to a round trip."""
+        self.loop_delay_s = loop_delay_s
+        self._probe_timeout_s = PROBE_TIMEOUT_S + 2 * loop_delay_s
         self._gateway = gateway
         self._interval_s = interval_s
         self._initial_servers = {url: server for server, url in urls_by_server.items()}
@@ -108,7 +113,7 @@ class MemberMonitor:
     async def _discover_members(self) -> None:
         if self.route:
             reply = await self._gateway.call(
-                self.route.url, "cluster/member/list", {}, MembersResponse, PROBE_TIMEOUT_S
+                self.route.url, "cluster/member/list", {}, MembersResponse, self._probe_timeout_s
             )
             servers = self._initial_servers | {
                 url: member.name for member in reply.members for url in member.client_urls
@@ -144,7 +149,9 @@ class MemberMonitor:
 
     async def _fetch_status(self, member: ProbedMember) -> StatusResponse | None:
         try:
-            status = await self._gateway.call(member.url, "maintenance/status", {}, StatusResponse, PROBE_TIMEOUT_S)
+            status = await self._gateway.call(
+                member.url, "maintenance/status", {}, StatusResponse, self._probe_timeout_s
+            )
         except GatewayError as error:
             self.last_error, member.is_reachable = str(error), not isinstance(error, NoAnswerError)
             if not any(other.is_reachable for other in self._members.values()):
@@ -167,7 +174,7 @@ class MemberMonitor:
         return [
             (member, member.status)
             for member in self._members.values()
-            if member.status and member.probe_time > self._answered_probe_time - SILENCE_TIMEOUT_S
+            if member.status and member.probe_time > self._answered_probe_time - SILENCE_TIMEOUT_S - self.loop_delay_s
         ]
 
     def _update_route(self) -> None:
