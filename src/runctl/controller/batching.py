@@ -32,14 +32,14 @@ class BatchCommitter:
         self._unfinished: dict[asyncio.Future[Outcome], None] = {}
         self._is_stopped = False
 
-    def submit(self, transaction: Transaction) -> asyncio.Future[Outcome]:
+    def submit(self, transaction: Transaction, *, is_urgent: bool = False) -> asyncio.Future[Outcome]:
         """`transaction` is refused only if one of its own compares fails, or the term has ended."""
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         if self._is_stopped:
             future.set_result(Outcome.REFUSED)
             return future
         self._unfinished[future] = None
-        self._queue.append((transaction, future))
+        self._queue.insert(0 if is_urgent else len(self._queue), (transaction, future))
         self._queued.notify()
         return future
 

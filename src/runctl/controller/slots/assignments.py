@@ -16,7 +16,7 @@ from runctl.protocol.storage import Priority
 SLOW_DISK_FACTOR = 8
 # A change of sync latency wakes no listener.
 REFRESH_INTERVAL_S = 1.0
-# A process gets a new storage map at once if it writes to a changed node or gets a new assignment. The others get it
+# A process gets a new storage map at once if it writes to a changed node or has just been greeted. The others get it
 # in batches, so that they do not compete with a failover.
 MAP_BATCH_SIZE = 128
 MAP_BATCH_INTERVAL_S = 0.5
@@ -94,12 +94,10 @@ class AssignmentPublisher:
         if len(members) <= MAP_BATCH_SIZE or clock.time >= self._batch_time + MAP_BATCH_INTERVAL_S:
             self._batch_time = clock.time
             self._due_nodes.update(islice(self._nodes_without_storage_map, MAP_BATCH_SIZE))
-        due_nodes, self._due_nodes = self._due_nodes | self._outdated_nodes, set()
+        due_nodes, self._due_nodes = self._due_nodes, set()
         for process_index, member in enumerate(members):
             name = member.node.name
-            if name not in due_nodes:
-                continue
-            if name in self._nodes_without_storage_map:
+            if name in due_nodes and name in self._nodes_without_storage_map:
                 del self._nodes_without_storage_map[name]
                 if member.connection:
                     member.connection.send(self._storage_map)
@@ -114,6 +112,7 @@ class AssignmentPublisher:
         if member.node.kind is NodeKind.READOUT:
             self._outdated_nodes.add(member.node.name)
             self._nodes_without_storage_map[member.node.name] = None
+            self._due_nodes.add(member.node.name)
             self._changed.notify()
 
     def _index_replicas(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:

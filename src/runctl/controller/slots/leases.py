@@ -136,7 +136,9 @@ class LeaseReconciler:
         """Return the grants that were applied."""
         context = self._context
         sources = {grant.slot: self._find_server(grant.slot) for grant in grants}
-        outcomes = await asyncio.gather(*(context.batches.submit(self._build_transaction(grant)) for grant in grants))
+        # A grant precedes the queued chain changes, because a whole takeover has yet to follow it.
+        commits = [context.batches.submit(self._build_transaction(grant), is_urgent=True) for grant in grants]
+        outcomes = await asyncio.gather(*commits)
         applied = [grant for grant, outcome in zip(grants, outcomes, strict=True) if outcome is Outcome.APPLIED]
         groups: defaultdict[tuple[Cause, bool], list[SlotId]] = defaultdict(list)
         for grant in applied:
