@@ -2,7 +2,9 @@
 
 import pytest
 
-from runctl.sim.host.cores import select_cores
+from runctl.sim.host.cores import select_cores, separate_controllers
+from runctl.sim.profiles import build_profile
+from runctl.sim.validation import validate_document
 
 
 def test_control_plane_of_a_large_cluster_has_its_own_cores():
@@ -14,3 +16,11 @@ def test_control_plane_of_a_large_cluster_has_its_own_cores():
 def test_small_cluster_or_machine_shares_all_cores(server_count, core_count):
     cores = set(range(core_count))
     assert select_cores(True, server_count, cores) == select_cores(False, server_count, cores) == cores
+
+
+def test_only_a_pinned_control_plane_gives_each_controller_a_core():
+    large, lab = (validate_document(build_profile(name))[0] for name in ("large", "lab"))
+    cores = set(range(32))
+    assert separate_controllers(set(range(8)), large.servers_by_name["r9-s1"], large, cores) == {1}
+    assert separate_controllers(set(range(8)), large.servers_by_name["r9-s3"], large, cores) == set(range(3, 8))
+    assert separate_controllers(cores, lab.servers_by_name["r1-s1"], lab, cores) == cores

@@ -3,7 +3,7 @@
 from collections.abc import Set
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ServerSpec
+from runctl.model.spec import ClusterSpec, ServerSpec
 
 CONTROL_ROLES = frozenset({NodeKind.CONTROLLER, NodeKind.ETCD, NodeKind.API})
 MAX_SERVERS_PER_SHARED_CORE = 3
@@ -33,3 +33,19 @@ def select_cores(is_control_plane: bool, server_count: int, available_cores: Set
     if is_control_plane and not is_pinned:
         return set(cores)
     return set(cores[:control_core_count] if is_control_plane else cores[control_core_count:])
+
+
+def separate_controllers(
+    cores: set[int], server: ServerSpec | None, spec: ClusterSpec, available_cores: Set[int]
+) -> set[int]:
+    """Narrow `cores`, so that each controller of a pinned control plane has one to itself.
+
+    Otherwise the kernel leaves the active controller waiting behind etcd's threads while other cores are idle.
+    """
+    control_cores = sorted(select_cores(True, len(spec.servers), available_cores))
+    names = [node.server.name for node in spec.list_nodes(NodeKind.CONTROLLER)]
+    if not 2 * len(names) <= len(control_cores) < len(available_cores):
+        return cores
+    if server and server.name in names:
+        return {control_cores[names.index(server.name)]}
+    return cores - set(control_cores[: len(names)])
