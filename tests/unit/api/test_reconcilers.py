@@ -67,7 +67,7 @@ def run_alarm_reconciler(api):
                 mirror=mirror,
                 commit=mirror.commit,
                 spec=mirror.get_view(SPEC).get(),
-                timing=SimpleNamespace(agent_timeout_s=0.1),
+                timing=SimpleNamespace(agent_timeout_s=0.1, progress_interval_s=0.0),
                 membership=SimpleNamespace(clock=MonotonicClock()),
                 slot_records={0: None},
                 is_store_reachable=True,
