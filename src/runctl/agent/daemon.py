@@ -17,7 +17,7 @@ from runctl.agent.startup import StartupError, check_cluster_identity, find_port
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import iterate_server_nodes
+from runctl.model.spec import ClusterSpec, iterate_server_nodes
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
@@ -43,6 +43,13 @@ RETRY_INTERVAL_S = 0.5
 MIN_CACHE_WRITE_DELAY_S = 0.25
 # Of all agents together, after a transition. Their writes are spread over at least one second.
 CACHE_WRITES_PER_S = 150
+
+
+def choose_cache_write_delay(spec: ClusterSpec, server_name: str) -> float:
+    """A few agents write at once, so that a transition outlives the controllers' files."""
+    if any(node.server.name == server_name for node in spec.list_nodes(NodeKind.CONTROLLER)):
+        return 0.0
+    return random.uniform(MIN_CACHE_WRITE_DELAY_S, max(1.0, len(spec.servers) / CACHE_WRITES_PER_S))
 
 
 class Agent:
@@ -93,8 +100,7 @@ class Agent:
         with contextlib.closing(await context.network.listen(context.node.address, router)):
             async with asyncio.TaskGroup() as group:
                 self._supervisor = Supervisor(supervision, group, adopted)
-                max_delay_s = max(1.0, len(context.spec.servers) / CACHE_WRITES_PER_S)
-                write_cache = self._cache.run(random.uniform(MIN_CACHE_WRITE_DELAY_S, max_delay_s))
+                write_cache = self._cache.run(choose_cache_write_delay(context.spec, context.node.server.name))
                 loops = [self._follow_spec(), self._link.run(), self._relay.run(), self._send_reports(), write_cache]
                 tasks = [group.create_task(loop) for loop in loops]
                 await self._exit_requested.wait()
