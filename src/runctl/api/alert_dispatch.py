@@ -2,18 +2,22 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Coroutine
+from functools import partial
 from typing import Any, TypeVar
 
 from runctl.api.context import ApiContext
 from runctl.api.errors import OutcomeUnknownError
 from runctl.api.store_guard import StoreGuard
-from runctl.etcd.store import StoreUnavailableError
+from runctl.etcd.store import StoreUnavailableError, Transaction, TransactionResult
 from runctl.model.control import Alert, AlertRecord
 from runctl.model.identifiers import Address, DumpNumber, NodeKind
-from runctl.model.ticks import to_seconds
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import Tick, to_seconds, to_ticks
 from runctl.protocol.runs import DeliverAlert, HeldAlert
 from runctl.runs.alert_commit import commit_alert
+from runctl.runs.dumps import build_alert
 
 ResultT = TypeVar("ResultT")
 
@@ -23,6 +27,32 @@ DIRECT_PATH_DELAY_S = 0.25
 RECORD_TIMEOUT_S = 1.5
 DELIVERY_TIMEOUT_S = 1.0
 REDELIVERY_INTERVAL_S = 1.0
+
+
+class AcceptanceRenewedError(Exception):
+    pass
+
+
+class PendingAlert:
+    """An acceptance that no other process knows is renewed once its look-back has left the ring.
+
+    Otherwise a frozen API server that wakes would extend the dump of the client's retry over ticks that are gone.
+    """
+
+    def __init__(self, spec: ClusterSpec, alert: Alert) -> None:
+        self._spec = spec
+        self._alert = alert
+        self._accepted_time = time.monotonic()
+        self.is_delivered = False
+
+    def get_alert(self) -> Alert:
+        spec, old, age_s = self._spec, self._alert, time.monotonic() - self._accepted_time
+        headroom_s = spec.ring_depth_s - spec.dump.pretrigger_s - DELIVERY_TIMEOUT_S
+        if not self.is_delivered and age_s > max(RECORD_TIMEOUT_S, headroom_s):
+            present_tick = Tick(old.accepted_tick + to_ticks(age_s))
+            self._alert = build_alert(spec, old.id, old.source, old.trigger_tick, present_tick, old.is_drill)
+            self._accepted_time += age_s
+        return self._alert
 
 
 class AlertDispatcher:
@@ -39,8 +69,9 @@ class AlertDispatcher:
 
     async def dispatch_alert(self, alert: Alert) -> tuple[Alert, DumpNumber | None]:
         """Return the first acceptance of the alert's ID once it is durable, with its dump's number if it has one."""
-        recording = self._start_task(self._record_alert(alert))
-        delivery = self._start_task(self._deliver_alert(alert, recording))
+        pending = PendingAlert(self._context.spec, alert)
+        recording = self._start_task(self._record_alert(pending))
+        delivery = self._start_task(self._deliver_alert(pending, recording))
         await asyncio.wait([recording], timeout=RECORD_TIMEOUT_S)
         held = None if _get_record(recording) else await asyncio.shield(delivery)
         if record := _get_record(recording):
@@ -55,21 +86,27 @@ class AlertDispatcher:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    async def _record_alert(self, alert: Alert) -> AlertRecord | None:
+    async def _record_alert(self, pending: PendingAlert) -> AlertRecord | None:
         context = self._context
+
+        async def commit_unless_renewed(alert: Alert, transaction: Transaction) -> TransactionResult:
+            if pending.get_alert() != alert:
+                raise AcceptanceRenewedError
+            return await context.get_service(StoreGuard).commit_verified(transaction)
+
         with contextlib.suppress(StoreUnavailableError):
-            return await commit_alert(
-                context.mirror,
-                context.get_service(StoreGuard).commit_verified,
-                context.spec,
-                alert,
-                is_request_open=True,
-            )
+            while True:
+                alert = pending.get_alert()
+                commit = partial(commit_unless_renewed, alert)
+                with contextlib.suppress(AcceptanceRenewedError):
+                    return await commit_alert(context.mirror, commit, context.spec, alert, is_request_open=True)
         return None
 
-    async def _deliver_alert(self, alert: Alert, recording: asyncio.Task[AlertRecord | None]) -> Alert | None:
+    async def _deliver_alert(self, pending: PendingAlert, recording: asyncio.Task[AlertRecord | None]) -> Alert | None:
         """Return what the agents hold. A recorded alert is delivered too, because no controller may be active."""
         await asyncio.sleep(DIRECT_PATH_DELAY_S)
+        alert = pending.get_alert()
+        pending.is_delivered = True
         if record := _get_record(recording):
             if record.alert.stop_tick <= alert.accepted_tick:
                 return None
