@@ -98,6 +98,7 @@ def test_command_of_an_interrupted_client_applies_fully_or_not_at_all(start_clus
     interrupt_command(["run", "start", "--request-id", "s"], lambda: client.list_partitions()[0].state != "initial")
     wait_until(lambda: client.list_partitions()[0].state == "running")
     assert run_cli_json(cluster, "run", "start", "--request-id", "s")["number"] == 1
+    client.send_alert()
     # Each poll extends the dump, so that the stop is still waiting when the signal arrives.
     interrupt_command(["run", "stop"], lambda: client.send_alert() and client.get_run(1).deferred_action)
     assert wait_for_run(cluster, 1).stop_tick >= client.get_dump(1).stop_tick
