@@ -61,6 +61,21 @@ async def lose_sealed_segment(world, operator, segment):
     assert world.read_table(DIRECTIVES)[DIRECTIVES.prefix].lost_nodes == ()
 
 
+async def keep_segment_on_failed_disk(world, operator, segment):
+    """A node whose disk fails at start-up lists no segments, but may still hold them (S4)."""
+    lost_node, failed_node = list_nodes(segment)
+    for node in (lost_node, failed_node):
+        world.kill_node(node)
+    world.disks[failed_node].is_sync_failing = True
+    world.start_node(failed_node)
+    update_directives(world, lost_nodes=(lost_node,))
+    await asyncio.sleep(5)
+    assert not world.read_table(LOSSES)
+    update_directives(world, lost_nodes=(lost_node, failed_node))
+    await asyncio.sleep(3)
+    assert world.read_table(LOSSES)[LOSSES.build_key(0, Stream.RAW, 0)].reason is GapReason.STORAGE_LOST
+
+
 async def recover_from_replaced_replica(world, operator, segment):
     replaced_node = list_nodes(segment)[0]
     world.kill_node(replaced_node)
@@ -191,6 +206,7 @@ async def avoid_slow_disk(world, operator, segment):
     "play_script",
     [
         lose_sealed_segment,
+        keep_segment_on_failed_disk,
         recover_from_replaced_replica,
         salvage_partial_copy,
         keep_unlisted_segment_until_trimmed,

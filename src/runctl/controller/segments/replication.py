@@ -131,7 +131,9 @@ class Replication:
         return tuple(by_domain.values())[: self.replica_count]
 
     def find_lost_ranges(self, lost_nodes: Sequence[str]) -> list[TickRange]:
-        """Ticks are lost only by an operator's declaration, and only once no silent node could still hold them."""
+        """Ticks are lost only by an operator's declaration, and only once no silent or failed node could hold them."""
         is_declared = any(copy.replica.node in lost_nodes for copy in self.copies)
-        is_certain = all(copy.node or copy.replica.node in lost_nodes for copy in self.copies)
+        is_certain = all(
+            (copy.node and copy.node.boot_id is not None) or copy.replica.node in lost_nodes for copy in self.copies
+        )
         return self.unavailable if is_declared and is_certain else []
