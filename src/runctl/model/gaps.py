@@ -63,3 +63,11 @@ def subtract_gaps(gaps: Iterable[Gap], removed: Iterable[Gap]) -> list[Gap]:
 
 def list_skipped_ranges(gaps: Iterable[Gap]) -> list[TickRange]:
     return merge_ranges([(gap.start_tick, gap.end_tick) for gap in gaps if gap.reason is GapReason.NOT_REQUESTED])
+
+
+def remove_overlaps(gaps: Iterable[Gap]) -> list[Gap]:
+    """Return merged, disjoint gaps. Of two that overlap, the one that starts first applies."""
+    disjoint: list[Gap] = []
+    for gap in sorted(gaps):
+        disjoint += clip_gaps([gap], disjoint[-1].end_tick, gap.end_tick) if disjoint else [gap]
+    return merge_gaps(disjoint)

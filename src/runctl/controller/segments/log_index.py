@@ -5,7 +5,7 @@ from typing import Generic
 from runctl.etcd.keys import LOSSES, ValueT, parse_log_key
 from runctl.etcd.mirror import TableView
 from runctl.etcd.store import ABSENT_REVISION, Transaction
-from runctl.model.gaps import Gap, clip_gaps, merge_gaps
+from runctl.model.gaps import Gap, clip_gaps, merge_gaps, remove_overlaps
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges
 
@@ -32,17 +32,17 @@ class LogIndex(Generic[ValueT]):
 
 
 class LossIndex(LogIndex[Gap]):
-    """The losses of one log never overlap."""
+    """Concurrent insertions compare different keys, so entries can overlap. Of two that do, the earlier applies."""
 
     def list_losses(
         self, slot: SlotId, stream: Stream, start_tick: Tick = MIN_TICK, end_tick: Tick = MAX_TICK
     ) -> list[Gap]:
         losses = self.list_values(slot, stream)
-        return losses and clip_gaps(losses, start_tick, end_tick)
+        return losses and clip_gaps(remove_overlaps(losses), start_tick, end_tick)
 
     def build_insertion(self, slot: SlotId, stream: Stream, losses: list[Gap]) -> Transaction:
         """Return the transaction that adds the ticks of `losses`. It has no puts if all are indexed."""
-        indexed = merged = self.list_values(slot, stream)
+        indexed, merged = self.list_values(slot, stream), self.list_losses(slot, stream)
         for loss in losses:
             covered = [(gap.start_tick, gap.end_tick) for gap in merged]
             new_ranges = subtract_ranges([(loss.start_tick, loss.end_tick)], covered)
