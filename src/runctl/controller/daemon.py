@@ -202,7 +202,7 @@ class Controller(Router):
             if term := self._find_won_term():
                 # Assignments are complete lists, so they must include everything that earlier terms committed.
                 await self._mirror.catch_up(self._terms.get_revision())
-                if term == self._find_won_term():
+                if await self._catch_up_with_marks() and term == self._find_won_term():
                     return term
                 continue
             if not await self._confirm_campaign():
@@ -212,6 +212,17 @@ class Controller(Router):
             term = max(self.witness.state.marks.term, self._served_term) + 1
             value = TERM.encode(TermRecord(term, self._node.node.name, self._node.incarnation))
             await self._mirror.commit(Transaction({TERM.prefix: self._terms.get_revision()}, {TERM.prefix: value}))
+
+    async def _catch_up_with_marks(self) -> bool:
+        """Return False if the mirror may merely lag the marks. A term's commit can apply long before its reply."""
+        marks = self.witness.state.marks
+        if self.witness.describe_regression():
+            try:
+                await self._mirror.catch_up((await self._mirror.store.get_keys([TERM.prefix])).revision)
+            except StoreUnavailableError:
+                await asyncio.sleep(self._membership.timing.heartbeat_interval_s)
+                return False
+        return marks == self.witness.state.marks
 
     async def _confirm_campaign(self) -> bool:
         """A standby that is cut off sends no commit, because it would apply, and depose a healthy controller, later."""
