@@ -134,9 +134,18 @@ class EvictionPolicy:
                 # The time that an owner waits for etcd is not its own, and a grant would invalidate its change.
                 history.healthy_time = min(now, history.healthy_time + elapsed_s)
             # The first two moves are prompt, because the second owner may share the first one's fault.
-            elif now - history.healthy_time > context.timing.lag_timeout_s * max(1, history.lag_backoff // 2):
+            elif now - history.healthy_time > self._get_lag_timeout(slot) * max(1, history.lag_backoff // 2):
                 self._lagging_slots.add(slot)
         return self._lagging_slots
+
+    def _get_lag_timeout(self, slot: SlotId) -> float:
+        """An owner reports a silent front-end only after a timeout of its own, during which the ring moves on."""
+        progress, timeout_s = self._context.progress, self._context.timing.lag_timeout_s
+        is_cut_off = progress.get_state(slot) is CaptureState.FRONTEND_UNREACHABLE
+        # An owner whose front-end has just returned gets the whole timeout to reconnect.
+        if is_cut_off and self._get_history(slot).healthy_time <= progress.state_change_times[slot]:
+            return timeout_s / 2
+        return timeout_s
 
     def _is_owner_at_fault(self, record: SlotRecord, tolerated_age_s: float, stuck_time: float) -> bool:
         context, slot = self._context, record.slot
