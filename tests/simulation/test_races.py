@@ -6,12 +6,17 @@ from unittest.mock import patch
 
 import pytest
 
+from runctl.etcd.keys import EVENTS, TERM
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.identifiers import Stream
+from runctl.protocol.membership import HighWaterMarks
 from runctl.protocol.queries import MoveSlots
+from runctl.runs.tables import CONTROL
 from runctl.transport.errors import RefusedError
 from tests.simulation import faults
 from tests.simulation.scenario import hold_fault, run_script
+from tests.simulation.store import STORE_HOST
+from tests.simulation.world import FRONTEND, GRID_TICKS, build_payload
 
 COMMIT_DELAY_S = 0.6
 
@@ -75,6 +80,54 @@ async def start_run_while_stop_is_unanswered(world, operator):
     await stop
 
 
+async def lose_reply_to_term_commit(world, operator):
+    """The winner's mirror then lags its peers' marks, which is no evidence of an older store."""
+    apply_transaction, winner = world.store.apply_transaction, world.loop.create_future()
+
+    def apply_and_cut_replies(transaction):
+        result = apply_transaction(transaction)
+        if TERM.prefix in transaction.puts and not winner.done():
+            winner.set_result(world.read_table(TERM)[TERM.prefix].node)
+            world.fabric.cut_counts[STORE_HOST, faults.get_host(world, winner.result())] = 1
+        return result
+
+    await asyncio.sleep(1)
+    with patch.object(world.store, "apply_transaction", apply_and_cut_replies):
+        world.kill_node(world.read_table(TERM)[TERM.prefix].node)
+        witness = world.daemons[await winner].witness
+    for _ in range(3):
+        await operator.send_alert()
+    witness.add_marks([HighWaterMarks(schedule_version=world.read_table(CONTROL)[CONTROL.prefix].schedule_version)])
+    world.fabric.cut_counts.clear()
+    await asyncio.sleep(2)
+    assert "store_older" not in {event.kind for event in world.read_table(EVENTS).values()}
+
+
+async def cut_owner_from_frontend_before_late_alert(world, operator):
+    """The look-back has 2.3 s of headroom."""
+    await asyncio.sleep(1)
+    for _ in faults.cut_links(world, [faults.get_host(world, world.read_slot_record(1).owner.node)], [FRONTEND.host]):
+        await operator.send_alert(trigger_age_s=2.7)
+        await asyncio.sleep(4)
+
+
+async def take_over_idle_log_with_damaged_end(world, operator):
+    """One replica proves the end of an idle log even if it cannot read the last chunk, so there is no spool."""
+    await asyncio.sleep(1)
+    await operator.stop_run()
+    await asyncio.sleep(1)
+    segment = read_open_segment(world)
+    damaged_node, down_node = segment.list_nodes()
+    end_tick = world.daemons[damaged_node].service.log.index.segments[segment.id].end_tick
+    disk, payload = world.disks[damaged_node], build_payload(1, Stream.REDUCED, end_tick - GRID_TICKS)
+    [(file_name, data)] = [item for item in disk.files.items() if payload in item[1]]
+    disk.flip_byte(file_name, data.index(payload))
+    world.damaged_nodes.append(damaged_node)
+    for _ in faults.cut_power(world, [world.read_slot_record(1).owner.node, down_node]):
+        await asyncio.sleep(2)
+        assert world.read_slot_record(1).chains[Stream.REDUCED].linked_segment.id.epoch == 2
+
+
 @pytest.mark.parametrize(
     "play_script",
     [
@@ -82,6 +135,9 @@ async def start_run_while_stop_is_unanswered(world, operator):
         grant_during_chain_change,
         change_chain_during_grant,
         start_run_while_stop_is_unanswered,
+        lose_reply_to_term_commit,
+        cut_owner_from_frontend_before_late_alert,
+        take_over_idle_log_with_damaged_end,
     ],
 )
 def test_race_loses_nothing(play_script):

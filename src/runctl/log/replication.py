@@ -70,7 +70,7 @@ class Replicator:
         self._append_timeout = AppendTimeout()
         # The unanswered appends that have exceeded their first timeout.
         self._overdue_appends: dict[PendingAppend, None] = {}
-        self._late_reply_time = 0.0
+        self._late_reply_time = self._idle_check_time = 0.0
         self._unacknowledged_bytes: Counter[str] = Counter()
         self.get_timing = get_timing
         self.selector = ReplicaSelector()
@@ -87,6 +87,11 @@ class Replicator:
         """Call this periodically. It keeps the selected nodes connected, so that a dump starts without dialling."""
         self._append_timeout.update_estimate(self._loop.time())
         self.selector.expire_suspicions(self._loop.time())
+        if self._loop.time() - self._idle_check_time > 2 * self.get_timing().flush_interval_s:
+            self._idle_check_time = self._loop.time()
+            for writer in self.writers:
+                if writer.check_idle():
+                    self.schedule_flush()
         for selection in self.selector.selections.values():
             for replica in selection:
                 self._get_connection(replica.node)
@@ -218,7 +223,7 @@ class Replicator:
             if result is AppendResult.SYNCED:
                 self.selector.clear_suspicion(name)
                 previous_tick = writer.replicated_tick
-                writer.record_sync(replica, entry.chunks[-1].end_tick)
+                writer.record_sync(replica, entry.chunks[-1].end_tick if entry.chunks else entry.replicated_tick)
                 if writer.is_window_full and writer.replicated_tick > previous_tick:
                     self._adjust_window(writer, byte_count, pending.send_time)
                 observer.handle_sync(writer)

@@ -35,6 +35,8 @@ class WriterState(Enum):
 class ReplicaPosition:
     sent_tick: Tick
     synced_tick: Tick
+    # The `replicated_tick` of the latest entry.
+    announced_tick: Tick
 
 
 class SegmentWriter:
@@ -49,7 +51,10 @@ class SegmentWriter:
         # time out, and each resulting segment change sends the whole backlog again (journal/separate-machines.md).
         self._window_bytes = MIN_WINDOW_BYTES
         self.is_window_full = False
-        self._positions = {replica: ReplicaPosition(self.end_tick, self.end_tick) for replica in segment.replicas}
+        self._checked_tick = self._idle_tick = self.end_tick
+        self._positions = {
+            replica: ReplicaPosition(self.end_tick, self.end_tick, self.end_tick) for replica in segment.replicas
+        }
         for chunk, priority in chunks:
             self.append_chunk(chunk, priority)
 
@@ -64,15 +69,12 @@ class SegmentWriter:
         """Return the next chunks of equal priority that `replica` has not been sent, unless the window is full."""
         position = self._positions[replica]
         if position.sent_tick == self.end_tick:
-            return None
+            return self._build_entry(replica, Priority.ESSENTIAL) if position.announced_tick < self._idle_tick else None
         if self.queued_bytes > self._window_bytes and self._count_unreplicated_bytes(position) >= self._window_bytes:
             self.is_window_full = True
             return None
         unsent = [queued for queued in self.queue if queued.chunk.start_tick >= position.sent_tick]
-        segment = self.segment
-        entry = AppendEntry(
-            segment.id, replica.boot_id, segment.start_tick, self.replicated_tick, unsent[0].priority, []
-        )
+        entry = self._build_entry(replica, unsent[0].priority)
         size = 0
         for chunk, priority in unsent:
             if priority is not entry.priority or size >= MAX_ENTRY_BYTES:
@@ -81,6 +83,17 @@ class SegmentWriter:
             size += len(chunk.data)
         position.sent_tick = entry.chunks[-1].end_tick
         return entry
+
+    def check_idle(self) -> bool:
+        """Return whether appends ended before the previous call, so that `take_entry` now has an empty entry.
+
+        It tells the replicas that all have the last chunks. Otherwise a takeover, however late, must read those.
+        """
+        is_idle = self._idle_tick < self._checked_tick == self.end_tick
+        if is_idle:
+            self._idle_tick = self.end_tick
+        self._checked_tick = self.replicated_tick
+        return is_idle
 
     def resize_window(self, change_bytes: int) -> None:
         self._window_bytes = max(MIN_WINDOW_BYTES, self._window_bytes + change_bytes)
@@ -105,6 +118,12 @@ class SegmentWriter:
             self.durable_tick = chunk.end_tick
             chunks.append(chunk)
         return chunks
+
+    def _build_entry(self, replica: Replica, priority: Priority) -> AppendEntry:
+        self._positions[replica].announced_tick = self.replicated_tick
+        return AppendEntry(
+            self.segment.id, replica.boot_id, self.segment.start_tick, self.replicated_tick, priority, []
+        )
 
     def _count_unreplicated_bytes(self, position: ReplicaPosition) -> int:
         start_tick, end_tick = self.replicated_tick, position.sent_tick
