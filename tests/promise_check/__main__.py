@@ -6,6 +6,7 @@ This package imports nothing from runctl. It uses the command, the HTTP API, sig
 import argparse
 import gzip
 import json
+import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -19,10 +20,12 @@ def main():
     parser.add_argument("record_path", type=Path, help="the record, as gzipped JSON")
     parser.add_argument("--profile", default="lab")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--dump-duration-s", type=float, default=30)
+    parser.add_argument("--dump-duration-s", type=float, default=15)
     parser.add_argument("--check-only", action="store_true", help="check an existing record")
     arguments = parser.parse_args()
     if not arguments.check_only:
+        # The cluster would outlive a process that ends without running its `finally` blocks.
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
         with tempfile.TemporaryDirectory(prefix="promise-check-") as directory:
             record = record_scenario(Path(directory), arguments.profile, arguments.seed, arguments.dump_duration_s)
         arguments.record_path.write_bytes(gzip.compress(json.dumps(record).encode(), compresslevel=1))

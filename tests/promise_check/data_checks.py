@@ -115,22 +115,41 @@ def check_saved_ticks(record):
                 yield f"{label}: [{start_tick}, {end_tick}) was reported as saved, and now has reason={reason}"
 
 
+def check_interim_reports(record):
+    """What a dump's reports showed earlier changes only from `pending`: no gap becomes data, and no result changes."""
+    dumps = {dump["number"]: dump for dump in record["dumps"]}
+    for interim in [dump for call in list_calls(record, "/dumps") for dump in call["response"] if dump["number"]]:
+        final = dumps[interim["number"]]
+        has_other_result = interim["state"] in ("complete", "incomplete") and interim["state"] != final["state"]
+        if has_other_result or int(interim["lost_ticks"]) > int(final["lost_ticks"]):
+            yield f"dump={final['number']} had state={interim['state']} lost_ticks={interim['lost_ticks']} earlier"
+    for call in [call for call in list_calls(record, "/gaps") if "dump" in call["parameters"]]:
+        number = call["parameters"]["dump"]
+        final_rows = merge_gap_rows(map(parse_gap_row, dumps[number]["gaps"]))
+        for slot, stream, start_tick, end_tick, reason in map(parse_gap_row, call["response"]):
+            ranges = [row[2:4] for row in final_rows if (*row[:2], row[4]) == (slot, stream, reason)]
+            if reason != "pending" and not any(start <= start_tick and end_tick <= end for start, end in ranges):
+                yield f"dump={number} slot={slot} no longer lists [{start_tick}, {end_tick}) with reason={reason}"
+
+
 def check_followers(record):
     """A follower received each tick once and in order, and the exports hold the same fragments."""
-    for slot in [slot for slot in record["slots"] if list_calls(record, f"/slots/{slot}/log")]:
-        blocks = [block for call in list_calls(record, f"/slots/{slot}/log") for block in call["response"]]
+    followed_blocks = defaultdict(list)
+    for slot in record["slots"]:
+        for call in list_calls(record, f"/slots/{slot}/log"):
+            followed_blocks[slot, call["parameters"]["stream"]] += call["response"]
+    for (slot, stream), blocks in followed_blocks.items():
         is_contiguous = all(earlier["end_tick"] == later["start_tick"] for earlier, later in pairwise(blocks))
         if not blocks or not is_contiguous or any(block["corrupt_ticks"] for block in blocks):
-            yield f"the follower of slot={slot} received no data, a discontinuity or a corrupt fragment"
+            yield f"the follower of slot={slot} stream={stream} received no data, a discontinuity or a corrupt fragment"
             continue
         followed = {tuple(row) for block in blocks for row in block["fragments"]}
-        for run in record["runs"]:
-            for log in [log for log in list_logs(run) if log["slot"] == slot]:
+        for label, log in iterate_logs(record):
+            if (log["slot"], log["stream"]) == (slot, stream):
                 requested = log["spans"] + list_losses(log)
                 expected = {row for row in followed if any(start <= row[0] < end for start, end, _ in requested)}
-                exported = {tuple(row) for row in log["fragments"] if row[0] < blocks[-1]["end_tick"]}
-                if differences := sorted(expected ^ exported):
-                    yield f"run={run['number']} slot={slot}: the follower and the export differ in {differences[:2]}"
+                if differences := sorted(expected ^ {tuple(row) for row in log["fragments"]}):
+                    yield f"{label}: the follower and the export differ in {differences[:2]}"
 
 
 def check_epochs(record):

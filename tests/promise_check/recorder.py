@@ -26,13 +26,13 @@ class Recorder:
         self.commands = []
         self.calls = []
 
-    def run_command(self, *arguments, allowed_exit_codes=(0,)):
+    def run_command(self, *arguments, allowed_exit_codes=(0,), config_path=None):
         """Return the command's JSON output, or None if it printed none."""
         arguments = [str(argument) for argument in arguments]
         if arguments[0] == "sim":
             options = ["--directory", self.cluster_directory]
         else:
-            options = ["--config", self.cluster_directory / "client.yaml"]
+            options = ["--config", config_path or self.cluster_directory / "client.yaml"]
         command = [sys.executable, "-m", "runctl", *arguments, *options, "--json"]
         entry = {"arguments": arguments, "start_time": time.monotonic()}
         result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
@@ -42,6 +42,16 @@ class Recorder:
         if result.returncode not in allowed_exit_codes:
             raise ScenarioError(f"`{' '.join(arguments)}` has exit_code={result.returncode}: {result.stderr}")
         return output
+
+    def write_rotated_configs(self):
+        """Return one client configuration per API server, which lists that server first."""
+        config = yaml.safe_load((self.cluster_directory / "client.yaml").read_text())
+        endpoints = config["endpoints"]
+        paths = [self.cluster_directory / f"client-{index}.yaml" for index in range(len(endpoints))]
+        for index, path in enumerate(paths):
+            path.touch(mode=0o600)
+            path.write_text(yaml.safe_dump(config | {"endpoints": endpoints[index:] + endpoints[:index]}))
+        return paths
 
 
 class HttpClient:

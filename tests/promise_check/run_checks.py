@@ -1,10 +1,10 @@
 """P3 and P6: run commands and alerts. Each check yields its violations."""
 
+from datetime import UTC, datetime, timedelta
 from itertools import pairwise
 
-from tests.promise_check.record import TICKS_PER_SECOND, list_calls
+from tests.promise_check.record import PRETRIGGER_S, TICKS_PER_SECOND, list_calls
 
-PRETRIGGER_S = 5
 # The model's state is the latest run's number and phase. `pausing` is a pause that waits for a dump.
 SPONTANEOUS_PHASES = {"stopping": "stopped", "pausing": "paused"}
 OPEN_PHASES = {"running", "pausing", "paused"}
@@ -110,6 +110,11 @@ def check_run_boundaries(record):
             yield f"run={earlier['number']} overlaps run={later['number']}"
 
 
+def parse_tick(iso_time):
+    microseconds = (datetime.fromisoformat(iso_time) - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1)
+    return microseconds * TICKS_PER_SECOND // 1_000_000
+
+
 def check_alerts(record):
     accepted_ticks = {}
     for call in [call for call in record["calls"] if call["path"] == "/alerts"]:
@@ -120,9 +125,13 @@ def check_alerts(record):
         tick = int(call["response"]["accepted_tick"])
         if accepted_ticks.setdefault(alert_id, tick) != tick:
             yield f"alert={alert_id} was accepted twice"
-        start_tick = min(int(call["response"]["start_tick"]), tick - PRETRIGGER_S * TICKS_PER_SECOND)
+        trigger_tick = parse_tick(call["body"]["trigger_time"]) if "trigger_time" in call["body"] else tick
+        start_tick = min(int(call["response"]["start_tick"]), trigger_tick - PRETRIGGER_S * TICKS_PER_SECOND)
         stop_tick = max(int(call["response"]["stop_tick"]), tick + int(record["dump_duration_s"] * TICKS_PER_SECOND))
-        dump_ranges = [(int(dump["start_tick"]), int(dump["stop_tick"])) for dump in record["dumps"]]
+        if call["response"]["number"] in record["cancelled_drills"]:
+            stop_tick = tick
+        dumps = [dump for dump in record["dumps"] if dump["is_drill"] == call["body"].get("is_drill", False)]
+        dump_ranges = [(int(dump["start_tick"]), int(dump["stop_tick"])) for dump in dumps]
         if not any(start <= start_tick and stop_tick <= stop for start, stop in dump_ranges):
             yield f"no dump covers [{start_tick}, {stop_tick}) of alert={alert_id}"
 

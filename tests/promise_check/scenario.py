@@ -1,15 +1,19 @@
 """Boots a cluster, injects faults under load, exports everything and returns the record."""
 
+import itertools
+import multiprocessing
 import os
 import random
 import shutil
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from datetime import UTC, datetime
 
 from tests.promise_check.data_formats import summarize_file
+from tests.promise_check.record import PRETRIGGER_S, TICKS_PER_SECOND
 from tests.promise_check.recorder import RETRY_TIMEOUT_S, HttpClient, Recorder, ScenarioError
 from tests.promise_check.workload import Workload, request_running_state
 
@@ -17,29 +21,51 @@ from tests.promise_check.workload import Workload, request_running_state
 LONG_FAULT_S = 12.0
 SHORT_FAULT_S = 3.0
 FOLLOWER_COUNT = 6
+EXPORT_CONCURRENCY = min(9, len(os.sched_getaffinity(0)))
+# How far a second alert's trigger precedes the first one's. The ring leaves 3.5 s for both alerts and the failover.
+BACKFILL_S = 1.5
 
 
 class Scenario:
     def __init__(self, recorder, client, record):
+        self._recorder = recorder
         self._run_command = recorder.run_command
         self._client = client
         self._record = record
         self._random = random.Random(record["seed"])
         record["slots"] = [slot["slot"] for slot in self._run_command("get", "slots")]
         self._followed_slots = self._random.sample(record["slots"], FOLLOWER_COUNT)
-        start_tick = client.send_run_command("start")["response"]["start_tick"]
-        self.workload = Workload(recorder, record["seed"], self._followed_slots, int(start_tick))
+        client.send_run_command("start")
+        self.workload = Workload(recorder, record["seed"], self._followed_slots)
 
     def fail_controller_rack(self):
         """An alert, a stop and the loss of the active controller's rack coincide. A second alert extends the dump."""
-        servers = {server["name"]: server for server in self._client.get_json("/servers")}
-        rack = servers[self._client.get_json("/status")["active_controller"]]["rack"]
+        rack = self._find_rack(self._client.get_json("/status")["active_controller"])
         with self._inject_fault("power-loss", f"rack/{rack}", duration_s=LONG_FAULT_S):
             self._send_alert("first")
             self._client.send_run_command("stop")
             time.sleep(2)
             self._send_alert("second")
             self._send_alert("first")
+
+    def kill_leaders_before_backfill(self):
+        """A new owner, under a new controller, must backfill a range that its predecessor skipped for a drill."""
+        pids = self._list_owner_and_leader_pids()
+        drill = self._start_raw_capture(is_drill=True)
+        self._kill_owner_and_leaders(pids)
+        self._send_earlier_alert(drill)
+
+    def pause_owner_during_backfill(self):
+        self._send_earlier_alert(self._start_raw_capture(is_drill=False))
+        self.pause_owner()
+
+    def fail_replica_rack_during_backfill(self):
+        rack = self._find_rack(self._choose_slot()["storage_servers"][0])
+        drill = self._start_raw_capture(is_drill=True)
+        self._send_earlier_alert(drill)
+        with self._inject_fault("power-loss", f"rack/{rack}", duration_s=LONG_FAULT_S):
+            self._run_command("cancel-drill", drill["number"])
+            self._record["cancelled_drills"].append(drill["number"])
 
     def pause_owner(self):
         pid = self._choose_slot()["pid"]
@@ -51,14 +77,7 @@ class Scenario:
             os.kill(pid, signal.SIGCONT)
 
     def kill_owner_and_leaders(self):
-        status = self._client.get_json("/status")
-        leaders = [("controller", status["active_controller"]), ("etcd", status["store_leader"])]
-        leaders.append(("api", status["api_server"]))
-        processes = self._run_command("sim", "processes")
-        pids = [process["pid"] for process in processes if (process["kind"], process["server"]) in leaders]
-        for pid in [*pids, self._choose_slot()["pid"]]:
-            os.kill(pid, signal.SIGKILL)
-        self._record_fault("SIGKILL of an owner, the active controller, the etcd leader and an API server")
+        self._kill_owner_and_leaders(self._list_owner_and_leader_pids())
 
     def partition_owner(self):
         direction = self._random.choice(["both", "inbound", "outbound"])
@@ -108,21 +127,33 @@ class Scenario:
             return all(window["pending_ticks"] == "0" and window["state"] != "capturing" for window in windows)
 
         self._wait_until("pending_ticks=0", is_settled)
+        stop_ticks = {
+            stream: max(int(window["stop_tick"]) for window in self._client.get_json(path))
+            for stream, path in [("reduced", "/runs"), ("raw", "/dumps")]
+        }
+        self._wait_until(f"followers at {stop_ticks}", lambda: self.workload.have_followers_reached(stop_ticks))
 
     def export_windows(self, output_directory):
-        def export_window(kind, window):
+        def export_window(kind, window, config_path):
             selection = f"--{kind}", window["number"]
             directory = output_directory / f"{kind}-{window['number']}"
-            paths = self._run_command("export", *selection, "--output", directory)["files"]
-            files = [summarize_file(path, self._followed_slots) for path in paths]
+            paths = self._run_command("export", *selection, "--output", directory, config_path=config_path)["files"]
+            files = list(parser_pool.map(summarize_file, paths, itertools.repeat(self._followed_slots)))
             shutil.rmtree(directory)
             gaps = self._run_command("get", "gaps", *selection)
-            verification = self._run_command("verify", *selection, allowed_exit_codes=(0, 1))
+            verification = self._run_command("verify", *selection, allowed_exit_codes=(0, 1), config_path=config_path)
             return {**window, "files": files, "gaps": gaps, "verification": verification}
 
-        with ThreadPoolExecutor(max_workers=4) as executor:
+        config_paths = itertools.cycle(self._recorder.write_rotated_configs())
+        with (
+            ProcessPoolExecutor(EXPORT_CONCURRENCY, multiprocessing.get_context("spawn")) as parser_pool,
+            ThreadPoolExecutor(EXPORT_CONCURRENCY) as executor,
+        ):
             futures = {
-                key: [executor.submit(export_window, kind, window) for window in self._run_command("get", key)]
+                key: [
+                    executor.submit(export_window, kind, window, next(config_paths))
+                    for window in self._run_command("get", key)
+                ]
                 for kind, key in [("dump", "dumps"), ("run", "runs")]
             }
         self._record.update({key: [future.result() for future in futures[key]] for key in futures})
@@ -140,10 +171,47 @@ class Scenario:
             if time.monotonic() > deadline:
                 reasons = self._client.get_json("/status")["reasons"]
                 raise ScenarioError(f"no {description} within {RETRY_TIMEOUT_S} s; reasons={reasons}")
-            time.sleep(0.25)
+            time.sleep(0.1)
 
-    def _send_alert(self, alert_id):
-        self._client.call_api("POST", "/alerts", body={"id": alert_id})
+    def _send_alert(self, alert_id, **fields):
+        return self._client.call_api("POST", "/alerts", body={"id": alert_id, **fields})["response"]
+
+    def _start_raw_capture(self, is_drill):
+        """Return a new dump when every slot has saved its start, and so has skipped at least BACKFILL_S before it."""
+        idle_tick = max((int(dump["stop_tick"]) for dump in self._client.get_json("/dumps")), default=0)
+        alert_tick = idle_tick + int((PRETRIGGER_S + BACKFILL_S) * TICKS_PER_SECOND)
+        self._wait_until(
+            f"present_tick>{alert_tick}",
+            lambda: int(self._client.get_json("/status")["present_tick"] or 0) > alert_tick,
+        )
+        dump = self._send_alert(f"after-{idle_tick}", is_drill=is_drill)
+
+        def is_start_saved():
+            slots = self._client.get_json("/slots")
+            return all(int(slot["saved_ticks"]["raw"]) > int(dump["start_tick"]) for slot in slots)
+
+        self._wait_until(f"raw data of dump={dump['number']} on every slot", is_start_saved)
+        return dump
+
+    def _send_earlier_alert(self, dump):
+        trigger_time = datetime.fromtimestamp(int(dump["accepted_tick"]) / TICKS_PER_SECOND - BACKFILL_S, UTC)
+        self._send_alert(f"before-{dump['number']}", trigger_time=trigger_time.isoformat())
+
+    def _list_owner_and_leader_pids(self):
+        status = self._client.get_json("/status")
+        leaders = [("controller", status["active_controller"]), ("etcd", status["store_leader"])]
+        leaders.append(("api", status["api_server"]))
+        processes = self._run_command("sim", "processes")
+        pids = [process["pid"] for process in processes if (process["kind"], process["server"]) in leaders]
+        return [*pids, self._choose_slot()["pid"]]
+
+    def _kill_owner_and_leaders(self, pids):
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        self._record_fault("SIGKILL of an owner, the active controller, the etcd leader and an API server")
+
+    def _find_rack(self, server_name):
+        return next(server["rack"] for server in self._client.get_json("/servers") if server["name"] == server_name)
 
     def _choose_slot(self):
         return self._client.get_json(f"/slots/{self._random.choice(self._followed_slots)}")
@@ -189,8 +257,11 @@ ALL_STEPS = (
     Scenario.fail_controller_rack,
     Scenario.kill_owner_and_leaders,
     Scenario.pause_owner,
+    Scenario.kill_leaders_before_backfill,
     Scenario.partition_owner,
+    Scenario.pause_owner_during_backfill,
     Scenario.fail_replica_disks,
+    Scenario.fail_replica_rack_during_backfill,
     Scenario.kill_owner_and_leaders,
     Scenario.exhaust_capacity,
     Scenario.cut_all_power,
@@ -200,7 +271,7 @@ ALL_STEPS = (
 def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS):
     recorder = Recorder(directory / "cluster")
     record = {key: [] for key in ("faults", "checkpoints", "capacity_shortages", "errors", "runs", "dumps")}
-    record.update(profile=profile, seed=seed, dump_duration_s=dump_duration_s)
+    record.update(profile=profile, seed=seed, dump_duration_s=dump_duration_s, cancelled_drills=[])
     recorder.run_command("sim", "up", "--profile", profile, "--set", f"dump.duration_s={dump_duration_s}")
     try:
         with closing(HttpClient(recorder)) as client:

@@ -18,9 +18,9 @@ FRAGMENT = [10 * SECOND, 11 * SECOND, 1, 16, 99]
 LOG = "runs.0.files.0.logs.1"
 
 
-def build_call(start_time, path, response, status=200, **body):
-    times = {"start_time": start_time, "end_time": start_time + 0.5}
-    return {"path": path, "body": body, "status": status, "response": response, "failures": [], **times}
+def build_call(start_time, path, response, status=200, parameters=None, **body):
+    fields = {"parameters": parameters, "start_time": start_time, "end_time": start_time + 0.5}
+    return {"path": path, "body": body, "status": status, "response": response, "failures": [], **fields}
 
 
 def build_run(number, state):
@@ -37,7 +37,7 @@ def build_window(number, state, stream, start_s, stop_s):
     ticks = {"start_tick": start_s * SECOND, "stop_tick": stop_s * SECOND}
     log = {"stream": stream, "spans": [[*ticks.values(), 1]], "gaps": [], "corrupt_ticks": [], "fragments": []}
     logs = [{"slot": slot, "fragment_count": 1, "payload_bytes": 16, **copy.deepcopy(log)} for slot in (0, 1)]
-    window = {"number": number, "state": state, "lost_ticks": "0", "pending_ticks": "0", "gaps": []}
+    window = {"number": number, "state": state, "lost_ticks": "0", "pending_ticks": "0", "gaps": [], "is_drill": False}
     window.update(files=[{"logs": logs, **ticks}], verification={"ok": True, "violations": []})
     return window | {key: str(tick) for key, tick in ticks.items()}
 
@@ -47,18 +47,21 @@ def build_record(path="errors", value=()):
     alert = {"number": 1, "accepted_tick": 22 * SECOND, "start_tick": 17 * SECOND, "stop_tick": 30 * SECOND}
     block = {"start_tick": 10 * SECOND, "end_tick": 11 * SECOND, "fragments": [FRAGMENT], "corrupt_ticks": []}
     next_block = {**block, "start_tick": 11 * SECOND, "end_tick": 12 * SECOND, "fragments": []}
+    pending_gap = {"slot": 0, "stream": "raw", "start_tick": 17 * SECOND, "end_tick": 18 * SECOND, "reason": "pending"}
     calls = {
         "status": build_call(0.5, "/status", {"present_tick": SECOND, "stale_write_count": 0}),
         "start": build_call(10, "/runs/start", build_run(1, "running"), request_id="a"),
         "racing_start": build_call(9.9, "/runs/start", {"message": "run 1 is running"}, 409, request_id="b"),
         "retry": build_call(11, "/runs/start", build_run(1, "running"), request_id="a"),
-        "follow": build_call(12, "/slots/0/log", [block, next_block]),
+        "follow": build_call(12, "/slots/0/log", [block, next_block], parameters={"stream": "reduced"}),
         "slots_before": build_call(13, "/slots", build_slots(13)),
         "slots_after": build_call(16, "/slots", build_slots(16)),
         "next": build_call(20, "/runs/next", build_run(2, "running"), request_id="c", run_number=1),
         "read": build_call(21, "/runs", [build_run(2, "running")]),
         "alert": build_call(22, "/alerts", alert, id="x"),
         "duplicate_alert": build_call(23, "/alerts", dict(alert), id="x"),
+        "dumps": build_call(23, "/dumps", [{"number": 1, "state": "capturing", "lost_ticks": "0"}]),
+        "gaps": build_call(23, "/gaps", [pending_gap], parameters={"dump": 1}),
         "stop": build_call(24, "/runs/stop", build_run(2, "stopping"), request_id="d"),
         "final_read": build_call(31, "/runs", [build_run(2, "stopped")]),
     }
@@ -66,6 +69,7 @@ def build_record(path="errors", value=()):
         "calls": calls,
         "slots": [0, 1],
         "dump_duration_s": 8,
+        "cancelled_drills": [],
         "faults": [{"name": "kill", "time": 14, "is_tolerated": True, "load_average": 1}],
         "checkpoints": [{"slots": build_slots(13), "gaps": []}],
         "capacity_shortages": [{"health": "degraded", "next": 409, "stop": 200, "start": 409}],
@@ -97,6 +101,10 @@ DEFECTS = [
     ("followers", "runs.0.files.0.logs.0.fragments.0.4", 98),
     ("followers", "runs.0.files.0.logs.0.fragments", []),
     ("followers", "calls.follow.response.1.start_tick", 10 * SECOND),
+    ("followers", "runs.1.files.0.logs.0.fragments", [[20 * SECOND, 21 * SECOND, 1, 16, 99]]),
+    ("interim_reports", "calls.dumps.response.0.state", "incomplete"),
+    ("interim_reports", "calls.dumps.response.0.lost_ticks", "1"),
+    ("interim_reports", "calls.gaps.response.0.reason", "alert_late"),
     ("epochs", "calls.slots_after.response.0.pid", 6),
     ("epochs", f"{LOG}.spans.0.2", 2),
     ("resume_times", "calls.slots_after.end_time", 24.1),
@@ -119,6 +127,8 @@ DEFECTS = [
     ("alerts", "calls.duplicate_alert.response.accepted_tick", 23 * SECOND),
     ("alerts", "dumps.0.stop_tick", str(30 * SECOND - 1)),
     ("alerts", "dumps.0.start_tick", str(17 * SECOND + 1)),
+    ("alerts", "calls.alert.body.trigger_time", "1970-01-01T00:00:21.999999+00:00"),
+    ("alerts", "dumps.0.is_drill", True),
     ("deferred_stops", "runs.1.stop_tick", str(25 * SECOND)),
 ]
 

@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from tests.promise_check.data_formats import summarize_log_page
+from tests.promise_check.data_formats import STREAM_CODES, summarize_log_page
 from tests.promise_check.recorder import HttpClient, ScenarioError
 
 OPERATOR_COUNT = 8
@@ -32,7 +32,7 @@ def request_running_state(client):
 
 
 class Workload:
-    def __init__(self, recorder, seed, followed_slots, start_tick):
+    def __init__(self, recorder, seed, followed_slots):
         self._recorder = recorder
         self._races_ended, self._reads_ended = threading.Event(), threading.Event()
         self._executor = ThreadPoolExecutor(max_workers=64)
@@ -42,7 +42,12 @@ class Workload:
         ]
         self._operators.append(self._start_client(0, self._restart_runs))
         self._readers = [self._start_client(index, self._poll_state) for index in range(3)]
-        self._readers += [self._start_client(slot, self._follow_slot, slot, start_tick) for slot in followed_slots]
+        self._readers.append(self._start_client(0, self._poll_dump_reports))
+        self._follower_ticks = {(slot, stream): 0 for slot in followed_slots for stream in STREAM_CODES}
+        self._readers += [self._start_client(log[0], self._follow_log, *log) for log in self._follower_ticks]
+
+    def have_followers_reached(self, stream_ticks):
+        return all(tick >= stream_ticks[stream] for (_, stream), tick in self._follower_ticks.items())
 
     def stop_operators(self):
         self._races_ended.set()
@@ -83,11 +88,16 @@ class Workload:
             client.call_api("GET", "/slots", decode_body=decode_slots)
             client.get_json("/status")
 
-    def _follow_slot(self, client, slot, start_tick):
+    def _poll_dump_reports(self, client):
+        while not self._reads_ended.wait(POLL_INTERVAL_S):
+            for dump in client.get_json("/dumps")[-1:]:
+                client.get_json("/gaps", dump=dump["number"])
+
+    def _follow_log(self, client, slot, stream):
         while not self._reads_ended.wait(0.1):
-            parameters = {"start_tick": start_tick, "wait_s": 1}
+            parameters = {"stream": stream, "start_tick": self._follower_ticks[slot, stream], "wait_s": 1}
             call = client.call_api("GET", f"/slots/{slot}/log", parameters, decode_body=summarize_log_page)
             if call["status"] != 200:
                 raise ScenarioError(f"the follower of slot={slot} received {call['response']}")
             if call["response"]:
-                start_tick = call["response"][-1]["end_tick"]
+                self._follower_ticks[slot, stream] = call["response"][-1]["end_tick"]
