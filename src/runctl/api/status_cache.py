@@ -2,7 +2,8 @@
 
 Run state must reflect every finished command, on whichever API server it ran. So a request waits for a linearizable
 read that starts after it arrived, and concurrent requests share that read. Health may be one progress interval old,
-which bounds the load on the controller. While a source is down, requests do not wait for it.
+which bounds the load on the controller, but it is fetched again after a command that changes it. While a source is
+down, requests do not wait for it.
 """
 
 import asyncio
@@ -48,10 +49,11 @@ class _SharedFetch:
         self._fetch = fetch
         self._lock = asyncio.Lock()
         self._next_task: asyncio.Task[None] | None = None
+        self._started_task: asyncio.Task[None] | None = None
 
-    @property
-    def is_running(self) -> bool:
-        return self._lock.locked()
+    def join_fetch(self) -> asyncio.Task[None]:
+        """Return the task of the run in progress, or else of a new run."""
+        return self._started_task if self._started_task and not self._started_task.done() else self.request_fetch()
 
     def request_fetch(self) -> asyncio.Task[None]:
         """Return the task of a run that has not started yet."""
@@ -61,7 +63,7 @@ class _SharedFetch:
 
     async def _run_fetch(self) -> None:
         async with self._lock:
-            self._next_task = None
+            self._started_task, self._next_task = self._next_task, None
             await self._fetch()
 
 
@@ -74,6 +76,7 @@ class StatusCache:
         self._is_store_available = True
         self._health: HealthReport | None = None
         self._health_time = float("-inf")
+        self._health_inputs: object = None
         self._is_controller_available = True
         self._snapshot: StatusSnapshot | None = None
         self._snapshot_inputs: tuple[object, ...] = ()
@@ -112,10 +115,19 @@ class StatusCache:
         if self._is_controller_available:
             age_s = asyncio.get_running_loop().time() - self._health_time
             max_age_s = derive_timing(self._context.spec).progress_interval_s
-            if age_s > max_age_s:
+            if self._health_inputs != self._get_health_inputs():
                 await asyncio.shield(self._health_fetch.request_fetch())
-            elif age_s > 0.7 * max_age_s and not self._health_fetch.is_running:
-                self._health_fetch.request_fetch()
+            elif age_s > max_age_s:
+                await asyncio.shield(self._health_fetch.join_fetch())
+            elif age_s > 0.7 * max_age_s:
+                self._health_fetch.join_fetch()
+
+    def _get_health_inputs(self) -> object:
+        """Return the fields of the control record that conditions are derived from.
+
+        Run state is not among them, so no request waits for the controller while it is busy with a transition.
+        """
+        return self._control and (self._control.exclusions, self._control.muted_sources)
 
     async def _fetch_control(self) -> None:
         try:
@@ -125,18 +137,16 @@ class StatusCache:
             self._control = self._context.mirror.get_view(CONTROL).get() or self._control
             return
         self._is_store_available = True
-        control = CONTROL.decode(entry.value) if entry.value else ControlRecord()
-        if control != self._control:
-            # A command such as `exclude` changes health too.
-            self._control, self._health_time = control, float("-inf")
+        self._control = CONTROL.decode(entry.value) if entry.value else ControlRecord()
 
     async def _fetch_health(self) -> None:
+        inputs = self._get_health_inputs()
         try:
             self._health = await self._context.controller.call(GetHealth(), SOURCE_TIMEOUT_S)
         except TransportError:
             self._health = None
         self._is_controller_available = self._health is not None
-        self._health_time = asyncio.get_running_loop().time()
+        self._health_time, self._health_inputs = asyncio.get_running_loop().time(), inputs
         if self._health and (not self._samples or self._health_time - self._samples[-1][0] >= MIN_SAMPLE_INTERVAL_S):
             self._samples.append((self._health_time, self._health.bytes_per_s, self._health.min_ring_headroom_s))
 
