@@ -23,6 +23,8 @@ ResultT = TypeVar("ResultT")
 
 # Only etcd knows old alert IDs, so it gets this long to answer before the agents are told.
 DIRECT_PATH_DELAY_S = 0.25
+# The controller normally delivers a recorded alert. Dialling every agent at once would block this server's event loop.
+RECORDED_DELIVERY_SPREAD_S = 0.25
 # Longer than an etcd election, so that the response normally has the dump's number.
 RECORD_TIMEOUT_S = 1.5
 DELIVERY_TIMEOUT_S = 1.0
@@ -113,7 +115,7 @@ class AlertDispatcher:
             alert = record.alert
         agents = self._context.spec.list_nodes(NodeKind.AGENT)
         addresses = [agent.address for agent in agents if agent.server.slot_capacity]
-        held = await self._call_agents(alert, addresses)
+        held = await self._call_agents(alert, addresses, RECORDED_DELIVERY_SPREAD_S if record else 0.0)
         first = min([alert, *held.values()], key=lambda item: item.accepted_tick)
         self._start_task(self._redeliver_alert(first, [address for address in addresses if held.get(address) != first]))
         return first if held else None
@@ -127,8 +129,14 @@ class AlertDispatcher:
                     addresses = [address for address in addresses if address not in held]
                     await asyncio.sleep(REDELIVERY_INTERVAL_S)
 
-    async def _call_agents(self, alert: Alert, addresses: list[Address]) -> dict[Address, Alert]:
-        calls = [self._context.peers.call(address, DeliverAlert(alert), DELIVERY_TIMEOUT_S) for address in addresses]
+    async def _call_agents(self, alert: Alert, addresses: list[Address], spread_s: float = 0.0) -> dict[Address, Alert]:
+        """Start the calls at even intervals over `spread_s`."""
+
+        async def call_agent(address: Address, delay_s: float) -> HeldAlert:
+            await asyncio.sleep(delay_s)
+            return await self._context.peers.call(address, DeliverAlert(alert), DELIVERY_TIMEOUT_S)
+
+        calls = [call_agent(address, spread_s * index / len(addresses)) for index, address in enumerate(addresses)]
         replies = zip(addresses, await asyncio.gather(*calls, return_exceptions=True), strict=True)
         return {address: reply.alert for address, reply in replies if isinstance(reply, HeldAlert)}
 
