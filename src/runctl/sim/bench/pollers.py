@@ -1,5 +1,6 @@
 """The background load of a control room: clients that poll the status."""
 
+import gc
 import threading
 import time
 from typing import Self
@@ -29,6 +30,8 @@ class StatusPollers:
         ]
 
     def __enter__(self) -> Self:
+        # A full collection of the benchmark's heap would stop all clients for about 50 ms.
+        gc.freeze()
         for thread in self._threads:
             thread.start()
             time.sleep(POLL_INTERVAL_S / len(self._threads))
@@ -39,6 +42,7 @@ class StatusPollers:
 
     def __exit__(self, exception_type: object, *_: object) -> None:
         self._stopped.set()
+        gc.unfreeze()
         for thread in self._threads if exception_type is None else ():
             thread.join()
 
