@@ -55,9 +55,10 @@ def add_query_handlers(context: ActiveContext) -> None:
         ):
             await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
 
-    async def get_slots(_connection: Connection, _request: GetSlots) -> SlotStatusList:
+    async def get_slots(_connection: Connection, request: GetSlots) -> SlotStatusList:
         await wait_for_first_reports()
-        return SlotStatusList([describe_slot(context, slot) for slot in context.spec.slots])
+        specs = [spec for spec in context.spec.slots if request.slot in (None, spec.slot)]
+        return SlotStatusList([describe_slot(context, spec) for spec in specs])
 
     async def get_log_layouts(_: Connection, request: GetLogLayouts) -> LogLayoutList:
         await wait_for_first_reports()
@@ -176,7 +177,9 @@ def list_log_layouts(context: ActiveContext, request: GetLogLayouts) -> LogLayou
             exists = (spec and stream in spec.streams) or (record and stream in record.chains)
             if exists and request.stream in (None, stream):
                 layouts.append(build_log_layout(context, slot, stream, request.start_tick, request.end_tick))
-    members = context.membership.list_members(NodeKind.STORAGE)
+    logs = [log for layout in layouts for log in (layout, layout.backfill) if log]
+    nodes = sorted({node for log in logs for segment in log.segments for node in segment.list_nodes()})
+    members = list(filter(None, map(context.membership.members.get, nodes)))
     addresses = {member.node.name: member.node.address for member in members}
     return LogLayoutList(layouts, addresses, [member.node.name for member in members if not member.is_alive])
 

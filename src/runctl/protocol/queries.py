@@ -49,7 +49,8 @@ class SlotStatusList(Message):
 
 
 class GetSlots(Request[SlotStatusList]):
-    pass
+    # None means every slot.
+    slot: SlotId | None = None
 
 
 class ServerState(StrEnum):
@@ -104,6 +105,7 @@ class LogLayout(Struct, kw_only=True):
 
 class LogLayoutList(Message):
     layouts: list[LogLayout]
+    # Both cover only the nodes that the segments of `layouts` list.
     storage_addresses: dict[str, Address]
     unavailable_nodes: list[str]
 

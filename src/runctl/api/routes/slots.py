@@ -74,7 +74,7 @@ async def describe_slot(context: Context, _: Viewer, slot: SlotId) -> SlotDescri
     spec = context.spec
     check_slots_exist(spec, [slot])
     slot_list, events = await asyncio.gather(
-        context.controller.call(GetSlots()),
+        context.controller.call(GetSlots(slot)),
         read_history(context.store, EVENTS, _DESCRIBED_EVENTS, lambda event: slot in event.slots),
     )
     status = next((status for status in slot_list.slots if status.slot == slot), None)
