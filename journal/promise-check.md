@@ -13,31 +13,38 @@ the documented interface, and read the capture path and the history of the tests
 | Promise | What the record must show |
 |---|---|
 | P1: stored once, or listed as a gap | Exported payloads have their checksum and their slot, stream and tick prefix. The files, `get gaps`, `lost_ticks`, the dump's state and `verify` agree. |
-| P1: saved means durable | Nothing reported as saved before a fault is lost later, a blackout included. What followers received equals the export. |
+| P1: saved means durable | Nothing reported as saved before a fault is lost later, a blackout included. Followers of both streams receive each log from tick 0 to the last window's end, and it equals the export. |
+| What was shown changes only from `pending` | No loss, gap or result that a dump's reports showed during the faults is withdrawn later. |
 | A single fault costs no data | Every loss lies inside the capacity shortage or the blackout. |
 | P2 | One PID per slot and epoch. Epochs never decrease along a log. |
 | P3 | Eight racing operators' commands and reads have a linearization. A retry returns the first result. The registry has exactly the acknowledged runs, with unchanged boundaries. `next` leaves no dead time. |
 | P4 | Every slot's rows are in order and tile the run or dump. |
 | P5 | Every slot saves new data within 10 s of each fault. Without capacity: `degraded`, `next` and `start` refused, `stop` accepted. |
 | P6 | Alerts are accepted, deduplicated and covered in full. A stop waits for the dump. Boundaries and pauses are equal on all slots. |
+| An alert gets every tick that the rings hold | Once every slot has saved the start of a drill or dump, an alert with a trigger 1.5 s earlier is complete. Its fault is a kill of an owner and all leaders just before it, or a frozen owner or a replica's lost rack just after it. |
 
-Also promised, and left to the authors' tests: retention, cold-start order, store restore, rollouts, exclusions, several
-partitions, security, the console, metrics, installation and the speed targets. The tool cannot see whether a replica
-has synced, or whether a fragment that is empty everywhere was empty at the front-end.
+Also promised, and left to the authors' tests: retention, lost archive files, cold-start order, store rollback and
+restore, backfill after a raw run or into a spool, format versions, rollouts, exclusions, several partitions, security,
+the console, metrics, installation and the speed targets. The tool cannot see whether a replica has synced, or whether a
+fragment that is empty everywhere was empty at the front-end.
 
 ## Runs
 
-All used seed 1, on 32 cores shared with other test runs.
+All used seed 1 and 32 cores. On `lab` a dump lasted 30 s until the backfill steps made six dumps of one; now it lasts 15 s.
 
 | Profile | Load average | Result |
 |---|---|---|
 | `small` | 90 to 135 | Failed: finding 1. Its record also showed finding 2. |
-| `lab` | 140 to 290 | Failed: not `healthy` 120 s after a wiped disk (finding 6). It ended before the export, so no data was checked. |
-| `small`, after the fixes | 50 to 80 | Passed: 3,810 calls, 123 run commands, 12 runs, 10 faults. Each tolerated fault resumed within 0.5 s. |
-| `lab`, commit b28ad9d | 100 to 340 | Passed in 4.5 minutes: 4,001 calls, 140 run commands, 4.3 million fragments, 4.8 GB. Each tolerated fault resumed within 1.8 s. |
+| `lab` | 140 to 290 | Failed: not `healthy` 120 s after a wiped disk (finding 6). No data was checked. |
+| `small`, after the fixes | 50 to 80 | Passed. Each tolerated fault resumed within 0.5 s. |
+| `lab`, b28ad9d | 100 to 340 | Passed: 4.8 GB. Each tolerated fault resumed within 1.8 s. |
+| `lab`, 1374056 | Alone | Passed. |
+| `small`, backfill steps | 340 to 760 | Failed through a defect of the tool: its raw followers began after the first look-back. They now begin at tick 0. |
+| `lab`, a130580 | Alone | No verdict. All six dumps were `complete`, but exporting them through one API server exceeded the 330 s allowed. Exports now use all three. |
+| `lab`, 7a255d0 | Alone | Passed in 272 s: 13 faults, 7,918 calls, 214 run commands, 6 complete dumps, 8.0 million fragments, 13.2 GB. Each tolerated fault resumed within 3.2 s. |
 
-The dump lasts 30 s on `lab`, to limit disk use. The second `lab` run had later code and only 8 terms. It does not show
-that finding 6 is fixed, because the cause of the difference was not identified.
+The seeded simulation was also run with operators who cancel drills and exclude slots. One of 500 seeds failed: repair
+skipped a range that was indexed as lost, which the authors had fixed meanwhile. 500 more seeds passed at bdedcf7.
 
 ## Fixed, each with a test
 
@@ -49,38 +56,53 @@ that finding 6 is fixed, because the cause of the difference was not identified.
 3. Repeating an applied command's `--request-id` without an etcd quorum exited with 1, "nothing changed". It exits with 3.
 4. `sim up -f` applied every number as a quoted string, so `get config` returned `slot_capacity: '3'`.
 5. `get processes` listed kinds outside the fixed four. They now need `--all` or `--kind`.
+6. Overload starved repair: the term went from 3 to 106 in four minutes, each term deferred repair by 2 s, and 91 slots
+   kept one copy. Standbys now back off after short terms. The check has not reproduced that overload since.
+7. A drill cost a later alert with an earlier trigger 3.1 s of look-back that the rings held. See `backfill.md`.
+8. `get runs` and `get gaps` omitted the ticks of destroyed archive files. See `archive-and-retention.md`.
+9. After a change of controller, a removed slot's saved tick stayed at the start of its open segment, so its data could
+   not be read.
 
 ## Open
 
-6. Overload starves repair. In the first `lab` run the controller's term went from 3 to 106 in four minutes, with two
-   controller faults. Nothing damps repeated elections, and each term defers repair by 2 s, so 91 slots kept one copy.
-7. A drill could cost a real alert part of its look-back. `alert --drill`, followed by an alert whose trigger precedes the
-   drill by about 3 s, lost 3.1 s per slot that the rings still held. The gap was reported, but the design allows a loss
-   only for data that cannot be read. Fixed since; see `backfill.md`.
-8. When both archivers were wiped after a trim, status and `verify` reported the loss, but `get runs` and `get gaps` did
-   not. Fixed since; see `archive-and-retention.md`.
-9. `sim processes` has the extra kind `helper`. Power, network and clock faults refuse `process/NAME`, and name the
-   server to use instead. `logs` takes a replica's name, not the declared name.
+10. A slot that is removed and added again can change its streams. With `[reduced]` becoming `[reduced, raw]`, the
+    backfilled ticks of a settled dump read as `not_requested`. Confirmed in the simulation.
+11. While the disks have only their dump reserve, a raw run's `storage_full` record blocks a look-back, because backfill
+    replaces only `not_requested`. A drill and an alert 2 s earlier lost those 2 s, and reported it. Confirmed in the
+    simulation.
+12. An owner on `lab` that could send but not receive kept its slots for 2.5 to 3.2 s. That exceeds the headroom of an
+    alert whose trigger is more than about 2 s old. It was measured once, before 20200aa shortened a related timeout.
+13. From reading only. The unsaved age that an overload excuses has no upper limit, and can exceed the ring's depth. Ticks
+    that are lost while a frozen API server holds an alert count as `alert_late`, not as the system's loss.
+14. `sim processes` has the extra kind `helper`. Power, network and clock faults refuse `process/NAME`, and name the
+    server to use instead. `logs` takes a replica's name, not the declared name.
 
-Reading the write, takeover, spool, fence, repair, lease and run code found no way to lose saved data within the
-documented limits. One wrong guess: that an etcd outage after a stop's commit would be reported as "nothing changed".
-The middleware reports it as unknown.
+Wrong guesses: that an etcd outage after a stop's commit would be reported as "nothing changed"; that removing a slot
+while a skipped range is `pending` would leave it so; and that readers and `get gaps` would disagree after the replicas
+of a backfill were declared lost.
 
-## Tests that were changed after a failure
+## Changed tests
 
 | Change | Verdict |
 |---|---|
-| Rack alarm and rebalance | The edits precede the first commit, so no comparison is possible. The alarm test demands exactly one alarm, but samples once, after the dump; it would miss a transient second alarm. The rebalance test demands a move to the emptied server and no loss, but not an even spread. |
+| Rack alarm and rebalance | The edits precede the first commit, so no comparison is possible. The alarm test samples once, so it would miss a transient second alarm. The rebalance test does not demand an even spread. |
 | Pending export | As strict. The assertions are unchanged, and the longer drill ensures their precondition. |
 | Damaged archive payload | As strict about serving damaged bytes. It no longer covers damage to a file that is already open. |
-| 0.5 s wait before `check_stored_logs` | Justified: the final check includes ticks saved past the last window. It could hide an early settlement that is saved during the wait, so the oracle now checks each settlement at its commit. The new mutation, which settles 0.1 s early, is caught with or without that check. |
-| All disks slow | **Loosened twice.** The assertion of exactly one new epoch was removed; it passes, and is restored. The age limit rose from 5 s to the 10 s of P5; with 5 s, three of five seeds fail (5.4, 5.8 and 7.9 s). That remains. |
-| Chaos growth limits | **Loosened.** Open files may grow by 32 plus the server count instead of 32, and memory by a ring's backlog more. On `lab`, a leak of one descriptor per fault now passes a 100-fault run. |
-| Store rollback | **Loosened**, from no loss to `alert_late` gaps when the controllers restart too. Restored since, with the system fixed; see `older-store.md`. |
+| 0.5 s wait before `check_stored_logs` | Justified. It could hide an early settlement, so the oracle checks each settlement at its commit. |
 | Audit's epoch order | Relaxed for a segment that holds only gaps and older fragments, which S6 requires. Sound. |
 | Racing clients | Fewer fault-free operations between faults; the faults and assertions are unchanged. |
 | Freed port, fault inside the dump, soak capacity, role of each route | Equivalent. |
-
-## Repeat
-
-The tool was run again on `lab` at commit 1374056, on an idle machine, and passed.
+| All disks slow: 10 s with a kill | **Looser than the first 5 s, and accepted.** `slow-disks.md` shows that no safe takeover can meet 5 s. The system was fixed, two new scripts have the 5 s limit, and the oracle now times spooled fragments. Twenty seeds gave 4.2 to 8.2 s. |
+| All disks slow: at most one grant | As strict in effect: a missing grant breaks the age limit. All twenty seeds had exactly one. Alerts in the compound scripts have no trigger age, as before. |
+| Oracle: `partial_nodes` | Stricter. The field may change, but every scenario must now end with exactly `replica_count` complete copies. |
+| Oracle: declared lost | Sound. It forgets saved ticks only when every replica of an open segment is declared lost, and the random faults declare one node at a time. |
+| Oracle and audit: backfill | Stricter: `alert_late` inside the ring's reach is now a violation. The backfill log's own losses no longer count, since no reader sees them. The audit dates a loss that ends where a capture starts by the present ring, which is weaker; the oracle still checks it when it is written. |
+| Mutations | As strict. Four use a scripted race instead of random faults, with the same expected violation. |
+| Fault matrix boots a new cluster | It had lost the check that each server returns, which is restored. It no longer sees a probation end, and fewer cases run on a cluster that has had faults. |
+| Retention's file order | As strict. The assertion is unchanged, and the wait ensures that the files are due. |
+| Chaos growth limits | Restored to 64 MiB, 32 files and minima. One connection per live peer and direction is exempt, which cannot hide an unbounded leak. |
+| Store rollback, simulated | Restored to no loss, and stricter: every run and dump must survive a restart of the controllers. |
+| Store rollback on a cluster, 15 s ring | **Loosened:** recovery has 10 s for the look-back instead of 5 s. The old test demanded more than is guaranteed. A simulation of the same fault meets the old limit (3.0 s), and must be in the suite for the change to be as strict. |
+| Drained etcd leader | As strict. The member itself must not lead when `drain` returns; only the API's view may lag. |
+| Failover benchmark's 10 s dump | Accepted. The assertions are unchanged and need the fault inside the dump. It falls inside the look-back less often. |
+| Late alert, interrupted stop | As strict. The first follows the new behaviour, and the second ensures its precondition. |
