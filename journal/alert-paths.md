@@ -12,7 +12,8 @@ whether an alert ID is a duplicate of last week's.
 2. etcd first, and the agents only after a failure. An alert that is recorded while no controller is active would reach
    no slot. Not built.
 3. Chosen: both paths always, with the agents 0.25 s later. By then a healthy etcd has exposed a duplicate. Without a
-   quorum, the delay costs 5% of the headroom.
+   quorum, the delay costs 5% of the headroom. The calls for a recorded alert are spread over a further 0.25 s
+   (`status-snapshot.md`).
 
 Two API servers may accept one ID at different ticks while etcd is down. Agents and etcd both keep the earliest
 acceptance, so they converge without coordination, and the dump is never shorter than the first reply said.

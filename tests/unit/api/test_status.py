@@ -1,7 +1,9 @@
 """`status` in normal operation and in outages."""
 
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
+from runctl.api import status_cache
 from runctl.etcd.store import Transaction
 from runctl.model.control import ControlRecord, PartitionRecord, PartitionState
 from runctl.model.health import Condition, Health
@@ -54,6 +56,22 @@ def test_run_state_is_current_although_the_watch_lags_and_clients_poll(api):
             assert client.get_status().partitions[0].run_number == run_number
     assert all(poll.result().health is Health.HEALTHY for poll in polls)
     assert api.health_request_count < len(polls)
+
+
+def test_health_is_fetched_again_after_an_exclusion_or_a_mute_but_not_after_a_transition(api, monkeypatch):
+    monkeypatch.setattr(status_cache, "derive_timing", lambda _: SimpleNamespace(progress_interval_s=3600))
+    api.client.get_status()
+    initial_count = api.health_request_count
+    exclusions = (Exclusion(slots=frozenset({2}), start_tick=1, operator="admin", reason="noise"),)
+    controls = [
+        build_running_control(1),
+        ControlRecord(exclusions=exclusions),
+        ControlRecord(exclusions=exclusions, muted_sources={"trigger": "noise"}),
+    ]
+    for expected_count, control in enumerate(controls, initial_count):
+        store_control(api, control)
+        api.client.get_status()
+        assert api.health_request_count == expected_count
 
 
 def test_status_and_alarms_name_each_outage_and_recover(api):
