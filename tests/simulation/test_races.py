@@ -1,4 +1,4 @@
-"""Orders of events that random faults seldom produce. `test_mutations.py` shows which mistake each one exposes."""
+"""Orders of events that random faults seldom produce. `test_mutations.py` uses the first four too."""
 
 import asyncio
 from contextlib import nullcontext
@@ -8,8 +8,8 @@ import pytest
 
 from runctl.etcd.keys import EVENTS, TERM
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
-from runctl.model.identifiers import Stream
-from runctl.protocol.membership import HighWaterMarks
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.protocol.membership import Heartbeat, HighWaterMarks
 from runctl.protocol.queries import MoveSlots
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import RefusedError
@@ -128,6 +128,17 @@ async def take_over_idle_log_with_damaged_end(world, operator):
         assert world.read_slot_record(1).chains[Stream.REDUCED].linked_segment.id.epoch == 2
 
 
+async def deliver_heartbeat_of_ended_process(world, operator):
+    """The process ran so briefly that no controller heard of it before its successor."""
+    name = read_open_segment(world).replicas[0].node
+    addresses = [node.address for node in world.spec.list_nodes(NodeKind.CONTROLLER)]
+    world.create_network(faults.get_host(world, name)).send_datagram(addresses, Heartbeat(name, 12345, 1))
+    await asyncio.sleep(2)
+    for readout in world.list_names(NodeKind.READOUT):
+        node = world.daemons[readout].services.replicator.selector.nodes[name]
+        assert node.boot_id == world.daemons[name].service.boot_id
+
+
 @pytest.mark.parametrize(
     "play_script",
     [
@@ -136,6 +147,7 @@ async def take_over_idle_log_with_damaged_end(world, operator):
         change_chain_during_grant,
         start_run_while_stop_is_unanswered,
         lose_reply_to_term_commit,
+        deliver_heartbeat_of_ended_process,
         cut_owner_from_frontend_before_late_alert,
         take_over_idle_log_with_damaged_end,
     ],

@@ -126,6 +126,9 @@ class Membership:
 
     def record_registration(self, connection: Connection, registration: Register) -> Member | None:
         member = self.members.get(registration.node)
+        # Incarnations have no order, so a delayed first message of an ended process displaces the running one.
+        if member and not member.is_alive and registration.incarnation in member.past_incarnations:
+            member.past_incarnations.remove(registration.incarnation)
         if member is None or not self._adopt_incarnation(member, registration.incarnation):
             connection.close(f"node={registration.node} is not in the spec, or has been restarted")
             return None
