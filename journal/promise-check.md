@@ -44,7 +44,8 @@ All used seed 1 and 32 cores. On `lab` a dump lasted 30 s until the backfill ste
 | `lab`, 7a255d0 | Alone | Passed in 272 s: 13 faults, 7,918 calls, 214 run commands, 6 complete dumps, 8.0 million fragments, 13.2 GB. Each tolerated fault resumed within 3.2 s. |
 
 The seeded simulation was also run with operators who cancel drills and exclude slots. One of 500 seeds failed: repair
-skipped a range that was indexed as lost, which the authors had fixed meanwhile. 500 more seeds passed at bdedcf7.
+skipped a range that was indexed as lost, which the authors had fixed meanwhile. 500 new seeds passed at bdedcf7, and
+500 at 57dcb65.
 
 ## Fixed, each with a test
 
@@ -102,7 +103,8 @@ of a backfill were declared lost.
 | Retention's file order | As strict. The assertion is unchanged, and the wait ensures that the files are due. |
 | Chaos growth limits | Restored to 64 MiB, 32 files and minima. One connection per live peer and direction is exempt, which cannot hide an unbounded leak. |
 | Store rollback, simulated | Restored to no loss, and stricter: every run and dump must survive a restart of the controllers. |
-| Store rollback on a cluster, 15 s ring | **Loosened:** recovery has 10 s for the look-back instead of 5 s. The old test demanded more than is guaranteed. A simulation of the same fault meets the old limit (3.0 s), and must be in the suite for the change to be as strict. |
+| Store rollback on a cluster, 15 s ring | **Loosened, and accepted.** Recovery has 10 s for the look-back instead of 5 s, which was more than is guaranteed. `test_lookback_rollback.py` keeps the 5 s in virtual time (3.0 s measured), without a real etcd's restart. |
 | Drained etcd leader | As strict. The member itself must not lead when `drain` returns; only the API's view may lag. |
 | Failover benchmark's 10 s dump | Accepted. The assertions are unchanged and need the fault inside the dump. It falls inside the look-back less often. |
 | Late alert, interrupted stop | As strict. The first follows the new behaviour, and the second ensures its precondition. |
+| Benchmarks' status clients | They now connect first, and the benchmark's own heap is not collected. Fair, but a latency from before this change is not comparable. |
