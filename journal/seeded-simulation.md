@@ -39,19 +39,50 @@ it was reviewed separately. It is as strict for P5, which limits how long a frag
 
 ## Mutations
 
-All 19 mutations in `tests/simulation/test_mutations.py` are caught: 16 by seeds and 3 by storage unit tests. When first
-measured there were 18, and each of the 15 caught by seeds first failed between seed 0 and seed 58.
+All 19 mutations in `tests/simulation/test_mutations.py` are caught: 12 by random faults, 4 by scripts and 3 by storage unit
+tests. Each of the 12 failed at least 5 of 36 seeds. The 4 failed at most 1 of 36, which made the test slow and liable to miss
+one after any change. Their scripts fail 32 to 36 of 36 seeds with the mutation, and none without it.
 
 `recovery_waits_for_every_replica` at first survived 400 seeds, because the oracle did not time spools. The time until
 a spool is linked now counts towards the age limit.
 
-## Open failures
+## Later passes
 
-Any change to the code gives each seed a new course, so one clean pass proves less than it seems to. At commit 38b2d5a, 3
-of the same 100,000 seeds failed. That commit's own change was later replaced, but nothing suggests that it was the cause.
-Replay them at that commit; none is diagnosed.
+Any change to the code gives each seed a new course, so one clean pass proves less than it seems to. Each fixed bug below has
+a directed test that fails without its fix.
 
-| Seed | Failure |
-|---|---|
-| 47502 | A slot is still spooling 15 s after every fault has ended. |
-| 56849, 67093 | With three replicas, after a rolled-back disk and a repair, a listed replica that no fault damaged lacks ticks of a sealed segment. |
+| Commit | Seeds | Failures | Cause |
+|---|---|---|---|
+| 38b2d5a | 100,000 | 47502 | A deposed controller forwarded its successor's grant. The successor's first, older assignment then started a release timer that nothing cancelled. The controller took the owner's appends for other slots as proof that this one was captured, so the loss had no end. |
+| | | 56849, 67093 | Repair listed a partial copy as a replica. |
+| 2b69ae2 | 4,000, and 12,000 of mixtures | None | |
+| 6a8ed3a | 6,000, and 6,000 of mixtures | 20 | Repair skipped ranges that were indexed as `storage_lost`, even the loss records themselves. |
+| 09638f6 | 100,000 | 2582, 66454, 76071, 95126 | A node whose disk failed at start-up listed no segments. With the other replica declared lost, intact data became a gap. |
+| | | 53126 | The reply to a term's commit was seconds late, so the winner's mirror lagged its peers. It took etcd for an older store. |
+| | | 87861 | A delayed insertion overlapped an entry of the loss index. |
+| | | 88928 | An owner that was cut from its front-end was evicted after 2.6 s, which exceeded a late alert's headroom. |
+| | | 24728 | An idle log's last chunk stayed in its tail. One damaged copy and a later rack failure forced a spool. |
+| d2d53bb | 100,000, and 14,400 of mixtures | 18930 | A delayed message of a short-lived process displaced its successor, which the controllers then refused indefinitely. |
+| | | 61725 | **Open.** A store outage delayed two alerts. The owner wrote `alert_late` for the first before it knew of the second, for which those ticks are a `ring_overrun`. The range is right. |
+
+The last pass covered 247,481 grants, 868,644 chain changes, 30,302 linked spools and 16,720 repairs, and read back 55,383,036
+fragments. It was not repeated after the fix of 18930.
+
+**Wrong guesses.** Seed 47502 was reported as a spool that never links, but `spooling` was only the last report of a slot that
+nobody captured. The other two were blamed on `replica_count: 3`, but it was 2: the third replica was the partial copy.
+
+**New fault kinds found more than mixtures did.** With the first two fixes reverted, 600 seeds each of the `leadership` and
+`repair` mixtures did not find those bugs again. The `spool` mixture hit the repair bug 9 times as often as the even one (15 of
+2,000 against 5 of 6,000), but no mixture found a bug of its own. Four of the seven bugs fixed later occurred under a new
+kind: a declared loss, a controller cut from etcd, or a truncated log.
+
+**Options not taken.**
+
+- Not listing a partial copy at all would have satisfied the oracle, but would hide the copy from readers and from `drain`.
+  It is listed in `partial_nodes` instead.
+- A version key per log could serialize the insertions into the loss index. But a refused commit updates that key in the
+  mirror ahead of the entries, so overlaps would remain possible. Readers resolve them instead.
+
+**Changes to the oracle.** Two are stricter: it [times spooled fragments](slow-disks.md), and waits for repair. Two allow more:
+`partial_nodes` may change as `replicas` may, and a tick may be saved again once every replica of its open segment is declared
+lost, which only scripts do.
