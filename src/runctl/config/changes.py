@@ -1,13 +1,14 @@
 """The differences between two specs, and those that a running cluster cannot make safely."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import TypeVar
 
 from msgspec import Struct
 
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
+from runctl.model.segments import SlotRecord
 from runctl.model.spec import ClusterSpec, NodeSpec
 
 KeyT = TypeVar("KeyT")
@@ -60,14 +61,18 @@ def _format_value(value: object) -> str:
     return "null" if value is None else str(value)
 
 
-def list_unsafe_changes(old: ClusterSpec, new: ClusterSpec) -> Iterator[str]:
-    """Yield the cause and the remedy of each change that is unsafe in any state of the cluster."""
+def list_unsafe_changes(old: ClusterSpec, new: ClusterSpec, removed_slots: Iterable[SlotRecord] = ()) -> Iterator[str]:
+    """Yield the cause and the remedy of each change that is unsafe in any state of the cluster.
+
+    `removed_slots` holds the records that earlier configurations left of the slots that `new` adds.
+    """
     if new.name != old.name:
         yield f"the file describes cluster {new.name!r}, but this is cluster {old.name!r}; check --config and the file"
     if new.grid_ticks != old.grid_ticks:
         yield f"grid_ticks must stay {old.grid_ticks}, because stored fragments and windows are aligned to it"
-    kept_slots = ((slot, new.slots_by_id[slot.slot]) for slot in old.slots if slot.slot in new.slots_by_id)
-    if slots := [before.slot for before, after in kept_slots if before.streams != after.streams]:
+    logs = {record.slot: set(record.chains) for record in removed_slots if record.chains}
+    logs |= {slot.slot: set(slot.log_streams) for slot in old.slots}
+    if slots := [slot.slot for slot in new.slots if slot.slot in logs and logs[slot.slot] != set(slot.log_streams)]:
         yield f"the streams of slot {format_slots(slots)} cannot change, because each has a log; use new slot numbers"
     old_members, new_members = (_list_endpoints(spec, NodeKind.ETCD) for spec in (old, new))
     removed, added = dict(old_members - new_members), dict(new_members - old_members)

@@ -5,6 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from runctl.api.errors import BadInputError, CommandRefusedError
+from runctl.etcd.keys import SLOTS
+from runctl.etcd.store import Transaction
+from runctl.model.identifiers import Stream
+from runctl.model.segments import Chain, Segment, SegmentId, SlotRecord
 from runctl.protocol.maintenance import DrainState, DrainStatus, GetDrainStatus
 from tests.support.api_server import CONFIG_TEXT
 
@@ -72,6 +76,19 @@ def test_unsafe_change_is_refused(api, edit_config, expected_cause):
         with pytest.raises(CommandRefusedError, match=expected_cause):
             api.apply_edit(edit_config, dry_run=dry_run)
     assert api.store.revision == revision
+
+
+def test_removed_slot_returns_only_with_its_old_streams(api):
+    def add_slot(streams):
+        frontend = {"address": "frontend.invalid:7300", "slots": "99", "streams": streams}
+        return api.apply_edit(lambda config: config["modules"][0]["frontends"].append(frontend))
+
+    chains = {item: Chain(Segment(SegmentId(99, item, 1, 0), (), 0)) for item in (Stream.REDUCED, Stream.BACKFILL)}
+    record = SlotRecord(99, 2, None, chains=chains)
+    api.store.apply_transaction(Transaction({}, {SLOTS.build_key(99): SLOTS.encode(record)}))
+    with pytest.raises(CommandRefusedError, match="streams of slot 99"):
+        add_slot(["reduced", "raw"])
+    assert add_slot(["reduced"]).changes == ["slot 99 added"]
 
 
 def test_storage_server_can_be_removed_only_when_drained(api):

@@ -17,7 +17,7 @@ from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, Con
 from runctl.api.schemas.tokens import Principal
 from runctl.config import ConfigError, load_config
 from runctl.config.changes import describe_changes, is_truncated_copy, list_removed_data_nodes, list_unsafe_changes
-from runctl.etcd.keys import DIRECTIVES, SPEC
+from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
 from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
@@ -114,7 +114,9 @@ async def _plan_transition(
     (control, control_revision), (directives, directives_revision) = await asyncio.gather(
         context.read_record(CONTROL), context.read_record(DIRECTIVES)
     )
-    causes = list(list_unsafe_changes(old_spec, spec))
+    added_keys = [SLOTS.build_key(slot) for slot in spec.slots_by_id if slot not in old_spec.slots_by_id]
+    entries = (await context.store.get_keys(added_keys)).entries
+    causes = list(list_unsafe_changes(old_spec, spec, [SLOTS.decode(value) for _, value, _ in entries if value]))
     if cause := explain_unsafe_member_change(old_spec, spec, context.store.list_voting_servers()):
         causes.append(cause)
     lost_nodes = directives.lost_nodes if directives else ()
