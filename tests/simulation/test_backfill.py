@@ -19,6 +19,7 @@ from runctl.protocol.runs import GetLogProgress
 from runctl.runs import transitions
 from runctl.runs.accounting import CaptureSnapshot, LogGap
 from runctl.runs.tables import DUMPS
+from runctl.storage.space import SpaceAccount
 from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator
 from tests.simulation.scenario import hold_fault, run_script, settle_runs, wait_until_capturing
@@ -107,6 +108,26 @@ def test_backfill_survives_a_fault(fault, alert_delay_s):
         await sending
 
     assert run_script(play_script)["backfilled_fragments"] > 0
+
+
+def test_earlier_alert_loses_nothing_while_a_raw_run_has_no_space(monkeypatch):
+    async def play_scenario(world, *_):
+        operator = Operator(world)
+        await world.boot()
+        await wait_until_capturing(world, operator)
+        await operator.start_run(is_raw=True)
+        await asyncio.sleep(2)
+        monkeypatch.setattr(SpaceAccount, "dump_reserve_bytes", property(lambda space: space.capacity_bytes))
+        await asyncio.sleep(15)
+        await operator.send_alert(is_drill=True)
+        await asyncio.sleep(0.5)
+        await operator.send_alert(2.5)
+        await asyncio.sleep(12)
+        assert GapReason.STORAGE_FULL in {gap.reason for gap in world.read_table(LOSSES).values()}
+        assert await list_dump_gaps(world, operator, read_last_dump(world)) == []
+
+    monkeypatch.setattr(scenario, "play_scenario", play_scenario)
+    assert not scenario.run_seed(1, is_tolerated=True).failure
 
 
 def test_backfill_needs_neither_etcd_nor_a_controller():

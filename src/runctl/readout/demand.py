@@ -38,7 +38,10 @@ class StreamDemand:
         self._grid_ticks = grid_ticks
         self.requested = compute_requested_ranges(schedule, slot, stream)
         dump_windows = tuple(window for window in self._windows if window.is_dump)
-        self._dump_ranges = compute_requested_ranges(replace(schedule, windows=dump_windows), slot, stream)
+        dump_ranges = compute_requested_ranges(replace(schedule, windows=dump_windows), slot, stream)
+        # A later alert may request a run's ticks that the ring still holds, so they must not become `storage_full`.
+        reachable = [(Tick(start_tick - ring_depth_ticks), end_tick) for start_tick, end_tick in dump_ranges]
+        self._dump_ranges = intersect_ranges(self.requested, reachable)
         self._captured = self.requested
 
     @property
