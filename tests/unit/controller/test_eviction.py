@@ -14,7 +14,8 @@ def build_reports(count, unsaved_age_s, state=CaptureState.CAPTURING):
 
 
 def test_only_a_majority_of_many_capturing_slots_shows_an_overload():
-    assert compute_overload_age(build_reports(101, 4.0) + build_reports(99, 0.1), 10) == 12
+    assert compute_overload_age(build_reports(101, 4.0) + build_reports(99, 0.1), 10) == 7
+    assert compute_overload_age(build_reports(200, 1.75), 10) == 5.25
     assert compute_overload_age(build_reports(99, 4.0) + build_reports(101, 0.1), 10) == 0
     assert compute_overload_age(build_reports(8, 4.0), 10) == 0
     assert compute_overload_age(build_reports(200, 4.0, CaptureState.FRONTEND_UNREACHABLE), 10) == 0

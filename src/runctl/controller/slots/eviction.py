@@ -55,7 +55,10 @@ def compute_overload_age(reports: Iterable[SlotProgress], ring_depth_s: float) -
     """Return the unsaved age that an overload of the whole cluster explains, or 0 if most slots keep up."""
     ages_s = [report.unsaved_age_s for report in reports if report.state is CaptureState.CAPTURING]
     typical_age_s = median_low(ages_s) if len(ages_s) >= MIN_OVERLOAD_SLOT_COUNT else 0.0
-    return OVERLOAD_AGE_FACTOR * typical_age_s if typical_age_s > MAX_LAG_FRACTION * ring_depth_s / 2 else 0.0
+    if typical_age_s <= MAX_LAG_FRACTION * ring_depth_s / 2:
+        return 0.0
+    # A faulty owner must lose its slots while their rings still hold the unsaved data.
+    return min(OVERLOAD_AGE_FACTOR * typical_age_s, (typical_age_s + ring_depth_s) / 2)
 
 
 class EvictionPolicy:
