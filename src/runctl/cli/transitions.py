@@ -2,7 +2,7 @@
 
 import contextlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Annotated
 
 import typer
@@ -68,48 +68,30 @@ def start_run(
     _print_run_result(result)
 
 
-def stop_run(
-    run: RunOption = None,
-    partition: PartitionOption = None,
-    request_id: RequestIdOption = None,
-    wait: WaitOption = True,
-) -> None:
-    """Stop the current run. During a dump, the stop waits for the dump's end."""
-    with _explain_long_wait():
-        result = create_client().stop_run(partition, run, request_id=request_id, wait=wait)
-    _print_run_result(result)
+def _define_run_command(command: str, help_text: str, *, is_deferrable: bool = False) -> Callable[..., None]:
+    def change_run(
+        run: RunOption = None,
+        partition: PartitionOption = None,
+        request_id: RequestIdOption = None,
+        wait: WaitOption = True,
+    ) -> None:
+        # Importing the client takes long, and `--help` does not need it.
+        from runctl.client.runs import RunTransition
+
+        with _explain_long_wait() if is_deferrable else contextlib.nullcontext():
+            result = RunTransition(create_client(), command)(partition, run, request_id=request_id, wait=wait)
+        _print_run_result(result)
+
+    change_run.__doc__ = help_text + (
+        f" During a dump, the {command} waits for the dump's end." if is_deferrable else ""
+    )
+    return change_run
 
 
-def start_next_run(
-    run: RunOption = None,
-    partition: PartitionOption = None,
-    request_id: RequestIdOption = None,
-    wait: WaitOption = True,
-) -> None:
-    """End the current run and start another at the same tick."""
-    _print_run_result(create_client().next_run(partition, run, request_id=request_id, wait=wait))
-
-
-def pause_run(
-    run: RunOption = None,
-    partition: PartitionOption = None,
-    request_id: RequestIdOption = None,
-    wait: WaitOption = True,
-) -> None:
-    """Pause the current run. During a dump, the pause waits for the dump's end."""
-    with _explain_long_wait():
-        result = create_client().pause_run(partition, run, request_id=request_id, wait=wait)
-    _print_run_result(result)
-
-
-def resume_run(
-    run: RunOption = None,
-    partition: PartitionOption = None,
-    request_id: RequestIdOption = None,
-    wait: WaitOption = True,
-) -> None:
-    """Resume the paused run."""
-    _print_run_result(create_client().resume_run(partition, run, request_id=request_id, wait=wait))
+stop_run = _define_run_command("stop", "Stop the current run.", is_deferrable=True)
+start_next_run = _define_run_command("next", "End the current run and start another at the same tick.")
+pause_run = _define_run_command("pause", "Pause the current run.", is_deferrable=True)
+resume_run = _define_run_command("resume", "Resume the paused run.")
 
 
 def enqueue_run(

@@ -29,6 +29,7 @@ from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, CommandRequest, 
 from runctl.client.settings import ClientSettings, load_client_settings
 from runctl.client.tls_socket import BatchingTlsSocket
 
+CommandT = TypeVar("CommandT", bound=CommandRequest)
 ResponseT = TypeVar("ResponseT")
 QueryParameters = Mapping[str, object]
 
@@ -40,6 +41,11 @@ _INITIAL_PROBE_TIMEOUT_S = 0.5
 _MAX_PROBE_TIMEOUT_S = 4.0
 _PROBE_INTERVAL_S = 0.25
 _RETRY_INTERVAL_S = 0.2
+
+
+def build_command(request_type: type[CommandT], request_id: str | None, **fields: Any) -> CommandT:
+    """`request_id=None` generates an ID."""
+    return request_type(**fields) if request_id is None else request_type(request_id=request_id, **fields)
 
 
 class ClientBase:

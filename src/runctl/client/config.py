@@ -1,16 +1,14 @@
 """Client methods for the configuration file."""
 
-from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion
-from runctl.client.base import ClientBase
+from runctl.client.base import ClientBase, build_command
 
 
 class ConfigMethods(ClientBase):
     def apply_config(
         self, text: str, filename: str = "configuration", *, dry_run: bool = False, request_id: str | None = None
     ) -> ApplyResult:
-        request_id = request_id or generate_request_id()
-        body = ApplyRequest(text=text, filename=filename, dry_run=dry_run, request_id=request_id)
+        body = build_command(ApplyRequest, request_id, text=text, filename=filename, dry_run=dry_run)
         return self.post("/config", ApplyResult, body)
 
     def get_config(self, generation: int | None = None) -> ConfigText:

@@ -18,8 +18,7 @@ from runctl.api.schemas.dumps import (
     UnmuteRequest,
 )
 from runctl.api.schemas.runs import StoredRecord
-from runctl.client.base import ClientBase
-from runctl.client.runs import build_command
+from runctl.client.base import ClientBase, build_command
 from runctl.model.control import DumpRecord
 from runctl.runs.notices import decode_notice
 

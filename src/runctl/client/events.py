@@ -2,9 +2,8 @@
 
 from datetime import datetime
 
-from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.events import AddNoteRequest, EventInfo, LogbookNote
-from runctl.client.base import ClientBase
+from runctl.client.base import ClientBase, build_command
 
 
 class EventMethods(ClientBase):
@@ -29,5 +28,5 @@ class EventMethods(ClientBase):
         return self.get("/logbook", list[LogbookNote], {"since": since, "limit": limit, "run": run_number})
 
     def add_note(self, text: str, *, run_number: int | None = None, request_id: str | None = None) -> LogbookNote:
-        body = AddNoteRequest(text=text, run_number=run_number, request_id=request_id or generate_request_id())
+        body = build_command(AddNoteRequest, request_id, text=text, run_number=run_number)
         return self.post("/logbook", LogbookNote, body)

@@ -1,6 +1,5 @@
 """Client methods for supervised processes."""
 
-from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
     ProcessInfo,
@@ -9,7 +8,7 @@ from runctl.api.schemas.processes import (
     RollingRestartInfo,
     RollingRestartRequest,
 )
-from runctl.client.base import ClientBase, quote_segment
+from runctl.client.base import ClientBase, build_command, quote_segment
 
 
 class ProcessMethods(ClientBase):
@@ -33,9 +32,9 @@ class ProcessMethods(ClientBase):
         return self.get("/restart", RollingRestartInfo)
 
     def start_rolling_restart(self, *, request_id: str | None = None) -> RollingRestartInfo:
-        body = RollingRestartRequest(request_id=request_id or generate_request_id())
+        body = build_command(RollingRestartRequest, request_id)
         return self.post("/restart", RollingRestartInfo, body)
 
     def cancel_rolling_restart(self, *, request_id: str | None = None) -> RollingRestartInfo:
-        body = RollingRestartRequest(request_id=request_id or generate_request_id())
+        body = build_command(RollingRestartRequest, request_id)
         return self.post("/restart/cancel", RollingRestartInfo, body)

@@ -1,12 +1,10 @@
 """Client methods for partitions, runs, exclusions, gaps and uptime."""
 
 from collections.abc import Iterable
-from typing import Any, TypeVar
 
 import msgspec
 
 from runctl.api.errors import OutcomeUnknownError
-from runctl.api.schemas.base import CommandRequest
 from runctl.api.schemas.runs import (
     ExcludeRequest,
     ExclusionInfo,
@@ -24,18 +22,41 @@ from runctl.api.schemas.runs import (
     StoredRecord,
     UptimeReport,
 )
-from runctl.client.base import ClientBase
+from runctl.client.base import ClientBase, build_command
 from runctl.model.control import DEFAULT_RUN_TYPE, RunRecord
 from runctl.model.health import format_slots
-
-CommandT = TypeVar("CommandT", bound=CommandRequest)
 
 # The server bounds the wait, which lasts as long as a dump defers the transition.
 _TRANSITION_TIMEOUT_S = 86400.0
 
 
-def build_command(request_type: type[CommandT], request_id: str | None, **fields: Any) -> CommandT:
-    return request_type(**fields) if request_id is None else request_type(request_id=request_id, **fields)
+def _send_transition(client: ClientBase, command: str, body: PartitionRequest, wait: bool) -> RunResult:
+    result = client.post(f"/runs/{command}?wait={wait}", RunResult, body, timeout_s=_TRANSITION_TIMEOUT_S)
+    if wait and not result.is_finished:
+        raise OutcomeUnknownError(
+            f"`{command}` is recorded for run {result.number}, but no controller has finished it; "
+            f"see `runctl status`, and repeat the command with --request-id {body.request_id} to wait again"
+        )
+    return result
+
+
+class RunTransition:
+    """A client method that changes a partition's current run. It is refused unless that is `run_number`, if given."""
+
+    def __init__(self, client: ClientBase, command: str) -> None:
+        self._client = client
+        self._command = command
+
+    def __call__(
+        self,
+        partition: str | None = None,
+        run_number: int | None = None,
+        *,
+        request_id: str | None = None,
+        wait: bool = True,
+    ) -> RunResult:
+        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
+        return _send_transition(self._client, self._command, body, wait)
 
 
 class RunMethods(ClientBase):
@@ -73,52 +94,24 @@ class RunMethods(ClientBase):
         body = build_command(
             StartRunRequest, request_id, partition=partition, comment=comment, from_queue=from_queue, **settings
         )
-        return self._send_transition("start", body, wait)
+        return _send_transition(self, "start", body, wait)
 
-    def stop_run(
-        self,
-        partition: str | None = None,
-        run_number: int | None = None,
-        *,
-        request_id: str | None = None,
-        wait: bool = True,
-    ) -> RunResult:
-        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
-        return self._send_transition("stop", body, wait)
+    @property
+    def stop_run(self) -> RunTransition:
+        return RunTransition(self, "stop")
 
-    def next_run(
-        self,
-        partition: str | None = None,
-        run_number: int | None = None,
-        *,
-        request_id: str | None = None,
-        wait: bool = True,
-    ) -> RunResult:
+    @property
+    def next_run(self) -> RunTransition:
         """End the current run and return the one that starts at the same tick."""
-        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
-        return self._send_transition("next", body, wait)
+        return RunTransition(self, "next")
 
-    def pause_run(
-        self,
-        partition: str | None = None,
-        run_number: int | None = None,
-        *,
-        request_id: str | None = None,
-        wait: bool = True,
-    ) -> RunResult:
-        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
-        return self._send_transition("pause", body, wait)
+    @property
+    def pause_run(self) -> RunTransition:
+        return RunTransition(self, "pause")
 
-    def resume_run(
-        self,
-        partition: str | None = None,
-        run_number: int | None = None,
-        *,
-        request_id: str | None = None,
-        wait: bool = True,
-    ) -> RunResult:
-        body = build_command(RunRequest, request_id, partition=partition, run_number=run_number)
-        return self._send_transition("resume", body, wait)
+    @property
+    def resume_run(self) -> RunTransition:
+        return RunTransition(self, "resume")
 
     def enqueue_run(
         self,
@@ -186,12 +179,3 @@ class RunMethods(ClientBase):
 
     def report_uptime(self, start_tick: int | None = None, end_tick: int | None = None) -> UptimeReport:
         return self.get("/reports/uptime", UptimeReport, {"start_tick": start_tick, "end_tick": end_tick})
-
-    def _send_transition(self, command: str, body: PartitionRequest, wait: bool) -> RunResult:
-        result = self.post(f"/runs/{command}?wait={wait}", RunResult, body, timeout_s=_TRANSITION_TIMEOUT_S)
-        if wait and not result.is_finished:
-            raise OutcomeUnknownError(
-                f"`{command}` is recorded for run {result.number}, but no controller has finished it; "
-                f"see `runctl status`, and repeat the command with --request-id {body.request_id} to wait again"
-            )
-        return result

@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable
 
-from runctl.api.schemas.base import CommandRequest, generate_request_id
+from runctl.api.schemas.base import CommandRequest
 from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription, ServerInfo, SlotDescription, SlotInfo
-from runctl.client.base import ClientBase, quote_segment
+from runctl.client.base import ClientBase, build_command, quote_segment
 from runctl.model.identifiers import SlotId
 
 
@@ -24,9 +24,8 @@ class SlotMethods(ClientBase):
     def move_slots(
         self, slots: Iterable[int], target_server: str | None = None, *, request_id: str | None = None
     ) -> MoveResult:
-        request_id = request_id or generate_request_id()
-        body = MoveRequest(slots=list(map(SlotId, slots)), target_server=target_server, request_id=request_id)
+        body = build_command(MoveRequest, request_id, slots=list(map(SlotId, slots)), target_server=target_server)
         return self.post("/slots/move", MoveResult, body)
 
     def rebalance_slots(self, *, request_id: str | None = None) -> MoveResult:
-        return self.post("/slots/rebalance", MoveResult, CommandRequest(request_id=request_id or generate_request_id()))
+        return self.post("/slots/rebalance", MoveResult, build_command(CommandRequest, request_id))

@@ -3,9 +3,8 @@
 from datetime import datetime
 
 from runctl.api.schemas.alarms import AlarmInfo, AlarmRequest, ShelveAlarmRequest
-from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.status import ClusterStatus
-from runctl.client.base import ClientBase
+from runctl.client.base import ClientBase, build_command
 
 
 class StatusMethods(ClientBase):
@@ -19,14 +18,13 @@ class StatusMethods(ClientBase):
         return self.get("/alarms/history", list[AlarmInfo], {"since": since, "limit": limit})
 
     def acknowledge_alarm(self, key: str, *, request_id: str | None = None) -> AlarmInfo:
-        body = AlarmRequest(key=key, request_id=request_id or generate_request_id())
+        body = build_command(AlarmRequest, request_id, key=key)
         return self.post("/alarms/acknowledge", AlarmInfo, body)
 
     def shelve_alarm(self, key: str, duration_s: float, reason: str, *, request_id: str | None = None) -> AlarmInfo:
-        request_id = request_id or generate_request_id()
-        body = ShelveAlarmRequest(key=key, duration_s=duration_s, reason=reason, request_id=request_id)
+        body = build_command(ShelveAlarmRequest, request_id, key=key, duration_s=duration_s, reason=reason)
         return self.post("/alarms/shelve", AlarmInfo, body)
 
     def unshelve_alarm(self, key: str, *, request_id: str | None = None) -> AlarmInfo:
-        body = AlarmRequest(key=key, request_id=request_id or generate_request_id())
+        body = build_command(AlarmRequest, request_id, key=key)
         return self.post("/alarms/unshelve", AlarmInfo, body)

@@ -2,13 +2,12 @@
 
 from urllib.parse import quote
 
-from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.storage import DiskInfo, DrainInfo, LossDeclaration, ServerRequest
-from runctl.client.base import ClientBase
+from runctl.client.base import ClientBase, build_command
 
 
 def _build_request(server: str, reason: str, request_id: str | None) -> ServerRequest:
-    return ServerRequest(server=server, reason=reason, request_id=request_id or generate_request_id())
+    return build_command(ServerRequest, request_id, server=server, reason=reason)
 
 
 class StorageMethods(ClientBase):
