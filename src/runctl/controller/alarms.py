@@ -70,10 +70,8 @@ class AlarmReconciler:
         required_count = CLEAR_POLL_COUNT
         if condition:
             required_count = RAISE_POLL_COUNT if is_transition else TEXT_UPDATE_POLL_COUNT
-            is_replacing_replicas = key == "slots_storage_unreachable" and self._polls_since_rack_failure == 0
-            if is_transition and (key.startswith(RACK_KEY_PREFIX) or is_replacing_replicas):
-                # Until the agents have timed out, a lost rack looks like a few failed processes. Writers that replace
-                # its replicas within that time are part of the same failover.
+            if is_transition and key.startswith(RACK_KEY_PREFIX):
+                # Until the agents have timed out, a lost rack looks like a few failed processes.
                 duration_s = self._context.membership.clock.time - self._onset_times[key]
                 if duration_s < self._context.timing.agent_timeout_s:
                     return
