@@ -78,6 +78,13 @@ Ending such a run at a guessed tick would stop the capture of one that is really
 control record, readout processes and agents keep the latest form of each run and dump, and the recovery asks up to 32 of them.
 The test again demands no loss, and now also that every run and dump keeps its record. 300 of 300 seeds pass.
 
+## An unexplained stall
+
+On a loaded machine, one run of the cluster test lost 8.9 s of the slots whose owners had lost power with the etcd servers: the
+new controller committed nothing for 13 s. A member's removal had just timed out, and its learner then took 11 s to catch up,
+so etcd itself was probably stalled, which is a documented limit. The logs could not prove that, because the recovery was
+silent until its first commit. It now logs each attempt, and waits 10 s instead of 2 s for its registry reads.
+
 ## An alert recorded in the older store
 
 The cluster test failed in 2 of 6 runs with a settled record whose ticks were not all saved. The logs showed the active

@@ -7,6 +7,7 @@ RECOVERY key exists from the first write to the last, so a successor repeats a r
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections.abc import Callable, Iterable, Mapping
 
@@ -41,12 +42,16 @@ from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError, TransportError
 
+logger = logging.getLogger(__name__)
+
 # The evidence that the store is older.
 RECOVERY = Table(STATE_PREFIX + "recovery", str)
 # An owner may hold an epoch that no storage node has seen, so this many are skipped.
 SKIPPED_EPOCH_COUNT = 1000
 QUERY_TIMEOUT_S = 1.0
 STORAGE_CALL_TIMEOUT_S = 10.0
+# etcd can be slow while its members rejoin, and a repeated read would be no faster.
+REGISTRY_READ_TIMEOUT_S = 10.0
 # All daemons remember about the same run state, so only this many are asked for it.
 MAX_MEMORY_SOURCE_COUNT = 32
 # How long a rebuild waits for storage nodes that it could do without.
@@ -95,6 +100,7 @@ class StoreRecovery:
         activate()
         self._evidence = self._evidence or await find_unrecorded_epoch(context, self._list_storage_members())
         if evidence := self._evidence:
+            logger.warning("recovering an older store: %s", evidence)
             await self._collect_run_memories()
             while not await self._restore_control(evidence):
                 await asyncio.sleep(RETRY_INTERVAL_S)
@@ -144,7 +150,8 @@ class StoreRecovery:
             puts |= await self._settle_records(
                 DUMPS, merge_records(stored.dumps, seen.dumps.values()).values(), change.control
             )
-        except StoreUnavailableError:
+        except StoreUnavailableError as error:
+            logger.warning("cannot read the registry of the older store: %s", error)
             return False
         if self._marker.get() is None:
             # A node that the older store declares lost may have been readmitted since.
@@ -154,7 +161,9 @@ class StoreRecovery:
         # Declared processes are placed again, with epochs that derive from this term.
         deletes = [RESTART.prefix, *context.mirror.get_view(REPLICAS).values]
         transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])
-        return (await context.commit(transaction)).outcome is Outcome.APPLIED
+        outcome = (await context.commit(transaction)).outcome
+        logger.info("the commit that restores the control record has outcome=%s", outcome.name)
+        return outcome is Outcome.APPLIED
 
     def _build_spec_puts(self) -> dict[str, bytes]:
         """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
@@ -180,7 +189,7 @@ class StoreRecovery:
         end_tick = self._context.control.last_tick
         return {
             key: table.encode(settle_record(ended[key], end_tick))
-            for key, value, _ in (await self._context.store.get_keys(list(ended))).entries
+            for key, value, _ in (await self._context.store.get_keys(list(ended), REGISTRY_READ_TIMEOUT_S)).entries
             if value is None or not table.decode(value).is_settled
         }
 
