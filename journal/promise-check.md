@@ -75,8 +75,8 @@ skipped a range that was indexed as lost, which the authors had fixed meanwhile.
     alert whose trigger is more than about 2 s old. It was measured once, before 20200aa shortened a related timeout.
 13. From reading only. The unsaved age that an overload excuses has no upper limit, and can exceed the ring's depth. Ticks
     that are lost while a frozen API server holds an alert count as `alert_late`, not as the system's loss.
-14. `sim processes` has the extra kind `helper`. Power, network and clock faults refuse `process/NAME`, and name the
-    server to use instead. `logs` takes a replica's name, not the declared name.
+14. `sim processes` has the extra kind `helper`, because it must list every OS process. `logs` takes a replica's name,
+    as `get processes` lists it, and suggests that for a declared name. Both are kept.
 
 Wrong guesses: that an etcd outage after a stop's commit would be reported as "nothing changed"; that removing a slot
 while a skipped range is `pending` would leave it so; and that readers and `get gaps` would disagree after the replicas

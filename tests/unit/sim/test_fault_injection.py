@@ -121,6 +121,13 @@ def test_clock_step_shifts_only_the_wall_clock_of_its_target(hardware):
         assert call_probe(hardware, server, "read_clocks") == pytest.approx(expected, abs=60)
 
 
+def test_network_fault_on_a_process_affects_its_server(hardware):
+    hardware.inject_fault("network-partition", "process/storage-r1-s1")
+    assert count_delivered(hardware, "r1-s1", "r2-s1") == 0
+    hardware.restore("process/storage-r1-s1")
+    assert count_delivered(hardware, "r1-s1", "r2-s1") == 1
+
+
 def test_slow_disk_delays_syncs(hardware):
     fault_time = hardware.inject_fault("slow-disk", "server/r1-s1", delay_s=0.5)
     assert append_bytes(hardware, b"data") == 0

@@ -90,6 +90,9 @@ class Injector:
         has_readout = any(item.machine.server and item.machine.server.slot_capacity for item in selections)
         if kind is FaultKind.FRONTEND_DOWN and has_readout and (target == ALL_SERVERS or target.startswith("site/")):
             return [Selection(frontend) for frontend in self._machines.frontends.values()]
+        # Power, network and clock belong to the machine that runs a process.
+        if kind in (*NETWORK_KINDS, FaultKind.CLOCK_STEP, FaultKind.POWER_LOSS):
+            return [Selection(selection.machine) for selection in selections]
         return selections
 
     def _check_applicable(self, kind: FaultKind, selections: Iterable[Selection]) -> None:
@@ -99,11 +102,9 @@ class Injector:
             machine, process_name = selection
             if kind is FaultKind.FRONTEND_DOWN and machine.server:
                 raise BadInputError(f"{kind} applies to front-ends: use module/NAME, process/frontend-N or all")
-            if kind in (*DISK_CALL_KINDS, *DISK_CONTENT_KINDS):
-                if not machine.server or (process_name and process_name not in self._machines.spec.nodes_by_name):
-                    raise BadInputError(f"{kind} applies to servers and to their built-in daemons")
-            elif process_name and kind in (*NETWORK_KINDS, FaultKind.CLOCK_STEP, FaultKind.POWER_LOSS):
-                raise BadInputError(f"{kind} applies to a whole server: use the target server/{machine.name}")
+            has_disk = machine.server and (not process_name or process_name in self._machines.spec.nodes_by_name)
+            if kind in (*DISK_CALL_KINDS, *DISK_CONTENT_KINDS) and not has_disk:
+                raise BadInputError(f"{kind} applies to servers and to their built-in daemons")
             if kind in DISK_CALL_KINDS:
                 machine.call_init(Init.check_disk_interception)
             if kind is FaultKind.ROLLBACK_DISK and not self._find_snapshot(selection):
