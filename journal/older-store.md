@@ -48,6 +48,7 @@ Seeds change with the code, so each is pinned by a test in `test_rebuild.py`, an
 | Unacknowledged data lay under a loss that the index lists | Remembered losses cut such a tail. |
 | A spool repeated a gap record from the middle of an older segment, and split it. Repair tracks one piece per ID. This was in 11 of 600 seeds, and the oracle had not looked for it. | Pieces are joined wherever that hides no data. |
 | A node that lacked the end of a segment was listed as its replica | It is listed as a partial copy. |
+| A settled dump's `alert_late` ticks are `not_requested` in the logs, so they vanished with the controllers' files | They are derived again from the remembered records (`test_store_rollback.py`). |
 
 A wrong guess: that any newer segment which starts at an old tail inside a spool is a bridge. An ordinary successor of an
 abandoned takeover looks the same, and the rule made epochs decrease in 1 of 600 seeds.

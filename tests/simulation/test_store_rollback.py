@@ -8,10 +8,12 @@ import pytest
 
 from runctl.controller.daemon import Controller
 from runctl.controller.store.witness import WitnessState
-from runctl.etcd.keys import SEGMENTS, SLOTS, TERM
+from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, TERM
 from runctl.etcd.store import Snapshot
 from runctl.model.control import RunState
 from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import to_ticks
+from runctl.runs.dumps import build_alert, record_alert
 from runctl.runs.tables import DUMPS, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
@@ -135,3 +137,35 @@ async def play_blackout_after_stop(world, oracle, _faults, _is_tolerated):
 def test_finished_stop_survives_a_blackout_with_a_rollback(seed, monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_blackout_after_stop)
     assert scenario.run_seed(seed, is_tolerated=True).failure == ""
+
+
+async def play_rollback_after_late_alert(world, oracle, _faults, _is_tolerated):
+    """A second alert reaches back over ticks that both the dump stream and its backfill log have skipped."""
+    operator = Operator(world)
+
+    def record_late_alert(change):
+        trigger_tick = change.present_tick - to_ticks(25)
+        record_alert(change, build_alert(change.spec, "late", "source", trigger_tick, change.present_tick, False))
+
+    await world.boot()
+    await scenario.wait_until_capturing(world, operator)
+    snapshot = world.store.take_snapshot()
+    await operator.send_alert()
+    await asyncio.sleep(world.spec.ring_depth_s + 1)
+    await operator.commit_change(record_late_alert)
+    await scenario.settle_runs(world, operator)
+    expected_losses = world.read_table(LOSSES)
+    assert expected_losses
+
+    roll_back_store(world, oracle, snapshot)
+    for name in world.list_names(NodeKind.CONTROLLER):
+        world.kill_node(name)
+        world.start_node(name)
+    await scenario.wait_until_capturing(world, operator)
+    await asyncio.sleep(0.5)
+    assert world.read_table(LOSSES) == expected_losses
+
+
+def test_settled_dump_keeps_its_late_ticks_when_the_controllers_forget_them(monkeypatch):
+    monkeypatch.setattr(scenario, "play_scenario", play_rollback_after_late_alert)
+    assert scenario.run_seed(0, is_tolerated=True).failure == ""

@@ -11,7 +11,8 @@ from runctl.etcd.store import Transaction
 from runctl.log.chain import select_skipped
 from runctl.log.rebuild import StoredCopy, rebuild_log
 from runctl.model.blocks import LogId
-from runctl.model.gaps import Gap
+from runctl.model.control import CaptureRecord
+from runctl.model.gaps import Gap, intersect_gaps, list_skipped_ranges
 from runctl.model.identifiers import Epoch, Incarnation, SlotId, Stream
 from runctl.model.segments import Chain, Replica, Segment, SegmentId, SlotRecord
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
@@ -26,6 +27,13 @@ class ChainRebuilder:
     def __init__(self, context: ActiveContext, inventories: Mapping[str, Inventory], seen: WitnessState) -> None:
         self._context = context
         self._seen_segments = seen.segments
+        control = context.control
+        self._settled_records: list[CaptureRecord] = [
+            *(run for run in seen.runs.values() if run.number not in control.runs and run.stop_tick != MAX_TICK),
+            *(dump for dump in seen.dumps.values() if dump.number not in control.dumps),
+        ]
+        # The `not_requested` records of each log that has been rebuilt.
+        self._skipped: dict[LogId, list[Gap]] = {}
         self._replicas = [Replica(node, inventory.boot_id) for node, inventory in inventories.items()]
         self._copies: defaultdict[LogId, list[StoredCopy]] = defaultdict(list)
         self._trimmed_ticks: defaultdict[LogId, list[Tick]] = defaultdict(list)
@@ -43,7 +51,8 @@ class ChainRebuilder:
         old_record = self._context.slot_records.get(slot)
         chains = dict(old_record.chains) if old_record else {}
         transactions = []
-        for stream in Stream:
+        # The late requests of the dump stream depend on the backfill log.
+        for stream in sorted(Stream, key=lambda item: item is not Stream.BACKFILL):
             if stream in chains or (slot, stream) in self._copies:
                 chains[stream], transaction = self._rebuild_chain(SegmentId(slot, stream, epoch, 0), chains.get(stream))
                 transactions.append(transaction)
@@ -72,13 +81,17 @@ class ChainRebuilder:
         puts = {build_segment_key(segment): SEGMENTS.encode(segment) for segment in segments}
         if trimmed_tick:
             puts[TRIMS.build_key(*log)] = TRIMS.encode(trimmed_tick)
+        self._skipped[log] = [
+            *(old_chain.skipped if old_chain else ()),
+            *(gap for gap in gaps if not gap.reason.is_loss),
+        ]
         losses = [
             *self._seen_losses[log],
             *(gap for gap in gaps if gap.reason.is_loss),
-            *self._list_late_requests(log, gaps),
+            *self._list_late_requests(log, trimmed_tick),
         ]
         # The next owner drops those that no window can request.
-        skipped = select_skipped([*(old_chain.skipped if old_chain else ()), *gaps], MIN_TICK)
+        skipped = select_skipped(self._skipped[log], MIN_TICK)
         chain = Chain(open_segment, (), tuple(skipped), min(old_chain.saved_tick, end_tick) if old_chain else MIN_TICK)
         return chain, merge_transactions([Transaction({}, puts), context.losses.build_insertion(*log, losses)])
 
@@ -89,14 +102,17 @@ class ChainRebuilder:
             start_tick = segment.end_tick
         return segments
 
-    def _list_late_requests(self, log: LogId, gaps: list[Gap]) -> list[Gap]:
-        """Return the `not_requested` ticks that an unsettled run or dump requests, and that have no backfill."""
+    def _list_late_requests(self, log: LogId, trimmed_tick: Tick) -> list[Gap]:
+        """Return the `not_requested` ticks that a known run or dump requests, and that have no backfill."""
         slot, stream = log
-        spec = self._context.spec.slots_by_id.get(slot)
-        if spec is None or stream is spec.dump_stream:
+        spec, skipped = self._context.spec.slots_by_id.get(slot), self._skipped[log]
+        if spec is None or stream is Stream.BACKFILL:
             return []
-        skipped = [gap for gap in gaps if not gap.reason.is_loss]
-        records = self._context.control.list_records()
+        records = [record for record in self._settled_records if record.stop_tick > trimmed_tick]
+        if stream is spec.dump_stream:
+            skipped = intersect_gaps(skipped, list_skipped_ranges(self._skipped.get((slot, Stream.BACKFILL), [])))
+        else:
+            records += self._context.control.list_records()
         coverages = filter(None, (compute_coverage(record, slot).get(stream) for record in records))
         return [gap for coverage in coverages for gap in compute_gaps(coverage, (), skipped, MAX_TICK, MAX_TICK)]
 
