@@ -62,6 +62,7 @@ def derive_timing(spec: ClusterSpec) -> Timing:
     # A flush shares the wake-up of a heartbeat when its interval is a multiple of the heartbeat's.
     heartbeats_per_flush = min(3, max(1, round(LONG_FLUSH_INTERVAL_S / heartbeat_interval_s)))
     flush_interval_s = max(MIN_FLUSH_INTERVAL_S, heartbeats_per_flush * heartbeat_interval_s)
+    progress_interval_s = max(0.25, server_count / 700)
     recovery_s = failure_timeout_s + flush_interval_s
     if 2 * recovery_s > spec.ring_depth_s:
         raise ValueError(
@@ -76,9 +77,10 @@ def derive_timing(spec: ClusterSpec) -> Timing:
         flush_interval_s=flush_interval_s,
         # Longer than one TCP retransmission, yet early enough that replica changes reach etcd before the takeovers do.
         append_timeout_s=max(STALL_TOLERANCE_S, failure_timeout_s / 2),
-        progress_interval_s=max(0.25, server_count / 700),
+        progress_interval_s=progress_interval_s,
         seal_timeout_s=3 * failure_timeout_s,
-        lag_timeout_s=max(1.5, 4 * failure_timeout_s),
+        # Two late scans can both see the one report that an owner sent during a replica change.
+        lag_timeout_s=max(1.5, 4 * failure_timeout_s, 3 * progress_interval_s),
     )
 
 
