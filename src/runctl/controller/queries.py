@@ -43,7 +43,7 @@ def add_query_handlers(context: ActiveContext) -> None:
     context.condition_sources.append(partial(list_cluster_conditions, context, SpareCapacityCheck(context)))
     context.condition_sources.append(partial(list_disk_conditions, context))
     context.router.add(GetDisks, lambda *_: list_disks(context))
-    context.router.add(GetHealth, HealthReporter(context).build_report)
+    context.router.add(GetHealth, HealthCache(context).get_report)
     context.router.add(GetServers, lambda *_: list_servers(context))
     loop = asyncio.get_running_loop()
     report_deadline = loop.time() + FIRST_REPORT_TIMEOUT_S
@@ -83,32 +83,39 @@ def estimate_lag(context: ActiveContext, slots: Collection[SlotId]) -> tuple[flo
     return max(ages_s, default=0.0), min(headrooms_s, default=context.spec.ring_depth_s)
 
 
-class HealthReporter:
-    """Conditions are always current. Above 200 servers, the figures that scan every slot are reused briefly."""
+class HealthCache:
+    """Above 200 servers, a report is reused for about half a progress interval, unless a command intervenes."""
 
     def __init__(self, context: ActiveContext) -> None:
         self._context = context
-        self._scan_time = float("-inf")
-        self._bytes_per_s = self._max_unsaved_age_s = self._min_ring_headroom_s = 0.0
+        self._report: HealthReport | None = None
+        self._inputs: tuple[object, ...] = ()
+        self._expiry_time = 0.0
 
-    def build_report(self, _connection: Connection, _request: GetHealth) -> HealthReport:
-        context, spec, now = self._context, self._context.spec, self._context.membership.clock.time
-        if now - self._scan_time >= 2 * (context.timing.flush_interval_s - MIN_FLUSH_INTERVAL_S):
-            self._scan_time = now
-            self._bytes_per_s = sum(map(context.progress.get_rate, spec.slots_by_id))
-            self._max_unsaved_age_s, self._min_ring_headroom_s = estimate_lag(context, spec.slots_by_id)
-        storage_reports = [member.storage_report for member in context.membership.list_members(NodeKind.STORAGE)]
-        return HealthReport(
-            controller_server=context.node.node.server.name,
-            term=context.term,
-            observed_generation=spec.generation,
-            present_tick=context.clock.get_present_tick(),
-            conditions=context.list_conditions(),
-            bytes_per_s=self._bytes_per_s,
-            max_unsaved_age_s=self._max_unsaved_age_s,
-            min_ring_headroom_s=self._min_ring_headroom_s,
-            stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
-        )
+    def get_report(self, _connection: Connection, _request: GetHealth) -> HealthReport:
+        context, now = self._context, self._context.membership.clock.time
+        inputs = context.spec, context.directives, context.control, context.is_store_reachable
+        if self._report is None or now >= self._expiry_time or inputs != self._inputs:
+            self._report, self._inputs = build_health_report(context), inputs
+            self._expiry_time = now + 2 * (context.timing.flush_interval_s - MIN_FLUSH_INTERVAL_S)
+        return replace(self._report, present_tick=context.clock.get_present_tick())
+
+
+def build_health_report(context: ActiveContext) -> HealthReport:
+    spec = context.spec
+    max_unsaved_age_s, min_ring_headroom_s = estimate_lag(context, spec.slots_by_id)
+    storage_reports = [member.storage_report for member in context.membership.list_members(NodeKind.STORAGE)]
+    return HealthReport(
+        controller_server=context.node.node.server.name,
+        term=context.term,
+        observed_generation=spec.generation,
+        present_tick=context.clock.get_present_tick(),
+        conditions=context.list_conditions(),
+        bytes_per_s=sum(map(context.progress.get_rate, spec.slots_by_id)),
+        max_unsaved_age_s=max_unsaved_age_s,
+        min_ring_headroom_s=min_ring_headroom_s,
+        stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
+    )
 
 
 def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
