@@ -20,10 +20,11 @@ class FailoverPacer:
             self._first_failover_time = now
         self._last_failover_time = now
 
+    def compute_deferral(self) -> float:
+        """Return the time for which background work must still wait."""
+        resume_time = min(self._last_failover_time + QUIET_PERIOD_S, self._first_failover_time + MAX_DEFERRAL_S)
+        return max(0.0, resume_time - self._loop.time())
+
     async def wait_until_quiet(self) -> None:
-        while True:
-            resume_time = min(self._last_failover_time + QUIET_PERIOD_S, self._first_failover_time + MAX_DEFERRAL_S)
-            remaining_s = resume_time - self._loop.time()
-            if remaining_s < 0.001:
-                return
+        while (remaining_s := self.compute_deferral()) >= 0.001:
             await asyncio.sleep(remaining_s)

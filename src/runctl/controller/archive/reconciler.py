@@ -25,6 +25,7 @@ from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
+from runctl.node.pacing import FailoverPacer
 from runctl.protocol.archive import WriteTask
 from runctl.protocol.membership import StorageReport
 
@@ -33,6 +34,8 @@ _START_DELAY_S = 1.0
 _PASS_INTERVAL_S = 1.0
 _PLANNED_LOGS_PER_S = 1200
 _LOGS_PER_STEP = 100
+# Planning more logs than this would delay a failover, which therefore cancels the pass.
+_MAX_UNINTERRUPTED_LOG_COUNT = 3600
 # A file is at most this fraction of the underground's or one archiver's capacity, so small disks are freed in time.
 _CAPACITY_FRACTION_PER_FILE = 1 / 32
 _MIN_FILE_BYTES = 2**18
@@ -54,6 +57,8 @@ class ArchiveReconciler:
         self._service = CatalogueService(
             context, self._catalogue, self._history, self._pool, self._copies, self._losses
         )
+        self._pacer = FailoverPacer()
+        context.slots.listeners.append(lambda *_: self._pacer.record_failover())
         # The last non-zero rate of each log that declares none.
         self._measured_rates: dict[LogId, float] = {}
 
@@ -100,6 +105,8 @@ class ArchiveReconciler:
         for index, log in enumerate(logs):
             if index % _LOGS_PER_STEP == 0:
                 await asyncio.sleep(0)
+                if len(logs) > _MAX_UNINTERRUPTED_LOG_COUNT and self._pacer.compute_deferral():
+                    return {}
             trimmed_tick, saved_tick = (
                 self._copies.trimmed_ticks.get(log, MIN_TICK),
                 context.progress.get_saved_tick(*log),
