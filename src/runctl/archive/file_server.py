@@ -55,7 +55,7 @@ class FileServer(Router):
     async def _read_blocks(self, _: Connection, request: ReadArchivedBlocks) -> ArchivedBlocks:
         file = self._get_file(request.name)
         key = (file.name, request.range.slot)
-        reader = self._take_idle_reader(key)
+        reader = self._take_idle_reader(key) or self._take_surplus_reader(file.name)
 
         def read_block() -> tuple[Block, bool]:
             nonlocal reader
@@ -92,6 +92,11 @@ class FileServer(Router):
         reader, timer = self._idle_readers.pop(key)
         timer.cancel()
         return reader
+
+    def _take_surplus_reader(self, name: str) -> Hdf5Reader | None:
+        """While many readers are idle, reuse the oldest one of the file `name` instead of opening the file again."""
+        keys = [key for key in self._idle_readers if key[0] == name]
+        return self._take_idle_reader(keys[0]) if keys and len(self._idle_readers) > _MAX_IDLE_READERS // 2 else None
 
     def _close_idle_reader(self, key: tuple[str, SlotId]) -> None:
         if reader := self._take_idle_reader(key):

@@ -61,8 +61,11 @@ async def verify_data(context: Context, _: Viewer, selection: SelectionQuery) ->
         async with semaphore:
             return await verify_log(logs[planned.slot, planned.stream], saved_ranges, context.spec.grid_ticks)
 
+    # Neighbouring logs are in one archive file, so concurrent reads are taken far apart, from different archivers.
+    stride = max(1, len(plan.logs) // _VERIFIED_LOG_CONCURRENCY)
+    interleaved_logs = [planned for offset in range(stride) for planned in plan.logs[offset::stride]]
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(verify_planned_log(planned)) for planned in plan.logs]
+        tasks = [group.create_task(verify_planned_log(planned)) for planned in interleaved_logs]
     report = VerificationReport(pending_ticks=plan.count_pending_ticks())
     for task in tasks:
         report.add_report(VerificationReport.model_validate(task.result()))
