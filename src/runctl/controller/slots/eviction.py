@@ -23,6 +23,8 @@ TAKEOVER_SYNC_COUNT = 10
 OVERLOAD_AGE_FACTOR = 3
 # With fewer capturing slots, the median may be that of one faulty owner.
 MIN_OVERLOAD_SLOT_COUNT = 100
+# So many changes of slot records queue in the controller for seconds, and the next reports still show that delay.
+MASS_FAILOVER_CHANGE_COUNT = 500
 
 
 class Cause(Enum):
@@ -68,6 +70,9 @@ class EvictionPolicy:
         self._histories: dict[SlotId, SlotHistory] = {}
         self._lagging_slots: set[SlotId] = set()
         self._scan_time = self._clock.time
+        # The changes of slot records since the latest scan, and between that scan and the one before.
+        self._change_count = self._previous_change_count = 0
+        context.slots.listeners.append(self._count_change)
 
     def find_cause(self, slot: SlotId) -> Cause | None:
         context = self._context
@@ -127,13 +132,15 @@ class EvictionPolicy:
         elapsed_s, self._scan_time = now - self._scan_time, now
         # An owner that has reported a new schedule version since the previous scan is following the schedule.
         stuck_time = now - max(elapsed_s, context.timing.progress_interval_s)
+        is_mass_failover = self._change_count + self._previous_change_count >= MASS_FAILOVER_CHANGE_COUNT
+        self._previous_change_count, self._change_count = self._change_count, 0
         for slot, record in context.slot_records.items():
             history = self._get_history(slot)
             if not can_save or not self._is_owner_at_fault(record, tolerated_age_s, stuck_time):
                 history.healthy_time = now
                 if now - history.grant_time > context.spec.ring_depth_s:
                     history.lag_backoff = 1
-            elif slot in context.progress.pending_changes:
+            elif is_mass_failover or slot in context.progress.pending_changes:
                 # The time that an owner waits for etcd is not its own, and a grant would invalidate its change.
                 history.healthy_time = min(now, history.healthy_time + elapsed_s)
             # The first two moves are prompt, because the second owner may share the first one's fault.
@@ -149,6 +156,9 @@ class EvictionPolicy:
         if is_cut_off and self._get_history(slot).healthy_time <= progress.state_change_times[slot]:
             return timeout_s / 2
         return timeout_s
+
+    def _count_change(self, *_: object) -> None:
+        self._change_count += 1
 
     def _is_owner_at_fault(self, record: SlotRecord, tolerated_age_s: float, stuck_time: float) -> bool:
         context, slot = self._context, record.slot
