@@ -9,6 +9,9 @@ from runctl.node.signals import Broadcast
 
 MAX_BATCH_KEYS = 300
 CONCURRENT_BATCHES = 4
+# A busy event loop makes each round trip slow, so more batches run while the queue is this long.
+BACKLOG_LENGTH = 150
+EXTRA_BACKLOG_BATCHES = 8
 
 QueuedTransaction = tuple[Transaction, asyncio.Future[Outcome]]
 
@@ -45,15 +48,16 @@ class BatchCommitter:
 
     async def run(self) -> None:
         try:
-            await asyncio.gather(*(self._commit_batches() for _ in range(CONCURRENT_BATCHES)))
+            min_queue_lengths = [1] * CONCURRENT_BATCHES + [BACKLOG_LENGTH] * EXTRA_BACKLOG_BATCHES
+            await asyncio.gather(*map(self._commit_batches, min_queue_lengths))
         finally:
             self._is_stopped = True
             for future in list(self._unfinished):
                 self._finish(future, Outcome.UNKNOWN)
 
-    async def _commit_batches(self) -> None:
+    async def _commit_batches(self, min_queue_length: int) -> None:
         while True:
-            await self._queued.wait_until(lambda: self._queue)
+            await self._queued.wait_until(lambda: len(self._queue) >= min_queue_length)
             batch = self._take_batch()
             merged = merge_transactions(transaction for transaction, _ in batch)
             result = await self._commit(merged)
