@@ -34,7 +34,7 @@ _START_DELAY_S = 1.0
 _PASS_INTERVAL_S = 1.0
 _PLANNED_LOGS_PER_S = 1200
 _LOGS_PER_STEP = 100
-# Planning more logs than this would delay a failover, which therefore cancels the pass.
+# Planning more logs than this takes much of a second, so a failover or a dump cancels the pass.
 _MAX_UNINTERRUPTED_LOG_COUNT = 3600
 # A file is at most this fraction of the underground's or one archiver's capacity, so small disks are freed in time.
 _CAPACITY_FRACTION_PER_FILE = 1 / 32
@@ -101,11 +101,12 @@ class ArchiveReconciler:
         untrimmed_files = self._catalogue.untrimmed_files.values()
         protected = collect_log_ranges(file for file in untrimmed_files if self._copies.is_protected(file))
         trims = {}
+        is_yielding = self._is_yielding_to_dump()
         logs = [(slot, stream) for slot, record in context.slot_records.items() for stream in record.chains]
         for index, log in enumerate(logs):
             if index % _LOGS_PER_STEP == 0:
                 await asyncio.sleep(0)
-                if len(logs) > _MAX_UNINTERRUPTED_LOG_COUNT and self._pacer.compute_deferral():
+                if len(logs) > _MAX_UNINTERRUPTED_LOG_COUNT and (is_yielding or self._pacer.compute_deferral()):
                     return {}
             trimmed_tick, saved_tick = (
                 self._copies.trimmed_ticks.get(log, MIN_TICK),
@@ -183,12 +184,15 @@ class ArchiveReconciler:
         capacity_bytes = min(filter(None, [underground_bytes, *capacities]), default=math.inf)
         return min(spec.archive.file_bytes, max(_MIN_FILE_BYTES, capacity_bytes * _CAPACITY_FRACTION_PER_FILE))
 
-    def _compute_rate_limit(self) -> float:
+    def _is_yielding_to_dump(self) -> bool:
         """Archiving yields to a dump, unless the dump needs the space that archiving frees."""
+        has_room = all(report.free_bytes > 2 * report.dump_reserve_bytes for report in self._list_storage_reports())
+        return self._history.is_dump_capturing() and has_room
+
+    def _compute_rate_limit(self) -> float:
         context = self._context
         capture_rate = sum(map(context.progress.get_rate, context.slot_records))
-        has_room = all(report.free_bytes > 2 * report.dump_reserve_bytes for report in self._list_storage_reports())
-        if self._history.is_dump_capturing() and has_room:
+        if self._is_yielding_to_dump():
             return context.spec.replica_count * max(_DUMP_MIN_BYTES_PER_S, _DUMP_RATE_FACTOR * capture_rate)
         rate = context.spec.archive.max_bytes_per_s or max(_MIN_BYTES_PER_S, _RATE_FACTOR * capture_rate)
         return context.spec.replica_count * rate
