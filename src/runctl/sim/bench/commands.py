@@ -65,7 +65,6 @@ def time_reads(cluster: SimulatedCluster, run_number: int) -> None:
     commands = [f"get {resource}" for resource in RESOURCES]
     commands += [f"describe {kind} {name}" for kind, name in subjects.items()]
     time_commands(cluster, "one_run_s", ["status --help", *commands, *HISTORY_COMMANDS])
-    time_commands(cluster, "one_run_s", [f"verify --run {run_number}", f"export --run {run_number} --output files"])
 
 
 def time_changes(cluster: SimulatedCluster) -> None:
@@ -110,6 +109,9 @@ def main() -> None:
         add_past_runs(cluster, cluster.client.list_runs()[-1].number)
         time_endpoints(cluster, "past_runs_s", HISTORY_ENDPOINTS)
         time_commands(cluster, "past_runs_s", HISTORY_COMMANDS)
+        # These come last, so that the run has reached the archive.
+        for command in (f"verify --run {run_number}", f"export --run {run_number} --output files"):
+            time_commands(cluster, "archived_run_s", [command])
         print(json.dumps({"run_count": len(cluster.client.list_runs())}), flush=True)
 
 
