@@ -1,5 +1,6 @@
 """The service on real files, and the offline reader."""
 
+import asyncio
 import errno
 import os
 from contextlib import closing
@@ -7,7 +8,8 @@ from contextlib import closing
 import pytest
 
 from runctl.protocol.storage import AppendResult
-from runctl.storage.file_disk import STAGING_BYTES, FileDisk
+from runctl.storage.disk import BLOCK_SIZE, Span
+from runctl.storage.file_disk import MAX_READ_BATCH_SIZE, STAGING_BYTES, FileDisk
 from runctl.storage.offline import iterate_stored_chunks, list_log_files
 from tests.support.storage_node import build_chunk, build_fragments, run_in_loop, start_storage
 
@@ -38,6 +40,32 @@ async def test_commits_of_any_size_are_read_back_online_and_offline(disk, tmp_pa
     assert await node.read_fragments(4, 5) == build_fragments(4, 5, 77)
     await node.trim_log(5)
     assert not list(iterate_stored_chunks(tmp_path))
+
+
+@run_in_loop
+async def test_concurrent_direct_reads_get_their_own_data_and_errors(disk, monkeypatch):
+    request_count, failing_index, stride = 2 * MAX_READ_BATCH_SIZE + 1, 5, 4 * BLOCK_SIZE
+    content = os.urandom(request_count * stride)
+    await disk.append_durably("file", 0, [content])
+    requests = [
+        [Span(offset + 7, BLOCK_SIZE), Span(offset, 0), Span(offset + stride - 10, 20)]
+        for offset in range(0, len(content), stride)
+    ]
+    preadv = os.preadv
+
+    def read_with_bad_block(descriptor, buffers, offset):
+        if offset == failing_index * stride:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return preadv(descriptor, buffers, offset)
+
+    monkeypatch.setattr(os, "preadv", read_with_bad_block)
+    reads = [disk.read_spans("file", spans, bypass_cache=True) for spans in requests]
+    missing_read = disk.read_spans("missing", requests[0], bypass_cache=True)
+    missing_result, *results = await asyncio.gather(missing_read, *reads, return_exceptions=True)
+    assert isinstance(missing_result, FileNotFoundError)
+    assert results.pop(failing_index).errno == errno.EIO
+    del requests[failing_index]
+    assert results == [[content[offset : offset + size] for offset, size in spans] for spans in requests]
 
 
 @pytest.mark.parametrize("size", [100, 2 * STAGING_BYTES])
