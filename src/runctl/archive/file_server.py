@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from typing import NamedTuple
 
 from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.repository import FileRepository
@@ -20,13 +21,20 @@ _MAX_IDLE_READERS = 32
 _READER_IDLE_TIMEOUT_S = 1.0
 
 
+class _IdleReader(NamedTuple):
+    # Its identity distinguishes a damaged copy from the one that has replaced it.
+    file: ArchiveFile
+    reader: Hdf5Reader
+    timer: asyncio.TimerHandle
+
+
 class FileServer(Router):
     def __init__(self, repository: FileRepository, scrubber: Scrubber) -> None:
         super().__init__()
         self._repository = repository
         self._scrubber = scrubber
         # By file name and slot. Opening a log costs several times as much as reading one block from it.
-        self._idle_readers: dict[tuple[str, SlotId], tuple[Hdf5Reader, asyncio.TimerHandle]] = {}
+        self._idle_readers: dict[tuple[str, SlotId], _IdleReader] = {}
         self.add(ReadArchiveFile, self._read_bytes)
         self.add(ReadArchivedBlocks, self._read_blocks)
         self.add(ScrubArchiveFile, self._start_scrub)
@@ -55,6 +63,7 @@ class FileServer(Router):
     async def _read_blocks(self, _: Connection, request: ReadArchivedBlocks) -> ArchivedBlocks:
         file = self._get_file(request.name)
         key = (file.name, request.range.slot)
+        self._close_replaced_readers(file)
         reader = self._take_idle_reader(key) or self._take_surplus_reader(file.name)
 
         def read_block() -> tuple[Block, bool]:
@@ -73,23 +82,31 @@ class FileServer(Router):
             raise RefusedError(f"cannot read {request.name}: {error}") from error
         finally:
             if reader:
-                self._keep_idle_reader(key, reader)
+                self._keep_idle_reader(key, file, reader)
         # If the file is intact, the front-end sent the wrong CRC-32C. That is for `verify` to report.
-        if not has_valid_checksums and not await self._scrubber.start_check(request.name):
+        if not has_valid_checksums and not await self._is_copy_intact(file):
             raise RefusedError(f"this copy of {request.name} is damaged")
         return ArchivedBlocks([block], compute_blocks_checksum([block]))
 
-    def _keep_idle_reader(self, key: tuple[str, SlotId], reader: Hdf5Reader) -> None:
+    async def _is_copy_intact(self, file: ArchiveFile) -> bool:
+        return await self._scrubber.start_check(file.name) and self._repository.get_published_file(file.name) is file
+
+    def _close_replaced_readers(self, file: ArchiveFile) -> None:
+        for key, idle in list(self._idle_readers.items()):
+            if idle.file.name == file.name and idle.file is not file:
+                self._close_idle_reader(key)
+
+    def _keep_idle_reader(self, key: tuple[str, SlotId], file: ArchiveFile, reader: Hdf5Reader) -> None:
         self._close_idle_reader(key)
         if len(self._idle_readers) >= _MAX_IDLE_READERS:
             self._close_idle_reader(next(iter(self._idle_readers)))
         timer = asyncio.get_running_loop().call_later(_READER_IDLE_TIMEOUT_S, self._close_idle_reader, key)
-        self._idle_readers[key] = (reader, timer)
+        self._idle_readers[key] = _IdleReader(file, reader, timer)
 
     def _take_idle_reader(self, key: tuple[str, SlotId]) -> Hdf5Reader | None:
         if key not in self._idle_readers:
             return None
-        reader, timer = self._idle_readers.pop(key)
+        _, reader, timer = self._idle_readers.pop(key)
         timer.cancel()
         return reader
 

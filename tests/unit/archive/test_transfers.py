@@ -129,6 +129,18 @@ async def test_damaged_payload_is_not_served(tmp_path):
     assert repository.copies[NAME].state is CopyState.DAMAGED
 
 
+@run_in_loop
+async def test_repaired_copy_is_not_read_through_the_descriptor_of_the_damaged_one(tmp_path):
+    repository, server = await serve_published_file(tmp_path)
+    request = ReadArchivedBlocks(NAME, LogRange(0, Stream.RAW, 0, 100), 2**20)
+    corrupt_payload(repository.get_path(NAME))
+    with pytest.raises(RefusedError, match="is damaged"):
+        await server.dispatch_message(None, request)
+    await stage_from_logs(repository)
+    await repository.change_state(NAME, CopyState.STAGED, CopyState.PUBLISHED)
+    assert (await server.dispatch_message(None, request)).blocks == [build_block(0, 100)]
+
+
 def test_version_1_manifest_opens_and_a_newer_one_is_refused_and_kept(tmp_path):
     sample = (Path(__file__).with_name("samples") / "manifest_v1.json").read_text()
     open_repository(tmp_path).get_path(NAME).touch()
