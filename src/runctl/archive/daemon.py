@@ -63,8 +63,8 @@ class Archiver:
     def _start_task(self, task: WriteTask | CopyTask, disk_capacity_bytes: int | None) -> None:
         copy = self._repository.copies.get(task.name)
         if self._task is None and (copy is None or copy.state is CopyState.DAMAGED):
-            self._task = task
             _, free_bytes = self._repository.measure_space(disk_capacity_bytes)
+            self._task = task
             self._runner = asyncio.create_task(self._run_task(task, free_bytes))
 
     async def _run_task(self, task: WriteTask | CopyTask, free_bytes: int) -> None:

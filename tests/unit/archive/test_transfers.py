@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from runctl.archive import transfers
+from runctl.archive.daemon import Archiver
 from runctl.archive.disk import RateLimiter
 from runctl.archive.file_server import FileServer
 from runctl.archive.hdf5_reader import DamagedFileError
@@ -14,7 +15,7 @@ from runctl.model.archive import Extent
 from runctl.model.blocks import LogRange
 from runctl.model.formats import UnsupportedFormatError
 from runctl.model.identifiers import Stream
-from runctl.protocol.archive import CopyState, CopyTask, ReadArchivedBlocks, WriteTask
+from runctl.protocol.archive import CopyState, CopyTask, PollArchiver, ReadArchivedBlocks, WriteTask
 from runctl.protocol.queries import LogLayout
 from runctl.transport.errors import RefusedError
 from tests.support.archive import build_block
@@ -139,6 +140,18 @@ async def test_repaired_copy_is_not_read_through_the_descriptor_of_the_damaged_o
     await stage_from_logs(repository)
     await repository.change_state(NAME, CopyState.STAGED, CopyState.PUBLISHED)
     assert (await server.dispatch_message(None, request)).blocks == [build_block(0, 100)]
+
+
+@run_in_loop
+async def test_task_that_failed_to_start_is_not_reported_as_running(tmp_path):
+    repository = FileRepository(tmp_path)
+    archiver = Archiver(repository, None)
+    task = WriteTask(name=NAME, stream=Stream.RAW, extents=EXTENTS, run_numbers=(1,), dump_numbers=(), max_bytes=1)
+    options = {"session": "1.0", "max_bytes_per_s": 1e6, "disk_capacity_bytes": None, "task_wait_s": 0}
+    with pytest.raises(FileNotFoundError):
+        await archiver.handle_poll(None, PollArchiver(task=task, **options))
+    repository.load_copies()
+    assert (await archiver.handle_poll(None, PollArchiver(**options))).running_task is None
 
 
 def test_version_1_manifest_opens_and_a_newer_one_is_refused_and_kept(tmp_path):
