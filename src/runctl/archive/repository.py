@@ -123,8 +123,12 @@ class FileRepository:
         await asyncio.to_thread(self._get_manifest_path(name).unlink, missing_ok=True)
 
     def _log_release(self, file: ArchiveFile) -> None:
-        with self._release_log_path.open("ab", buffering=0) as log:
+        with self._release_log_path.open("a+b") as log:
+            # A crash or a full disk can leave an incomplete last line, which would make the next one unreadable.
+            if (size := log.tell()) and os.pread(log.fileno(), 1, size - 1) != b"\n":
+                log.truncate(self._release_log_path.read_bytes().rfind(b"\n") + 1)
             log.write(msgspec.json.encode(_Manifest(FORMAT_VERSION, file)) + b"\n")
+            log.flush()
             os.fsync(log.fileno())
         sync_directory(self._release_log_path.parent)
 

@@ -176,3 +176,13 @@ async def test_release_log_of_version_1_is_extended_and_a_newer_one_is_refused(t
     (tmp_path / RELEASE_LOG_NAME).write_text(sample.replace('"format_version":1', '"format_version":2'))
     with pytest.raises(UnsupportedFormatError, match=r"released\.jsonl has format_version=2"):
         read_released_files(tmp_path)
+
+
+@pytest.mark.parametrize("line_count", [0, 1])
+@run_in_loop
+async def test_incomplete_last_line_of_the_release_log_is_replaced(tmp_path, line_count):
+    sample = (Path(__file__).with_name("samples") / "released_v1.jsonl").read_text()
+    repository, _ = await serve_published_file(tmp_path)
+    (tmp_path / RELEASE_LOG_NAME).write_text(sample * line_count + sample[:20])
+    await repository.delete_copy(NAME, is_released=True)
+    assert [file.extents for file in read_released_files(tmp_path)] == [EXTENTS] * (line_count + 1)
