@@ -127,7 +127,7 @@ async def test_file_without_copies_is_archived_again_only_if_it_is_untrimmed():
             surface.trim_file(FILE)
         await surface.report_copies(FILE, CopyState.DAMAGED)
         assert surface.catalogue.files[FILE.name].state is expected_state
-        assert surface.reconciler.endangered_files == [FILE] * is_trimmed
+        assert surface.reconciler.at_risk_files == [FILE] * is_trimmed
 
 
 @run_in_loop
@@ -237,3 +237,4 @@ async def test_only_the_trimmed_ticks_of_a_destroyed_file_are_lost():
     await surface.report_copies(FILE, None, None)
     assert surface.losses.find_next_loss(0, Stream.RAW, 0) == Gap(0, 40, GapReason.STORAGE_LOST)
     assert surface.losses.find_next_loss(0, Stream.RAW, 40) is None
+    assert surface.reconciler.at_risk_files == [FILE]

@@ -33,8 +33,8 @@ class CopyReconciler:
         self.trimmed_ticks: dict[LogId, Tick] = {}
         # The stored files that need another copy.
         self.underreplicated_files: list[ArchiveFile] = []
-        # Those of them that are trimmed underground and have lost a copy.
-        self.endangered_files: list[ArchiveFile] = []
+        # Those of them that are trimmed underground and have lost a copy, or are partly trimmed and have lost all.
+        self.at_risk_files: list[ArchiveFile] = []
         context.list_archived_ranges = self._list_archived_ranges
         context.drain_blocker_sources.append(self._list_drain_blockers)
         trims = context.mirror.get_view(TRIMS)
@@ -74,12 +74,12 @@ class CopyReconciler:
             if index % _FILES_PER_STEP == 0:
                 await asyncio.sleep(0)
         self.underreplicated_files = underreplicated_files
-        self.endangered_files = [
-            file
-            for file in underreplicated_files
-            if file.name not in self._catalogue.untrimmed_files
-            and sum(map(_is_expected_back, self._pool.list_holders(file))) < self._context.spec.replica_count
-        ]
+        self.at_risk_files = list(filter(self._is_at_risk, underreplicated_files))
+
+    def _is_at_risk(self, file: ArchiveFile) -> bool:
+        if file.name in self._catalogue.untrimmed_files:
+            return self.has_no_usable_copy(file) and self.is_partly_trimmed(file)
+        return sum(map(_is_expected_back, self._pool.list_holders(file))) < self._context.spec.replica_count
 
     def _list_drain_blockers(self, server: str) -> Iterator[str]:
         draining_servers = self._context.directives.draining_servers

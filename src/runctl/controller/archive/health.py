@@ -84,7 +84,7 @@ class ArchiveHealth:
         return "see `runctl get storage`; after a dump, the backlog shrinks by itself"
 
     def _list_missing_copies(self) -> Iterator[Condition]:
-        files = self._copies.endangered_files
+        files = self._copies.at_risk_files
         lost_names = [file.name for file in files if not self._pool.list_holders(file)]
         if lost_names:
             yield Condition(
