@@ -176,12 +176,11 @@ class Gateway:
             if self._channels.get(url) is not channel:
                 channel.close()
 
-    def _drop_channel(self, url: str, channel: Channel | None) -> None:
+    def _drop_channel(self, url: str, channel: Channel) -> None:
         """After a cut, TCP can take many seconds to resume the one connection that all commits share."""
-        if channel:
-            channel.close()
-            if self._channels.get(url) is channel:
-                del self._channels[url]
+        channel.close()
+        if self._channels.get(url) is channel:
+            del self._channels[url]
 
     async def _fetch(
         self, verb: str, url: str, body: bytes | None, response_type: type[ResponseT], timeout_s: float | None
@@ -193,7 +192,6 @@ class Gateway:
                 raise _build_error(url, content)
             return msgspec.json.decode(content, type=response_type, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            self._drop_channel(url, self._channels.get(url))
             raise NoAnswerError(f"{url} did not answer: {str(error) or type(error).__name__}") from error
 
 
@@ -214,7 +212,7 @@ def _create_tls_context(credentials_directory: Path, protocol: str) -> ssl.SSLCo
     return context
 
 
-def _build_error(url: str, content: bytes | bytearray) -> GatewayError:
+def _build_error(url: str, content: bytes) -> GatewayError:
     error_type = ResponseTooLargeError if TOO_LARGE_MESSAGE in content else GatewayError
     return error_type(f"{url} answered {content[:300].decode(errors='replace')}")
 

@@ -51,7 +51,6 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
         self._handshake_ended = asyncio.Event()
         self._error_type = UnreachableError
         self._has_sent_bulk_frame = False
-        self.protocol_version = 0
 
     async def wait_authenticated(self, address: Address) -> None:
         await self._handshake_ended.wait()
@@ -108,7 +107,7 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
         if not self._is_client:
             # A client that is about to be refused gets a hello too, so that it can name the cause.
             self._send_hello(key or self._keys[0])
-        self.protocol_version = negotiate_version(self._peer_hello)
+        negotiate_version(self._peer_hello)
         if key is None:
             raise FrameError("the peer has the credentials of another cluster")
         own, peer = self._own_hello, self._peer_hello

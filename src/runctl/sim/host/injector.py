@@ -57,7 +57,7 @@ class Injector:
         if fault.kind in HALTING_KINDS:
             effect_time = self._halt_processes(active)
         elif fault.kind is FaultKind.PAUSE:
-            _, effect_time = self._machines.stop_processes(selections)
+            effect_time = self._machines.stop_processes(selections)
         else:
             self._update_devices(fault.kind, selections)
             effect_time = time.monotonic()
@@ -116,7 +116,7 @@ class Injector:
         active.selections = {selection for selection in selections if not selection.process_name}
         if active.selections:
             # Stopping is silent and takes microseconds, so it is the moment of the fault for a whole rack or row.
-            _, effect_time = self._machines.stop_processes(selections)
+            effect_time = self._machines.stop_processes(selections)
         else:
             self._active_faults.remove(active)
             pids, effect_time = self._machines.list_pids(selections), time.monotonic()
@@ -201,7 +201,7 @@ class Injector:
             return self._corrupt_disks(selections)
         # The agent is stopped too, so that it restarts no daemon before the files are in place.
         agents = {Selection(machine, f"agent-{machine.name}") for machine, process_name in selections if process_name}
-        _, effect_time = self._machines.stop_processes(selections | agents)
+        effect_time = self._machines.stop_processes(selections | agents)
         linked_lengths: dict[Path, int] = {}
         try:
             if kind is not FaultKind.SNAPSHOT_DISK:

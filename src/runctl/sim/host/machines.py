@@ -147,8 +147,8 @@ class Machines:
                 pids |= {entry.pid for entry in self.describe_processes([machine]) if entry.name == process_name}
         return pids
 
-    def stop_processes(self, selections: Collection[Selection]) -> tuple[set[int], float]:
-        """Send SIGSTOP, also to children forked meanwhile. Return the PIDs and the time of the first signal."""
+    def stop_processes(self, selections: Collection[Selection]) -> float:
+        """Send SIGSTOP, also to children forked meanwhile. Return the time of the first signal."""
         stopped_pids: set[int] = set()
         new_pids = self.list_pids(selections)
         stop_time = time.monotonic()
@@ -156,7 +156,7 @@ class Machines:
             signal_processes(new_pids, signal.SIGSTOP)
             stopped_pids |= new_pids
             new_pids = self.list_pids(selections) - stopped_pids
-        return stopped_pids, stop_time
+        return stop_time
 
     def _select_cores(self, is_control_plane: bool, server: ServerSpec | None) -> set[int]:
         cores = select_cores(is_control_plane, len(self.spec.servers), self._cores)
