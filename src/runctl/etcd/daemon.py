@@ -173,7 +173,7 @@ class MemberSupervisor:
         self._discard_data()
         request = {"peerURLs": [get_peer_url(self._server)], "isLearner": True}
         members = await change_membership(self._store, "add", request)
-        return await self._run_etcd(MemberState.LEARNER, self._name_peer_urls(members))
+        return await self._run_etcd(MemberState.LEARNER, self._build_peer_urls(members))
 
     async def _wait_for_learner(self, learner: Member) -> None:
         servers = [server for server in self._report.member_servers if get_peer_url(server) in learner.peer_urls]
@@ -212,14 +212,14 @@ class MemberSupervisor:
                     return await self._wait_with_reason(f"waiting for {source_server} to admit new members")
                 logger.warning("a majority of the etcd disks is lost; recovering from the one on %s", source_server)
                 self._discard_data()
-                await self._run_etcd(MemberState.STARTING, self._name_peer_urls(members))
+                await self._run_etcd(MemberState.STARTING, self._build_peer_urls(members))
         return None
 
     def _discard_data(self) -> None:
         self._process.discard_data()
         self._report.cluster_id, self._report.position, self._report.is_verified = None, LogPosition(), False
 
-    def _name_peer_urls(self, members: list[Member]) -> dict[str, str]:
+    def _build_peer_urls(self, members: list[Member]) -> dict[str, str]:
         """etcd matches the other members by URL, so their names need only be distinct."""
         own_url = get_peer_url(self._server)
         urls = [url for member in members for url in member.peer_urls if url != own_url]

@@ -115,7 +115,7 @@ def list_copy_conditions(context: ActiveContext, tracker: InventoryTracker) -> I
             cause="have ticks with no readable copy",
             remedy="restore those servers; if their data is gone for good, `runctl declare-lost` them",
         )
-        yield _name_segments(context, condition, unavailable, [])
+        yield _add_affected_segments(context, condition, unavailable, [])
     incomplete = [item for item in tracker.unsettled.values() if item.is_copy_missing and not item.unavailable]
     unverified = tracker.list_unverified_copies()
     if incomplete or unverified:
@@ -125,10 +125,10 @@ def list_copy_conditions(context: ActiveContext, tracker: InventoryTracker) -> I
             cause="lack a copy",
             remedy="none while the count falls: repair is automatic if another rack has storage space",
         )
-        yield _name_segments(context, condition, incomplete, unverified)
+        yield _add_affected_segments(context, condition, incomplete, unverified)
 
 
-def _name_segments(
+def _add_affected_segments(
     context: ActiveContext,
     condition: Condition,
     replications: list[Replication],

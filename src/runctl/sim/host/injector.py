@@ -208,7 +208,9 @@ class Injector:
                 self._kill_processes(selections)
             for selection in selections:
                 if kind is FaultKind.SNAPSHOT_DISK:
-                    linked_lengths |= disk_contents.begin_snapshot(selection.directory, self._name_snapshot(selection))
+                    linked_lengths |= disk_contents.begin_snapshot(
+                        selection.directory, self._get_snapshot_path(selection)
+                    )
                     continue
                 disk_contents.wipe_directory(selection.directory)
                 if kind is FaultKind.ROLLBACK_DISK and (snapshot_directory := self._find_snapshot(selection)):
@@ -231,13 +233,16 @@ class Injector:
             raise SimulationError("the target holds no fragment, etcd log or archive file to corrupt")
         return time.monotonic()
 
-    def _name_snapshot(self, selection: Selection) -> Path:
+    def _get_snapshot_path(self, selection: Selection) -> Path:
         return self._machines.layout.snapshots_directory / selection.machine.name / (selection.process_name or "server")
 
     def _find_snapshot(self, selection: Selection) -> Path | None:
         """Return the snapshot of `selection`, or else its part of the snapshot of its server."""
         relative_path = selection.directory.relative_to(selection.machine.directory)
-        candidates = (self._name_snapshot(selection), self._name_snapshot(Selection(selection.machine)) / relative_path)
+        candidates = (
+            self._get_snapshot_path(selection),
+            self._get_snapshot_path(Selection(selection.machine)) / relative_path,
+        )
         return next(filter(Path.exists, candidates), None)
 
 
