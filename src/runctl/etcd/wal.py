@@ -1,7 +1,8 @@
 """Reads the cluster ID and the last log position from the write-ahead log of a stopped member.
 
 etcd reports only its commit index, which can lag an acknowledged write, and only after it has voted. The file format
-is the same in 3.4 to 3.6: frames of a 64-bit length, a `walpb.Record` and padding to 8 bytes.
+is the same in 3.4 to 3.6: frames of a 64-bit length, a `walpb.Record` and padding to 8 bytes. Only a record's
+leading fields are parsed, because the protobuf library would reject a torn record whole.
 """
 
 import struct

@@ -33,7 +33,7 @@ class DiskStatus(Struct, kw_only=True):
     used_bytes: int
     free_bytes: int
     dump_reserve_bytes: int = 0
-    # What waits to be archived (storage node) or released (archiver).
+    # The unarchived bytes that a storage node holds, or an archiver's expected share of them.
     backlog_bytes: int
     write_bytes_per_s: float
     sync_latency_s: float | None = None
