@@ -181,7 +181,7 @@ class Controller(Router):
             record,
             peers,
             membership.alive_count,
-            membership.timing.failure_timeout_s + (HANDICAP_S if is_handicapped else 0),
+            membership.get_failure_timeout(record.node if record else None) + (HANDICAP_S if is_handicapped else 0),
             is_active_server_down=record is not None and membership.is_server_down(record.node),
         )
 

@@ -31,9 +31,14 @@ class Timing(Struct, frozen=True, kw_only=True):
     lag_timeout_s: float
 
     @property
-    def failure_spread_s(self) -> float:
-        """Nodes whose last heartbeats are this close expire together. Storage must still get to report a flush."""
-        return min(2 * self.heartbeat_interval_s, max(0.0, 0.6 * self.failure_timeout_s - 1.5 * self.flush_interval_s))
+    def writer_evidence_s(self) -> float:
+        """The time within which storage reports every writer that is still flushing."""
+        return 1.5 * self.flush_interval_s
+
+    @property
+    def rack_timeout_s(self) -> float:
+        """Silence of a whole rack. Any one heartbeat ends it, so it needs no allowance for lost or late ones."""
+        return max(STALL_TOLERANCE_S + 1.5 * self.heartbeat_interval_s, self.writer_evidence_s)
 
     @property
     def keepalive_interval_s(self) -> float:

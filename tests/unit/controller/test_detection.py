@@ -12,18 +12,10 @@ def test_observer_stall_is_not_counted_as_silence():
     clock.advance(100.0, 0.02)
     detector.record_heartbeat("node", clock.time)
     clock.advance(115.0, 0.02)
-    assert detector.expire_nodes(clock.time, TIMEOUT_S, TIMEOUT_S) == []
+    assert detector.expire_senders(clock.time, TIMEOUT_S) == []
     for step in range(40):
         clock.advance(115.0 + step * 0.01, 0.02)
-    assert detector.expire_nodes(clock.time, TIMEOUT_S, TIMEOUT_S) == ["node"]
-
-
-def test_nodes_that_went_silent_together_expire_together():
-    detector = SilenceDetector()
-    for node, heard_time in (("first", 0.0), ("same rack", 0.04), ("stalled", 0.1)):
-        detector.record_heartbeat(node, heard_time)
-    assert detector.expire_nodes(0.399, 0.4, 0.35) == []
-    assert detector.expire_nodes(0.401, 0.4, 0.35) == ["first", "same rack"]
+    assert detector.expire_senders(clock.time, TIMEOUT_S) == ["node"]
 
 
 def test_probation_grows_with_repeats_and_is_forgotten():

@@ -22,24 +22,20 @@ class ObserverClock:
 
 
 class SilenceDetector:
-    """Nodes ordered by their latest heartbeat, so that a check costs time only for the nodes that it expires."""
+    """Nodes or racks, ordered by their latest heartbeat, so that a check costs time only for those that expire."""
 
     def __init__(self) -> None:
         self._heard_times: OrderedDict[str, float] = OrderedDict()
 
-    def record_heartbeat(self, node: str, now: float) -> None:
-        self._heard_times[node] = now
-        self._heard_times.move_to_end(node)
+    def record_heartbeat(self, sender: str, now: float) -> None:
+        self._heard_times[sender] = now
+        self._heard_times.move_to_end(sender)
 
-    def expire_nodes(self, now: float, timeout_s: float, related_timeout_s: float) -> list[str]:
-        """Return and forget the nodes that have been silent for longer than `timeout_s`.
-
-        If there is one, the others need only `related_timeout_s`, because they have probably failed with it.
-        """
+    def expire_senders(self, now: float, timeout_s: float) -> list[str]:
+        """Return and forget the senders that have been silent for longer than `timeout_s`."""
         expired = []
         while self._heard_times and now - next(iter(self._heard_times.values())) > timeout_s:
             expired.append(self._heard_times.popitem(last=False)[0])
-            timeout_s = related_timeout_s
         return expired
 
 

@@ -16,6 +16,9 @@ from runctl.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
+# The failure timeout allows for two lost heartbeats. With this many servers, so does the shorter rack timeout.
+MIN_RACK_SERVER_COUNT = 3
+
 
 @dataclass(eq=False, slots=True)
 class Member:
@@ -52,6 +55,8 @@ class Membership:
         self.change_listeners: list[Callable[[Member], None]] = []
         self._lag_times: dict[str, float] = {}
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
+        self._rack_detector = SilenceDetector()
+        self._silent_racks: set[str] = set()
         self._members_by_connection: dict[Connection, Member] = {}
         # For each writer, when a storage node last admitted its appends, and the status that they carried.
         self._writer_activity: dict[Incarnation | None, tuple[float, WriterStatus]] = {}
@@ -63,10 +68,13 @@ class Membership:
         self.members = {name: self.members.get(name) or Member(node) for name, node in spec.nodes_by_name.items()}
         self._members_by_kind: dict[NodeKind, list[Member]] = {kind: [] for kind in NodeKind}
         self._members_by_server: defaultdict[str, list[Member]] = defaultdict(list)
+        self._capture_members_by_rack: defaultdict[str, list[Member]] = defaultdict(list)
         for name, member in self.members.items():
             member.node = spec.nodes_by_name[name]
             self._members_by_kind[member.node.kind].append(member)
             self._members_by_server[member.node.server.name].append(member)
+            if member.node.kind in CAPTURE_KINDS:
+                self._capture_members_by_rack[member.node.server.rack].append(member)
         # The server of each member that is alive, by the member's name.
         self.alive_nodes = {name: member.node.server.name for name, member in self.members.items() if member.is_alive}
 
@@ -94,7 +102,7 @@ class Membership:
             self.probations[server].record_return(self.clock.time)
 
     def is_suspected(self, member: Member) -> bool:
-        """The servers of a lost rack expire a few milliseconds apart, and none should get another's slots."""
+        """Servers that fail together can expire a few milliseconds apart, and none should get another's slots."""
         return self.clock.time - member.heard_time > self.timing.failure_timeout_s / 2
 
     def hears_majority(self) -> bool:
@@ -102,10 +110,15 @@ class Membership:
         members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
 
+    def get_failure_timeout(self, node: str | None) -> float:
+        """Return the silence after which the readout process, storage node or controller `node` has failed."""
+        is_rack_silent = node in self.members and self.members[node].node.server.rack in self._silent_racks
+        return self.timing.rack_timeout_s if is_rack_silent else self.timing.failure_timeout_s
+
     def is_server_down(self, node: str) -> bool:
         """Return whether every daemon on the server of `node` is silent, while most others are heard."""
         members = self._members_by_server[self.members[node].node.server.name] if node in self.members else []
-        silent_time = self.clock.time - self.timing.failure_timeout_s
+        silent_time = self.clock.time - self.get_failure_timeout(node)
         return all(member.heard_time < silent_time for member in members) and self.hears_majority()
 
     def compute_typical_sync_latency(self) -> float:
@@ -166,12 +179,19 @@ class Membership:
                 self.notify_change(member)
 
     def expire_silent_members(self) -> None:
+        silent_members = []
+        for rack in self._rack_detector.expire_senders(self.clock.time, self.timing.rack_timeout_s):
+            members = [member for member in self._capture_members_by_rack[rack] if member.is_alive]
+            if len({member.node.server.name for member in members}) >= MIN_RACK_SERVER_COUNT:
+                self._silent_racks.add(rack)
+                silent_members += members
         for kind, detector in self._detectors.items():
-            timeout_s = self.timing.get_failure_timeout(kind)
-            for name in detector.expire_nodes(self.clock.time, timeout_s, timeout_s - self.timing.failure_spread_s):
-                if (member := self.members.get(name)) and member.is_alive:
-                    logger.warning("%s went silent", name)
-                    self._mark_failed(member)
+            names = detector.expire_senders(self.clock.time, self.timing.get_failure_timeout(kind))
+            silent_members += [self.members[name] for name in names if name in self.members]
+        for member in silent_members:
+            if member.is_alive:
+                logger.warning("%s went silent", member.node.name)
+                self._mark_failed(member)
 
     def notify_change(self, member: Member) -> None:
         for listener in self.change_listeners:
@@ -201,6 +221,8 @@ class Membership:
     def _mark_heard(self, member: Member) -> None:
         member.heard_time = self.clock.time
         self._detectors[member.node.kind].record_heartbeat(member.node.name, member.heard_time)
+        self._rack_detector.record_heartbeat(member.node.server.rack, member.heard_time)
+        self._silent_racks.discard(member.node.server.rack)
         if not member.is_alive:
             member.is_alive = True
             self.alive_nodes[member.node.name] = member.node.server.name

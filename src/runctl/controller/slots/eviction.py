@@ -85,8 +85,7 @@ class EvictionPolicy:
         if member.has_exited or member.incarnation not in (record.owner.incarnation, None):
             return Cause.EXITED
         # Busy storage relays a dead writer's last appends late, so only the most recent flush counts as evidence.
-        timeout_s = context.timing.failure_timeout_s - context.timing.failure_spread_s
-        relay_delay_s = timeout_s - 1.5 * context.timing.flush_interval_s
+        relay_delay_s = context.timing.rack_timeout_s - context.timing.writer_evidence_s
         if not member.is_alive and not self._is_writing(member, member.heard_time + relay_delay_s):
             return Cause.SILENT
         if member.node.server.name in context.directives.draining_servers:

@@ -69,7 +69,7 @@ class LeaseReconciler:
             await self._wait_for_related_failures()
 
     async def _wait_for_related_failures(self) -> None:
-        """The owners in a lost rack expire a heartbeat interval apart, and one transaction is quicker than several."""
+        """Owners that fail together can expire a heartbeat apart, and one transaction is quicker than several."""
         membership = self._context.membership
         timeout_s, interval_s = membership.timing.failure_timeout_s, membership.timing.heartbeat_interval_s
         heard_limit = membership.clock.time - timeout_s + 1.5 * interval_s

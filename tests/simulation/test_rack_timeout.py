@@ -1,0 +1,82 @@
+"""A silent rack is replaced sooner than a silent server, and tolerates the same stalls."""
+
+import asyncio
+
+import pytest
+
+from runctl.etcd.keys import SLOTS, TERM
+from runctl.model.identifiers import NodeKind
+from runctl.model.timing import STALL_TOLERANCE_S, derive_timing
+from tests.simulation import faults, scenario
+
+RACKS = ("rack0", "rack1", "rack2")
+
+
+def list_rack_nodes(world, rack):
+    return [name for name, node in world.nodes.items() if node.server.rack == rack]
+
+
+def list_hosts(world, names):
+    return [faults.get_host(world, name) for name in names]
+
+
+def get_active_controller(world):
+    return world.read_table(TERM)[TERM.prefix].node
+
+
+def choose_standby_rack(world):
+    return next(rack for rack in RACKS if rack != world.nodes[get_active_controller(world)].server.rack)
+
+
+def list_epochs(world):
+    return [record.epoch for record in world.read_table(SLOTS).values()]
+
+
+def pause_nodes(world, names):
+    for name in names:
+        world.processes[name].is_paused = True
+    yield
+    for name in names:
+        world.processes[name].resume()
+
+
+def isolate_nodes(world, names):
+    return faults.cut_links(world, list_hosts(world, names), faults.list_hosts(world))
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("stall_nodes", [pause_nodes, isolate_nodes])
+def test_stall_of_a_whole_rack_moves_nothing(stall_nodes, seed):
+    async def play_script(world, operator):
+        epochs, term = list_epochs(world), world.read_table(TERM)
+        for rack in 3 * RACKS:
+            for _ in stall_nodes(world, list_rack_nodes(world, rack)):
+                await asyncio.sleep(STALL_TOLERANCE_S)
+            await asyncio.sleep(world.random.uniform(1.0, 1.1))
+        assert (list_epochs(world), world.read_table(TERM)) == (epochs, term)
+
+    scenario.run_script(play_script, seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rack_that_is_cut_off_only_from_the_controllers_keeps_its_slots(seed):
+    async def play_script(world, operator):
+        await asyncio.sleep(1)
+        epochs, hosts = list_epochs(world), list_hosts(world, list_rack_nodes(world, choose_standby_rack(world)))
+        for _ in faults.cut_links(world, hosts, list_hosts(world, world.list_names(NodeKind.CONTROLLER))):
+            await asyncio.sleep(3)
+        assert list_epochs(world) == epochs
+
+    scenario.run_script(play_script, seed)
+
+
+@pytest.mark.parametrize("surviving_count", [0, 1])
+def test_rack_timeout_applies_only_if_every_server_is_silent(surviving_count):
+    async def play_script(world, operator):
+        timing, names = derive_timing(world.spec), list_rack_nodes(world, choose_standby_rack(world))
+        members = world.daemons[get_active_controller(world)].active.membership.members
+        for _ in faults.cut_power(world, names[surviving_count:]):
+            await asyncio.sleep(timing.rack_timeout_s + timing.heartbeat_interval_s)
+            assert [members[name].is_alive for name in names] == [surviving_count > 0] * len(names)
+
+    scenario.run_script(play_script)
