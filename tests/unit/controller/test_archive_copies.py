@@ -4,9 +4,10 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
-from runctl.controller.archive.catalogue import Catalogue
+from runctl.controller.archive.catalogue import Catalogue, SpanHistory
 from runctl.controller.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
 from runctl.controller.archive.losses import ArchiveLossRecorder
+from runctl.controller.archive.requests import CatalogueService
 from runctl.controller.servers.membership import Membership
 from runctl.etcd.keys import ARCHIVE_LOSSES, LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
@@ -15,7 +16,8 @@ from runctl.model.directives import Directives
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.spec import ClusterSpec, ServerSpec
-from runctl.protocol.archive import CopyState, FileCopy
+from runctl.protocol.archive import CopyState, FileCopy, FileSelection, ReleaseArchiveFiles
+from runctl.transport.connection import Router
 from tests.support.memory_store import MemoryStore
 from tests.support.storage_node import run_in_loop
 
@@ -50,7 +52,10 @@ class Surface:
             membership=Membership(spec),
             directives=Directives(),
             drain_blocker_sources=[],
-            record_event=lambda *_: None,
+            record_event=lambda *_, **__: None,
+            router=Router(),
+            is_store_reachable=True,
+            clock=SimpleNamespace(get_present_tick=lambda: 2**62),
         )
         self.mirror_task = asyncio.create_task(mirror.run())
         self.catalogue = Catalogue(self.context)
@@ -61,6 +66,7 @@ class Surface:
         self.views = list(pool.views.values())
         self.reconciler = CopyReconciler(self.context, self.catalogue, pool)
         self.losses = ArchiveLossRecorder(self.context, self.catalogue, pool, self.reconciler)
+        CatalogueService(self.context, self.catalogue, SpanHistory(self.context), pool, self.reconciler, self.losses)
 
     async def report_copies(self, file, *states):
         for view, state in zip(self.views, states, strict=False):
@@ -238,3 +244,19 @@ async def test_only_the_trimmed_ticks_of_a_destroyed_file_are_lost():
     assert surface.losses.find_next_loss(0, Stream.RAW, 0) == Gap(0, 40, GapReason.STORAGE_LOST)
     assert surface.losses.find_next_loss(0, Stream.RAW, 40) is None
     assert surface.reconciler.at_risk_files == [FILE]
+
+
+@run_in_loop
+async def test_release_of_a_destroyed_file_keeps_its_untrimmed_ticks():
+    surface = Surface()
+    await surface.catalogue.load_files()
+    await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = 40
+    await surface.report_copies(FILE, None, None)
+    request = ReleaseArchiveFiles(selection=FileSelection(names=(FILE.name,)), reason="lost", operator="expert")
+    await surface.context.router.dispatch_message(None, request)
+    assert not surface.reconciler.is_protected(surface.catalogue.files[FILE.name])
+    assert surface.catalogue.list_untrimmed_files() == []
+    await surface.report_copies(FILE)
+    assert surface.reconciler.at_risk_files == []
+    assert surface.losses.find_next_loss(0, Stream.RAW, 0) == Gap(0, 40, GapReason.STORAGE_LOST)

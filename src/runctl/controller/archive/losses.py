@@ -55,6 +55,10 @@ class ArchiveLossRecorder:
         )
         return min((gap for gap in gaps if gap.end_tick > tick), default=None)
 
+    def choose_release_state(self, name: str) -> FileState:
+        """A lost file is withdrawn, so that its ticks that are still underground are archived again, not trimmed."""
+        return FileState.WITHDRAWN if self._view.get(name) else FileState.RELEASED
+
     def _assess_file(self, name: str) -> ArchiveLoss | None:
         file, loss = self._catalogue.files.get(name), self._view.get(name)
         if file is None or file.state is not FileState.STORED:

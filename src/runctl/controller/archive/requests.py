@@ -117,7 +117,7 @@ class CatalogueService:
                 if reason := self._find_reason_to_keep(file, request.selection):
                     result.kept[name] = reason
                 elif file.state is not FileState.WITHDRAWN:
-                    result.released.append(replace(file, state=FileState.RELEASED))
+                    result.released.append(replace(file, state=self._losses.choose_release_state(name)))
                 await asyncio.sleep(0)
             for index in range(0, 0 if request.is_dry_run else len(result.released), KEYS_PER_TRANSACTION):
                 batch = {file.name: file for file in result.released[index : index + KEYS_PER_TRANSACTION]}
