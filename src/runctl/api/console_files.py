@@ -6,8 +6,6 @@ from fastapi import APIRouter, Response
 
 from runctl.api.context import Context
 from runctl.api.errors import NotFoundError
-from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec
 
 router = APIRouter(include_in_schema=False)
 
@@ -27,11 +25,6 @@ _CONTENT_SECURITY_POLICY = (
 )
 
 
-def list_api_endpoints(spec: ClusterSpec) -> list[str]:
-    addresses = (node.address for node in spec.list_nodes(NodeKind.API))
-    return [f"https://{host.encode('idna').decode()}:{port}" for host, port in addresses]
-
-
 @router.get("/")
 async def get_console_page(context: Context) -> Response:
     return await get_console_file(context, "index.html")
@@ -42,7 +35,7 @@ async def get_console_file(context: Context, path: str) -> Response:
     if path not in _CONTENTS_BY_PATH:
         raise NotFoundError(f"the console has no file {path[:200]!r}; its page is at /")
     headers = {
-        "Content-Security-Policy": " ".join([_CONTENT_SECURITY_POLICY, *list_api_endpoints(context.spec)]),
+        "Content-Security-Policy": " ".join([_CONTENT_SECURITY_POLICY, *context.spec.list_api_endpoints()]),
         "X-Content-Type-Options": "nosniff",
         "Referrer-Policy": "no-referrer",
         "Cache-Control": "no-cache",

@@ -10,6 +10,7 @@ import yaml
 from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
 from runctl.cli.output import escape_controls, print_json, print_result, print_table
 from runctl.config import build_json_schema, load_config_file, read_config_text
+from runctl.config.document import RoundTripLoader
 
 _FileOption = Annotated[Path, typer.Option("--file", "-f", metavar="FILE", help="The cluster's YAML file.")]
 
@@ -36,7 +37,7 @@ def print_config(
     """Print the applied file, as YAML that `apply` accepts."""
     text = create_client().get_config(generation).text
     if GLOBAL_OPTIONS.is_json:
-        print_json(yaml.load(text, yaml.CSafeLoader))
+        print_json(yaml.load(text, RoundTripLoader))
     elif sys.stdout.isatty():
         print(escape_controls(text.replace("\r\n", "\n").rstrip()))
     else:

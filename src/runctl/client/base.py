@@ -23,6 +23,7 @@ from runctl.api.errors import (
     BadInputError,
     InternalError,
     OutcomeUnknownError,
+    UnauthenticatedError,
     UnavailableError,
 )
 from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, CommandRequest, RequestModel
@@ -101,15 +102,16 @@ class ClientBase:
         self,
         path: str,
         response_type: type[ResponseT],
-        body: RequestModel | None = None,
+        body: RequestModel | bytes,
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         is_idempotent: bool = False,
     ) -> ResponseT:
         """Send a command. After an unknown outcome it is resent only if it is a CommandRequest or `is_idempotent`."""
         can_resend = is_idempotent or isinstance(body, CommandRequest)
+        request_content = body if isinstance(body, bytes) else body.model_dump_json().encode()
         try:
-            content = self._send_with_failover("POST", path, body, timeout_s, can_resend)
+            content = self._send_with_failover("POST", path, request_content, timeout_s, can_resend)
         except OutcomeUnknownError as error:
             if isinstance(body, CommandRequest):
                 remedy = f"Repeat the command with --request-id {body.request_id}"
@@ -119,9 +121,8 @@ class ClientBase:
         return _decode_response(content, response_type)
 
     def _send_with_failover(
-        self, method: str, target: str, body: RequestModel | None, timeout_s: float, can_resend: bool
+        self, method: str, target: str, content: bytes | None, timeout_s: float, can_resend: bool
     ) -> bytes:
-        content = body.model_dump_json() if body else None
         failures: dict[str, str] = {}
         may_have_applied = False
         partial_content = b""
@@ -146,6 +147,9 @@ class ClientBase:
                     if response.is_success:
                         return response.content
                     api_error = _decode_error(response)
+                    if may_have_applied and isinstance(api_error, UnauthenticatedError):
+                        # The server did not look up the request ID, so the earlier attempt's outcome is still unknown.
+                        raise OutcomeUnknownError(f"its retry was not authenticated: {api_error}")
                     if response.is_client_error:
                         raise api_error
                     failures[endpoint] = str(api_error)

@@ -4,7 +4,6 @@ from datetime import datetime
 
 import msgspec
 
-from runctl.api.errors import BadInputError
 from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.dumps import (
     AlertRequest,
@@ -14,13 +13,11 @@ from runctl.api.schemas.dumps import (
     DumpInfo,
     MutedSources,
     MuteRequest,
-    NoticeRequest,
     UnmuteRequest,
 )
 from runctl.api.schemas.runs import StoredRecord
 from runctl.client.base import ClientBase, build_command
 from runctl.model.control import DumpRecord
-from runctl.runs.notices import decode_notice
 
 
 class DumpMethods(ClientBase):
@@ -33,11 +30,7 @@ class DumpMethods(ClientBase):
 
     def send_notice(self, content: bytes, is_drill: bool = False) -> AlertResult:
         """`content` is the JSON of a SNEWS 2.0 alert or a GCN notice."""
-        try:
-            body = NoticeRequest.model_validate(decode_notice(content))
-        except ValueError as error:
-            raise BadInputError(str(error)) from error
-        return self.post(f"/alerts/notice?drill={is_drill}", AlertResult, body, is_idempotent=True)
+        return self.post(f"/alerts/notice?drill={is_drill}", AlertResult, content, is_idempotent=True)
 
     def list_dumps(self) -> list[DumpInfo]:
         return self.get("/dumps", list[DumpInfo])

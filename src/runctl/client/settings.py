@@ -23,6 +23,11 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     # The cluster's certificate authority, in PEM format.
     ca_certificate: Annotated[str, msgspec.Meta(min_length=1)]
 
+    def __post_init__(self) -> None:
+        # urlsplit raises ValueError for a port above 65535.
+        if any(urlsplit(url).port == 0 for url in self.endpoints):
+            raise ValueError("the port of an endpoint must not be 0")
+
     def __repr__(self) -> str:
         return f"ClientSettings(endpoints={self.endpoints})"
 

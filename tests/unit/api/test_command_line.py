@@ -4,6 +4,7 @@ import pytest
 
 from runctl.cli.main import main
 from runctl.cli.registry import COMMANDS
+from tests.support.api_server import CONFIG_TEXT
 
 
 @pytest.mark.parametrize(
@@ -35,6 +36,9 @@ def test_global_options_are_accepted_at_any_position(api, run_command, monkeypat
         (["alarm", "acknowledge", "x"], "unknown alarm"),
         (["apply", "-f", "no-such-file.yaml"], "No such file"),
         (["get", "events", "--since", "yesterday"], "ISO 8601"),
+        (["get", "runs", "--partition", "mian"], "did you mean 'main'?"),
+        (["get", "files", "--run", 2**70], "run: Input should be less than"),
+        (["release", "--dump", 2**70, "--reason", "test"], "dumps.0: Input should be less than"),
         (["get", "slot"], "Did you mean 'slots'"),
         (["stauts"], "Did you mean 'status'"),
     ],
@@ -47,7 +51,15 @@ def test_surplus_misspelt_or_empty_target_fails_with_a_hint(api, run_command, ar
     assert api.store.revision == revision
 
 
-@pytest.mark.parametrize("content", ["", "endpoints: [", "endpoints: [http://a]\ntoken: t\nca_certificate: c"])
+@pytest.mark.parametrize(
+    "content",
+    [
+        "",
+        "endpoints: [",
+        "endpoints: [http://a]\ntoken: t\nca_certificate: c",
+        "endpoints: ['https://a.invalid:74020']\ntoken: t\nca_certificate: c",
+    ],
+)
 def test_invalid_client_configuration_is_bad_input(run_command, tmp_path, content):
     path = tmp_path / "invalid.yaml"
     path.write_text(content)
@@ -72,3 +84,17 @@ def test_retry_during_an_outage_does_not_report_that_nothing_changed(api, run_co
     result = run_command(*arguments)
     assert result.exit_code == 3
     assert "--request-id r1" in result.stderr
+
+
+def test_json_configuration_is_equivalent_to_the_applied_file(api, run_command):
+    api.client.apply_config(CONFIG_TEXT.replace("[sleep, 1000]", "[echo, no, 010, 1.10, 12:30]"))
+    result = run_command("get", "config", "--json")
+    (process,) = result.parse_json()["processes"]
+    assert (process["command"], process["replicas"]) == (["echo", "no", "010", "1.10", "12:30"], 12)
+    assert api.client.apply_config(result.stdout).changes == []
+
+
+def test_notice_with_an_unpaired_surrogate_starts_a_dump(run_command, tmp_path):
+    path = tmp_path / "notice.json"
+    path.write_text(r'{"id": "n1", "alert_type": "initial", "comment": "truncated \ud83d"}')
+    assert run_command("alert", "--file", path, "--json").parse_json()["number"] == 1

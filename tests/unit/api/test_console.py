@@ -32,3 +32,11 @@ def test_console_command_prints_the_address_and_the_ca_but_no_token(api, run_com
     assert api.endpoint in output and "runctl token create" in output
     assert api.expert_token not in output + run_command("console", "--json").stdout
     assert run_command("console", "--ca-certificate").stdout == api.ca_path.read_text()
+
+
+def test_console_endpoint_with_an_ipv6_host_is_a_valid_url(api):
+    api.apply_edit(
+        lambda config: config["sites"][0]["racks"][1]["servers"].append({"name": "s4", "host": "::1", "roles": ["api"]})
+    )
+    settings = api.create_http_client(api.expert_token).get("/api/v1/console/settings").json()
+    assert settings["endpoints"] == ["https://s1.invalid:7402", "https://[::1]:7402"]

@@ -103,3 +103,10 @@ def test_client_rejects_the_server_of_another_cluster(api, tmp_path):
     settings = ClientSettings(endpoints=[api.endpoint], token=api.expert_token, ca_certificate=other_authority)
     with Client(settings, failover_timeout_s=0) as client, pytest.raises(UnavailableError, match="certificate"):
         client.get_status()
+
+
+def test_retry_with_a_token_that_was_revoked_meanwhile_has_an_unknown_outcome(api):
+    client = api.create_user("second", "expert")
+    api.store.lost_reply_count = 1
+    with pytest.raises(OutcomeUnknownError, match="was revoked"):
+        client.revoke_token("second")

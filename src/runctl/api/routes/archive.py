@@ -7,6 +7,7 @@ from runctl.api.auth import Expert, Viewer
 from runctl.api.context import Context
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.archive import FileInfo, ReleaseRequest, ReleaseResult
+from runctl.api.schemas.runs import RecordNumber
 from runctl.model.archive import iterate_log_ranges
 from runctl.model.health import format_slots
 from runctl.protocol.archive import FileLocation, FileSelection, GetArchiveFiles, ReleaseArchiveFiles
@@ -25,7 +26,7 @@ def _describe_file(location: FileLocation) -> FileInfo:
 
 @router.get("/files")
 async def list_files(
-    context: Context, _: Viewer, run: int | None = None, dump: int | None = None, after: str = ""
+    context: Context, _: Viewer, run: RecordNumber | None = None, dump: RecordNumber | None = None, after: str = ""
 ) -> list[FileInfo]:
     """List one page of the file catalogue, starting after the name `after`. The last page is empty."""
     run_numbers, dump_numbers = (() if number is None else (number,) for number in (run, dump))

@@ -3,7 +3,6 @@
 from fastapi import APIRouter
 
 from runctl.api.auth import Viewer
-from runctl.api.console_files import list_api_endpoints
 from runctl.api.context import Context
 from runctl.api.schemas.status import ConsoleSettings
 
@@ -15,5 +14,5 @@ async def get_console_settings(context: Context, _: Viewer) -> ConsoleSettings:
     """Return the API servers between which the console fails over, and the scale of its plots."""
     spec = context.spec
     return ConsoleSettings(
-        endpoints=list_api_endpoints(spec), ring_depth_s=spec.ring_depth_s, slot_count=len(spec.slots)
+        endpoints=spec.list_api_endpoints(), ring_depth_s=spec.ring_depth_s, slot_count=len(spec.slots)
     )

@@ -26,6 +26,7 @@ from runctl.api.schemas.runs import (
     StoredRecord,
     UptimeReport,
 )
+from runctl.api.targets import resolve_partition
 from runctl.model.control import CaptureRecord
 from runctl.model.gaps import clip_gaps
 from runctl.model.identifiers import SlotId
@@ -57,7 +58,12 @@ async def list_runs(
     context: Context, _: Viewer, partition: str | None = None, limit: Annotated[int | None, Query(ge=1)] = None
 ) -> list[RunInfo]:
     """List all runs, or the latest `limit`, oldest first. The read is linearizable."""
-    runs = [run for run in await context.get_service(RunRegistry).list_runs() if partition in (None, run.partition)]
+    runs = await context.get_service(RunRegistry).list_runs()
+    if partition is not None:
+        # A partition that has left the configuration still has its runs.
+        if not any(run.partition == partition for run in runs):
+            partition = resolve_partition(context.spec, partition).name
+        runs = [run for run in runs if run.partition == partition]
     runs = runs[-limit:] if limit else runs
     snapshot = await read_snapshot(context, runs)
     return await asyncio.to_thread(lambda: [build_run_info(run, snapshot.iterate_missing(run)) for run in runs])

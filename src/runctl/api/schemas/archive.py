@@ -3,6 +3,7 @@
 from pydantic import Field
 
 from runctl.api.schemas.base import JsonTick, NonBlankText, RequestModel, ResponseModel
+from runctl.api.schemas.runs import RecordNumber
 from runctl.model.identifiers import Stream
 
 MAX_RELEASE_TARGETS = 5000
@@ -29,8 +30,8 @@ class FileInfo(ResponseModel):
 
 class ReleaseRequest(RequestModel):
     names: list[str] = Field([], max_length=MAX_RELEASE_TARGETS)
-    runs: list[int] = Field([], max_length=MAX_RELEASE_TARGETS)
-    dumps: list[int] = Field([], max_length=MAX_RELEASE_TARGETS)
+    runs: list[RecordNumber] = Field([], max_length=MAX_RELEASE_TARGETS)
+    dumps: list[RecordNumber] = Field([], max_length=MAX_RELEASE_TARGETS)
     reason: NonBlankText
     dry_run: bool = False
 

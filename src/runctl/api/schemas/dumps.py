@@ -4,7 +4,7 @@ from datetime import datetime
 from enum import StrEnum
 from typing import Annotated
 
-from pydantic import AfterValidator, AwareDatetime, ConfigDict, Field
+from pydantic import AfterValidator, AwareDatetime, Field
 
 from runctl.api.schemas.base import (
     CommandRequest,
@@ -40,12 +40,6 @@ class AlertRequest(RequestModel):
     id: str = Field(default_factory=generate_request_id, max_length=MAX_ALERT_ID_LENGTH, pattern=r"\S")
     trigger_time: AwareDatetime | None = None
     is_drill: bool = False
-
-
-class NoticeRequest(RequestModel):
-    """A SNEWS 2.0 coincidence alert or a GCN notice."""
-
-    model_config = ConfigDict(extra="allow")
 
 
 class MuteRequest(CommandRequest):
