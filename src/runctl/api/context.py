@@ -10,7 +10,7 @@ from fastapi import Depends, Request
 
 from runctl.etcd.keys import EVENTS, SPEC, STATE_PREFIX, Table, ValueT, build_event_key
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import ABSENT_REVISION, Outcome, Store, Transaction
+from runctl.etcd.store import ABSENT_REVISION, DEFAULT_TIMEOUT_S, Outcome, Store, Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.events import Event
 from runctl.model.identifiers import NodeKind
@@ -50,9 +50,11 @@ class ApiContext:
         service: ServiceT = self._services[service_type]
         return service
 
-    async def read_record(self, table: Table[ValueT], *parts: str | int) -> tuple[ValueT | None, int]:
+    async def read_record(
+        self, table: Table[ValueT], *parts: str | int, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> tuple[ValueT | None, int]:
         """Return a record and its revision, read linearizably."""
-        (entry,) = (await self.store.get_keys([table.build_key(*parts)])).entries
+        (entry,) = (await self.store.get_keys([table.build_key(*parts)], timeout_s)).entries
         return None if entry.value is None else table.decode(entry.value), entry.revision
 
     async def record_event(self, actor: str, kind: str, message: str, **subjects: Any) -> None:

@@ -9,13 +9,13 @@ from runctl.api.context import ApiContext
 from runctl.api.errors import BadInputError, NotFoundError, UnavailableError
 from runctl.api.run_registry import read_numbered_record
 from runctl.api.schemas.data import DataSelection, PlannedGap, PlannedLog, ReadPlan
+from runctl.api.targets import parse_slots_argument
 from runctl.archive.source import DataSource, SavedLog
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.control import CaptureRecord, DumpRecord
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId
-from runctl.model.names import parse_slots
 from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, ceil_to_grid, clip_ranges, floor_to_grid, intersect_ranges
 from runctl.runs.coverage import (
     compute_coverage,
@@ -103,10 +103,7 @@ def _select_slots(record: CaptureRecord, label: str, selection: DataSelection) -
     available = set(list_record_slots(record, module))
     if selection.slots is None:
         return available
-    try:
-        slots = set(parse_slots(selection.slots))
-    except ValueError as error:
-        raise BadInputError(str(error)) from error
+    slots = set(parse_slots_argument(selection.slots))
     if unknown := slots - available:
         raise NotFoundError(f"{label} has no slot {format_slots(unknown)}; its slots are {format_slots(available)}")
     return slots

@@ -131,13 +131,13 @@ class StatusCache:
 
     async def _fetch_control(self) -> None:
         try:
-            (entry,) = (await self._context.store.get_keys([CONTROL.build_key()], SOURCE_TIMEOUT_S)).entries
+            control, _ = await self._context.read_record(CONTROL, timeout_s=SOURCE_TIMEOUT_S)
         except StoreUnavailableError:
             self._is_store_available = False
             self._control = self._context.mirror.get_view(CONTROL).get() or self._control
             return
         self._is_store_available = True
-        self._control = CONTROL.decode(entry.value) if entry.value else ControlRecord()
+        self._control = control or ControlRecord()
 
     async def _fetch_health(self) -> None:
         inputs = self._get_health_inputs()

@@ -102,9 +102,8 @@ class TokenRegistry:
         """Without etcd, only an epoch that this server already knows to be stale is refused."""
         min_epoch = self._min_replica_epochs.get(claims.name, 0)
         with contextlib.suppress(StoreUnavailableError):
-            snapshot = await self._context.store.get_keys([REPLICAS.build_key(claims.name)], _LOOKUP_TIMEOUT_S)
-            value = snapshot.entries[0].value
-            min_epoch = max(min_epoch, REPLICAS.decode(value).epoch if value else claims.epoch + 1)
+            replica, _ = await self._context.read_record(REPLICAS, claims.name, timeout_s=_LOOKUP_TIMEOUT_S)
+            min_epoch = max(min_epoch, replica.epoch if replica else claims.epoch + 1)
             self._min_replica_epochs[claims.name] = min_epoch
         if claims.epoch < min_epoch:
             raise UnauthenticatedError(
@@ -117,11 +116,11 @@ class TokenRegistry:
         if not any(hmac.compare_digest(signature.encode(), expected) for expected in expected_signatures):
             return None
         try:
-            (entry,) = (await self._context.store.get_keys([TOKENS.build_key()], _LOOKUP_TIMEOUT_S)).entries
+            records, _ = await self._context.read_record(TOKENS, timeout_s=_LOOKUP_TIMEOUT_S)
         except StoreUnavailableError:
             name, role, _ = base64.urlsafe_b64decode(claims + "==").decode().split(":")
             return TokenRecord(name=name, role=role, created_by="")
-        return TOKENS.decode(entry.value).get(compute_token_digest(token)) if entry.value else None
+        return records.get(compute_token_digest(token)) if records else None
 
     async def run(self) -> None:
         while True:

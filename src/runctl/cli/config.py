@@ -1,22 +1,19 @@
 """Commands for the configuration file."""
 
 import sys
-from pathlib import Path
 from typing import Annotated
 
 import typer
 import yaml
 
-from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
+from runctl.cli.options import GLOBAL_OPTIONS, ConfigFileOption, RequestIdOption, create_client
 from runctl.cli.output import escape_controls, print_json, print_result, print_table
 from runctl.config import build_json_schema, load_config_file, read_config_text
 from runctl.config.document import RoundTripLoader
 
-_FileOption = Annotated[Path, typer.Option("--file", "-f", metavar="FILE", help="The cluster's YAML file.")]
-
 
 def apply_config(
-    path: _FileOption,
+    path: ConfigFileOption,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Show the changes without making them.")] = False,
     request_id: RequestIdOption = None,
 ) -> None:
@@ -50,7 +47,7 @@ def list_config_versions() -> None:
     print_table(versions, ["generation", "time", "operator", ("changes", lambda version: "; ".join(version.changes))])
 
 
-def check_config(path: _FileOption) -> None:
+def check_config(path: ConfigFileOption) -> None:
     """Validate a configuration file without a cluster."""
     spec = load_config_file(path)
     result = {"name": spec.name, "server_count": len(spec.servers), "slot_count": len(spec.slots)}

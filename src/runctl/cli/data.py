@@ -11,7 +11,8 @@ import typer
 
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.data import DataSelection
-from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_optional_tick, parse_slots_argument
+from runctl.api.targets import parse_slots_argument
+from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_optional_tick
 from runctl.cli.output import format_bytes, print_notice, print_result, print_text
 from runctl.cli.progress import show_transfer_progress
 from runctl.model.gaps import Gap

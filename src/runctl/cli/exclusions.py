@@ -5,7 +5,8 @@ from typing import Annotated
 import typer
 
 from runctl.api.schemas.runs import ExclusionInfo
-from runctl.cli.options import RequestIdOption, create_client, parse_slots_argument
+from runctl.api.targets import parse_slots_argument
+from runctl.cli.options import RequestIdOption, create_client
 from runctl.cli.output import Column, print_table
 from runctl.model.health import format_slots
 

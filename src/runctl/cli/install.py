@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from runctl.api.errors import NotFoundError
-from runctl.cli.options import GLOBAL_OPTIONS
+from runctl.cli.options import GLOBAL_OPTIONS, ConfigFileOption
 from runctl.cli.output import format_table, print_result
 
 DEFAULT_BUNDLE_DIRECTORY = Path("/etc/runctl")
@@ -20,7 +20,7 @@ DataDirectoryOption = Annotated[
 
 
 def initialize_cluster(
-    config_path: Annotated[Path, typer.Option("--file", "-f", metavar="FILE", help="The cluster's YAML file.")],
+    config_path: ConfigFileOption,
     output_directory: Annotated[Path, typer.Option("--output", metavar="DIR", help="Keep it: it holds the CA's key.")],
     user: Annotated[str | None, typer.Option(metavar="NAME", help="The agents' user. Default: runctl.")] = None,
     executable: Annotated[

@@ -13,6 +13,7 @@ from typing import Annotated, Any
 
 import typer
 
+from runctl import __version__
 from runctl.api.errors import ApiError, BadInputError, OutcomeUnknownError, UnavailableError, describe_validation_errors
 from runctl.cli.options import GLOBAL_OPTIONS
 from runctl.cli.output import print_notice
@@ -120,9 +121,7 @@ def _store_global_options(client_config_path: _ConfigOption = None, is_json_outp
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib.metadata import version
-
-        print(f"runctl {version('runctl')}")
+        print(f"runctl {__version__}")
         raise typer.Exit
 
 

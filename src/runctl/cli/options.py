@@ -10,8 +10,6 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from runctl.api.errors import BadInputError
-from runctl.model.identifiers import SlotId
-from runctl.model.names import parse_slots
 from runctl.model.ticks import MAX_TICK, Tick, convert_time_to_tick
 
 if TYPE_CHECKING:
@@ -21,6 +19,7 @@ _SECONDS_PER_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}
 _NUMBER_PATTERN = r"[0-9]{1,10}(?:\.[0-9]+)?"
 _DURATION_TERM_PATTERN = rf"({_NUMBER_PATTERN})(ms|s|m|h|d)"
 
+ConfigFileOption = Annotated[Path, typer.Option("--file", "-f", metavar="FILE", help="The cluster's YAML file.")]
 RequestIdOption = Annotated[
     str | None, typer.Option("--request-id", metavar="ID", help="Repeating an ID returns its first result.")
 ]
@@ -49,11 +48,9 @@ def create_client() -> "Client":
     return Client.from_file(GLOBAL_OPTIONS.config_path)
 
 
-def parse_slots_argument(text: str) -> list[SlotId]:
-    try:
-        return sorted(set(parse_slots(text)))
-    except ValueError as error:
-        raise BadInputError(str(error)) from error
+def check_output_file(path: Path) -> None:
+    if path.exists() or not path.parent.is_dir():
+        raise BadInputError(f"--output {path} must name a new file in an existing directory")
 
 
 def parse_duration(text: str) -> float:

@@ -5,8 +5,9 @@ from typing import Annotated
 import typer
 
 from runctl.api.schemas.runs import ExclusionInfo, GapInfo, RunInfo, SlotLoss, UptimeInfo
+from runctl.api.targets import parse_slots_argument
 from runctl.cli.exclusions import EXCLUSION_COLUMNS
-from runctl.cli.options import create_client, parse_optional_tick, parse_slots_argument
+from runctl.cli.options import create_client, parse_optional_tick
 from runctl.cli.output import Column, format_fields, format_table, format_value, print_notice, print_result, print_table
 from runctl.model.ticks import convert_tick_to_time, to_seconds
 

@@ -7,6 +7,7 @@ import msgspec
 import typer
 
 from runctl.api.errors import BadInputError, NotFoundError
+from runctl.cli.options import ConfigFileOption, check_output_file
 from runctl.cli.output import format_bytes, format_fields, print_notice, print_result
 from runctl.cli.sim import DirectoryOption
 from runctl.model.identifiers import NodeKind
@@ -14,14 +15,13 @@ from runctl.model.identifiers import NodeKind
 if TYPE_CHECKING:
     from runctl.sim.audit.report import AuditReport
 
-FileOption = Annotated[Path, typer.Option("--file", "-f", metavar="FILE", help="The cluster's configuration file.")]
 CredentialsOption = Annotated[
     Path, typer.Option("--credentials", metavar="DIR", exists=True, file_okay=False, help="The credentials directory.")
 ]
 
 
 def start_frontend(
-    file: FileOption,
+    file: ConfigFileOption,
     credentials_directory: CredentialsOption,
     directory: Annotated[Path, typer.Option(metavar="DIR", help="For this machine's clock and ledgers.")],
     address: Annotated[str, typer.Option(metavar="HOST:PORT", help="A front-end address of the configuration.")],
@@ -48,7 +48,7 @@ def audit_simulated_cluster(directory: DirectoryOption) -> None:
 
 
 def write_digest(
-    file: FileOption,
+    file: ConfigFileOption,
     output: Annotated[Path, typer.Option(metavar="FILE", help="The digest to write; it must not exist.")],
     directories: Annotated[
         list[Path],
@@ -62,8 +62,7 @@ def write_digest(
     from runctl.sim.frontend.settings import build_frontend_plans
     from runctl.sim.validation import read_document, validate_document
 
-    if output.exists() or not output.parent.is_dir():
-        raise BadInputError(f"--output {output} must name a new file in an existing directory")
+    check_output_file(output)
     plans = build_frontend_plans(*validate_document(read_document(file)))
     kinds = (NodeKind.STORAGE, NodeKind.ARCHIVER)
     node_directories = [path for kind in kinds for path in find_node_directories(directories, kind)]
@@ -75,7 +74,7 @@ def write_digest(
 
 
 def audit_digests(
-    file: FileOption,
+    file: ConfigFileOption,
     credentials_directory: CredentialsOption,
     digest_paths: Annotated[list[Path], typer.Argument(metavar="DIGEST...", exists=True, dir_okay=False)],
 ) -> None:

@@ -6,9 +6,8 @@ from typing import Annotated
 import msgspec
 import typer
 
-from runctl.api.errors import BadInputError
 from runctl.api.schemas.tokens import Principal, Role
-from runctl.cli.options import RequestIdOption, create_client
+from runctl.cli.options import RequestIdOption, check_output_file, create_client
 from runctl.cli.output import print_result, print_table
 from runctl.client.settings import write_client_settings
 
@@ -27,8 +26,8 @@ def create_token(
     request_id: RequestIdOption = None,
 ) -> None:
     """Create an API token."""
-    if output and (output.exists() or not output.parent.is_dir()):
-        raise BadInputError(f"--output {output} must name a new file in an existing directory")
+    if output:
+        check_output_file(output)
     client = create_client()
     created = client.create_token(name, role, request_id=request_id)
     if output:

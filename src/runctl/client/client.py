@@ -1,5 +1,6 @@
 """The typed client: one base class per topic."""
 
+from runctl.client.alarms import AlarmMethods
 from runctl.client.archive import ArchiveMethods
 from runctl.client.config import ConfigMethods
 from runctl.client.data import DataMethods
@@ -16,6 +17,7 @@ from runctl.client.tokens import TokenMethods
 
 
 class Client(
+    AlarmMethods,
     ArchiveMethods,
     ConfigMethods,
     DataMethods,

@@ -1,12 +1,12 @@
 """Client methods for supervised processes."""
 
+from runctl.api.schemas.base import CommandRequest
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
     ProcessInfo,
     ProcessOutput,
     RestartProcessRequest,
     RollingRestartInfo,
-    RollingRestartRequest,
 )
 from runctl.client.base import ClientBase, build_command, quote_segment
 
@@ -32,9 +32,9 @@ class ProcessMethods(ClientBase):
         return self.get("/restart", RollingRestartInfo)
 
     def start_rolling_restart(self, *, request_id: str | None = None) -> RollingRestartInfo:
-        body = build_command(RollingRestartRequest, request_id)
+        body = build_command(CommandRequest, request_id)
         return self.post("/restart", RollingRestartInfo, body)
 
     def cancel_rolling_restart(self, *, request_id: str | None = None) -> RollingRestartInfo:
-        body = build_command(RollingRestartRequest, request_id)
+        body = build_command(CommandRequest, request_id)
         return self.post("/restart/cancel", RollingRestartInfo, body)

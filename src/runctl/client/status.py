@@ -1,30 +1,9 @@
-"""Client methods for status and alarms."""
+"""Client methods for the cluster's status."""
 
-from datetime import datetime
-
-from runctl.api.schemas.alarms import AlarmInfo, AlarmRequest, ShelveAlarmRequest
 from runctl.api.schemas.status import ClusterStatus
-from runctl.client.base import ClientBase, build_command
+from runctl.client.base import ClientBase
 
 
 class StatusMethods(ClientBase):
     def get_status(self) -> ClusterStatus:
         return self.get("/status", ClusterStatus)
-
-    def list_alarms(self) -> list[AlarmInfo]:
-        return self.get("/alarms", list[AlarmInfo])
-
-    def list_alarm_history(self, since: datetime | None = None, *, limit: int | None = None) -> list[AlarmInfo]:
-        return self.get("/alarms/history", list[AlarmInfo], {"since": since, "limit": limit})
-
-    def acknowledge_alarm(self, key: str, *, request_id: str | None = None) -> AlarmInfo:
-        body = build_command(AlarmRequest, request_id, key=key)
-        return self.post("/alarms/acknowledge", AlarmInfo, body)
-
-    def shelve_alarm(self, key: str, duration_s: float, reason: str, *, request_id: str | None = None) -> AlarmInfo:
-        body = build_command(ShelveAlarmRequest, request_id, key=key, duration_s=duration_s, reason=reason)
-        return self.post("/alarms/shelve", AlarmInfo, body)
-
-    def unshelve_alarm(self, key: str, *, request_id: str | None = None) -> AlarmInfo:
-        body = build_command(AlarmRequest, request_id, key=key)
-        return self.post("/alarms/unshelve", AlarmInfo, body)

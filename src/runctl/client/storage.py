@@ -1,9 +1,7 @@
 """Client methods for disks, drains and lost storage servers."""
 
-from urllib.parse import quote
-
 from runctl.api.schemas.storage import DiskInfo, DrainInfo, LossDeclaration, ServerRequest
-from runctl.client.base import ClientBase, build_command
+from runctl.client.base import ClientBase, build_command, quote_segment
 
 
 def _build_request(server: str, reason: str, request_id: str | None) -> ServerRequest:
@@ -15,7 +13,7 @@ class StorageMethods(ClientBase):
         return self.get("/storage", list[DiskInfo])
 
     def get_drain(self, server: str) -> DrainInfo:
-        return self.get(f"/drains/{quote(server, safe='')}", DrainInfo)
+        return self.get(f"/drains/{quote_segment(server)}", DrainInfo)
 
     def drain_server(self, server: str, reason: str = "", *, request_id: str | None = None) -> DrainInfo:
         """Return once the drain is recorded. `get_drain` says when the server can be rebooted."""

@@ -6,7 +6,7 @@ const PROBE_TIMEOUT_MS = 2500;
 const PARTIAL_HEADER = "Runctl-Partial";
 const LOOPBACK_HOSTS = ["127.0.0.1", "localhost"];
 
-export class ApiError extends Error {
+class ApiError extends Error {
   /** `kind` is the API's error kind, such as "refused" or "outcome_unknown". */
   constructor(kind, message) {
     super(message);

@@ -13,7 +13,7 @@ from runctl.api.run_registry import read_control
 from runctl.api.run_views import build_exclusion_info
 from runctl.api.schemas.runs import ExcludeRequest, ExclusionInfo, ExclusionList, IncludeRequest
 from runctl.api.schemas.tokens import Principal
-from runctl.api.targets import check_slots_exist
+from runctl.api.targets import check_slots_exist, list_slot_partitions
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition
 from runctl.model.identifiers import SlotId
@@ -72,9 +72,7 @@ async def _change_exclusions(
     request: IncludeRequest,
     transition: Callable[[ControlChange, frozenset[SlotId]], None],
 ) -> ExclusionList:
-    spec = context.spec
-    modules = {spec.slots_by_id[slot].module for slot in _resolve_slots(spec, request)}
-    partitions = [partition.name for partition in spec.partitions if modules.intersection(partition.modules)]
+    partitions = list_slot_partitions(context.spec, _resolve_slots(context.spec, request))
 
     def apply_transition(change: ControlChange, _: Sequence[Condition]) -> ExclusionList:
         transition(change, _resolve_slots(change.spec, request))

@@ -9,21 +9,21 @@ from msgspec.structs import asdict, replace
 from runctl.api.auth import Expert, Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import ApiContext, Context
+from runctl.api.control_commands import get_mirrored_control
 from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.locks import check_all_control_locks
+from runctl.api.schemas.base import CommandRequest
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
     ProcessInfo,
     ProcessOutput,
     RestartProcessRequest,
     RollingRestartInfo,
-    RollingRestartRequest,
 )
 from runctl.etcd.process_tables import RESTART
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import RestartRecord
 from runctl.protocol.processes import GetProcesses, ProcessStatus, ReadOutput, RestartProcess
-from runctl.runs.tables import CONTROL
 from runctl.transport.errors import UnreachableError
 
 router = APIRouter()
@@ -85,7 +85,7 @@ async def restart_process(
 ) -> ProcessInfo:
     """Restart one process on its server, and return its status before the restart."""
     status = await _fetch_status(context, name)
-    if (control := context.mirror.get_view(CONTROL).get()) and control.is_dump_in_progress:
+    if get_mirrored_control(context).is_dump_in_progress:
         raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
     await check_all_control_locks(context, principal)
     if status.pid == request.pid:
@@ -104,9 +104,7 @@ async def get_rolling_restart(context: Context, _: Viewer) -> RollingRestartInfo
 
 
 @router.post("/restart")
-async def start_rolling_restart(
-    context: Context, principal: Expert, request: RollingRestartRequest
-) -> RollingRestartInfo:
+async def start_rolling_restart(context: Context, principal: Expert, request: CommandRequest) -> RollingRestartInfo:
     """Restart every agent and process, one rack at a time."""
 
     async def decide_start() -> Decision[RollingRestartInfo]:
@@ -124,9 +122,7 @@ async def start_rolling_restart(
 
 
 @router.post("/restart/cancel")
-async def cancel_rolling_restart(
-    context: Context, principal: Operator, request: RollingRestartRequest
-) -> RollingRestartInfo:
+async def cancel_rolling_restart(context: Context, principal: Operator, request: CommandRequest) -> RollingRestartInfo:
     """Stop the rolling restart where it is."""
 
     async def decide_cancellation() -> Decision[RollingRestartInfo]:

@@ -26,11 +26,10 @@ from runctl.api.schemas.runs import (
     StoredRecord,
     UptimeReport,
 )
-from runctl.api.targets import resolve_partition
+from runctl.api.targets import parse_slots_argument, resolve_partition
 from runctl.model.control import CaptureRecord
 from runctl.model.gaps import clip_gaps
 from runctl.model.identifiers import SlotId
-from runctl.model.names import parse_slots
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.accounting import CaptureSnapshot, LogGap, list_all_gaps, list_record_gaps
 from runctl.runs.coverage import list_record_modules
@@ -106,10 +105,7 @@ async def list_gaps(
     """
     if run and dump:
         raise BadInputError("--run and --dump cannot be combined")
-    try:
-        slot_ids = None if slots is None else frozenset(parse_slots(slots))
-    except ValueError as error:
-        raise BadInputError(str(error)) from error
+    slot_ids = None if slots is None else frozenset(parse_slots_argument(slots))
     record: CaptureRecord | None = await read_numbered_record(context, RUNS, run) if run else None
     record = await read_numbered_record(context, DUMPS, dump) if dump else record
     if record:

@@ -1,7 +1,6 @@
 """Servers, slots and their placement."""
 
 import asyncio
-from collections.abc import Iterable
 
 from fastapi import APIRouter
 from msgspec.structs import asdict
@@ -15,7 +14,7 @@ from runctl.api.locks import check_control_lock
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription, ServerInfo, SlotDescription, SlotInfo
 from runctl.api.schemas.tokens import Principal
-from runctl.api.targets import check_slots_exist, resolve_server
+from runctl.api.targets import check_slots_exist, list_slot_partitions, resolve_server
 from runctl.etcd.keys import EVENTS, SLOTS
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import MIN_TICK
@@ -91,7 +90,7 @@ async def move_slots(context: Context, principal: Operator, request: MoveRequest
     target = None if request.target_server is None else resolve_server(context.spec, request.target_server).name
 
     async def decide_moves() -> Decision[MoveResult]:
-        await _check_slot_locks(context, principal, request.slots)
+        await check_control_lock(context, principal, list_slot_partitions(context.spec, request.slots))
         origins = await _record_origins(context, principal, request)
         message = MoveSlots(sorted(set(request.slots)), target, principal.name, origins=origins)
         return Decision(MoveResult.model_validate(await context.controller.call(message, _MOVE_TIMEOUT_S)))
@@ -105,17 +104,11 @@ async def rebalance_slots(context: Context, principal: Operator, request: Comman
 
     async def decide_moves() -> Decision[MoveResult]:
         # A retry is harmless, because a balanced placement yields no moves.
-        await _check_slot_locks(context, principal, context.spec.slots_by_id)
+        await check_control_lock(context, principal, list_slot_partitions(context.spec, context.spec.slots_by_id))
         moves = await context.controller.call(RebalanceSlots(principal.name), _MOVE_TIMEOUT_S)
         return Decision(MoveResult.model_validate(moves))
 
     return await commit_command(context, principal, "rebalance", request, MoveResult, decide_moves)
-
-
-async def _check_slot_locks(context: ApiContext, principal: Principal, slots: Iterable[SlotId]) -> None:
-    modules = {context.spec.slots_by_id[slot].module for slot in slots}
-    partition_names = [partition.name for partition in context.spec.partitions if modules & set(partition.modules)]
-    await check_control_lock(context, principal, partition_names)
 
 
 async def _record_origins(context: ApiContext, principal: Principal, request: MoveRequest) -> list[SlotOrigin]:

@@ -3,8 +3,9 @@
 import secrets
 from typing import Annotated
 
-from pydantic import BaseModel, ConfigDict, Field, PlainSerializer, WithJsonSchema
+from pydantic import AfterValidator, BaseModel, ConfigDict, Field, PlainSerializer, WithJsonSchema
 
+from runctl.model.names import validate_name
 from runctl.model.ticks import MAX_TICK, Tick
 
 API_PREFIX = "/api/v1"
@@ -18,6 +19,7 @@ _DECIMAL_SCHEMA = WithJsonSchema({"type": "string", "pattern": "^[0-9]+$"})
 # Integers in Python and decimal strings in JSON, because they exceed 2^53.
 JsonTick = Annotated[Tick, Field(ge=0, le=MAX_TICK), _DECIMAL_SERIALIZER, _DECIMAL_SCHEMA]
 JsonTickCount = Annotated[int, Field(ge=0), _DECIMAL_SERIALIZER, _DECIMAL_SCHEMA]
+Name = Annotated[str, AfterValidator(validate_name)]
 # A comment or a reason.
 UserText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH)]
 NonBlankText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH, pattern=r"\S")]

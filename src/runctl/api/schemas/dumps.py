@@ -2,21 +2,20 @@
 
 from datetime import datetime
 from enum import StrEnum
-from typing import Annotated
 
-from pydantic import AfterValidator, AwareDatetime, Field
+from pydantic import AwareDatetime, Field
 
 from runctl.api.schemas.base import (
     CommandRequest,
     JsonTick,
     JsonTickCount,
+    Name,
     NonBlankText,
     RequestModel,
     ResponseModel,
     generate_request_id,
 )
 from runctl.api.schemas.runs import MAX_COMMENT_LENGTH, ExclusionInfo, RecordNumber, SlotLoss
-from runctl.model.names import validate_name
 from runctl.runs.notices import MAX_ALERT_ID_LENGTH
 
 
@@ -45,12 +44,12 @@ class AlertRequest(RequestModel):
 class MuteRequest(CommandRequest):
     """`source` is the name of a token."""
 
-    source: Annotated[str, AfterValidator(validate_name)]
+    source: Name
     reason: NonBlankText = Field(max_length=MAX_COMMENT_LENGTH)
 
 
 class UnmuteRequest(CommandRequest):
-    source: Annotated[str, AfterValidator(validate_name)]
+    source: Name
 
 
 class CancelDrillRequest(CommandRequest):

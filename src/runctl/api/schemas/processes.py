@@ -3,7 +3,7 @@
 from datetime import datetime
 from typing import Literal
 
-from runctl.api.schemas.base import CommandRequest, RequestModel, ResponseModel
+from runctl.api.schemas.base import RequestModel, ResponseModel
 from runctl.model.control import PartitionState
 from runctl.model.identifiers import NodeKind
 from runctl.protocol.processes import ProcessState
@@ -36,10 +36,6 @@ class RestartProcessRequest(RequestModel):
     """The process is restarted only if it still has `pid`, so the request can be resent."""
 
     pid: int
-
-
-class RollingRestartRequest(CommandRequest):
-    pass
 
 
 class RollingRestartInfo(ResponseModel):

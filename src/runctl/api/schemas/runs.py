@@ -3,13 +3,13 @@
 from datetime import datetime
 from typing import Annotated
 
-from pydantic import AfterValidator, Field
+from pydantic import Field
 
-from runctl.api.schemas.base import CommandRequest, JsonTick, JsonTickCount, NonBlankText, ResponseModel, UserText
+from runctl.api.schemas.base import CommandRequest, JsonTick, JsonTickCount, Name, NonBlankText, ResponseModel, UserText
 from runctl.model.control import DEFAULT_RUN_TYPE, DeferredAction, PartitionState, RunState
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.names import MAX_SLOT_COUNT, validate_name
+from runctl.model.names import MAX_SLOT_COUNT
 
 MIN_RUN_DURATION_S = 1.0
 MAX_RUN_DURATION_S = 366 * 86400.0
@@ -32,7 +32,7 @@ class RunRequest(PartitionRequest):
 
 
 class RunSettingsRequest(PartitionRequest):
-    run_type: Annotated[str, AfterValidator(validate_name)] = DEFAULT_RUN_TYPE
+    run_type: Name = DEFAULT_RUN_TYPE
     is_raw: bool = False
     comment: str = Field(default="", max_length=MAX_COMMENT_LENGTH)
 

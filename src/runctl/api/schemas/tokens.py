@@ -2,12 +2,8 @@
 
 from datetime import datetime
 from enum import StrEnum
-from typing import Annotated
 
-from pydantic import AfterValidator
-
-from runctl.api.schemas.base import CommandRequest, ResponseModel
-from runctl.model.names import validate_name
+from runctl.api.schemas.base import CommandRequest, Name, ResponseModel
 
 
 class Role(StrEnum):
@@ -40,7 +36,7 @@ class CreatedToken(Principal):
 
 
 class CreateTokenRequest(CommandRequest):
-    name: Annotated[str, AfterValidator(validate_name)]
+    name: Name
     role: Role
 
 
