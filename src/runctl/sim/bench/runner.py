@@ -8,12 +8,12 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
 import psutil
 
+from runctl import __version__
 from runctl.api.errors import BadInputError, NotFoundError
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
@@ -205,7 +205,7 @@ def _describe_cluster(spec: ClusterSpec) -> Figures:
 def _describe_machine(directory: Path) -> Figures:
     mounts = [item for item in psutil.disk_partitions(all=True) if directory.resolve().is_relative_to(item.mountpoint)]
     return {
-        "runctl_version": version("runctl"),
+        "runctl_version": __version__,
         "python_version": platform.python_version(),
         "kernel_version": platform.release(),
         "core_count": len(os.sched_getaffinity(0)),
