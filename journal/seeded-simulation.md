@@ -63,7 +63,7 @@ a directed test that fails without its fix.
 | | | 88928 | An owner that was cut from its front-end was evicted after 2.6 s, which exceeded a late alert's headroom. |
 | | | 24728 | An idle log's last chunk stayed in its tail. One damaged copy and a later rack failure forced a spool. |
 | d2d53bb | 100,000, and 14,400 of mixtures | 18930 | A delayed message of a short-lived process displaced its successor, which the controllers then refused indefinitely. |
-| | | 61725 | **Open.** A store outage delayed two alerts. The owner wrote `alert_late` for the first before it knew of the second, for which those ticks are a `ring_overrun`. The range is right. |
+| | | 61725 | A store outage delayed two alerts. The owner wrote `alert_late` for the first before it knew of the second, for which those ticks are a `ring_overrun`. The range was right. See [below](#losses-that-were-attributed-to-a-late-alert). |
 
 The last pass covered 247,481 grants, 868,644 chain changes, 30,302 linked spools and 16,720 repairs, and read back 55,383,036
 fragments. It was not repeated after the fix of 18930.
@@ -86,3 +86,24 @@ kind: a declared loss, a controller cut from etcd, or a truncated log.
 **Changes to the oracle.** Two are stricter: it [times spooled fragments](slow-disks.md), and waits for repair. Two allow more:
 `partial_nodes` may change as `replicas` may, and a tick may be saved again once every replica of its open segment is declared
 lost, which only scripts do.
+
+## Losses that were attributed to a late alert
+
+Seed 61725 was one of four ways in which the system's loss became `alert_late`. The other three were found by reading. All 6
+scripts in `test_loss_reasons.py` failed with that reason before the fix.
+
+| Cause | Fix |
+|---|---|
+| An owner classifies a loss by the windows that it knows, and the loss index kept the first reason (61725). | `ring_overrun` replaces `alert_late` in the index, in any order of insertion, and readers apply the index to the record. |
+| An alert that extended a later alert's dump lost its acceptance tick. The oracle read only the dump's windows, so it could not notice. | The dump also keeps that alert's window, if it adds timely ticks. |
+| An owner got an alert from its agent, but not the schedule with a raw run. The controller corrected the reason only for dumps. | Every tick of a run is timely. |
+| A store recovery listed every skipped tick of a remembered record as `alert_late`. | It uses the same function, `list_overruns`. |
+
+Two options were rejected by reasoning. Owners could write `not_requested` and leave the reason to the controller, but the late
+alert's dump can settle before the delayed alert is recorded, so the index needs the replacement anyway. A reason per dump
+would never change, but one tick would then have two reasons in `get gaps`, and the archive stores each tick once.
+
+**The oracle changed with it.** It required the index to repeat each loss record, and also to have no `alert_late` on timely
+ticks. No system can satisfy both once an owner has saved such a record. It now requires exactly `ring_overrun` on the timely
+ticks of an `alert_late` record, and the record's own reason everywhere else. Timely ticks now include those of runs and of each
+listed alert, and the margin of one grid interval is gone.

@@ -9,10 +9,19 @@ from runctl.etcd.store import Outcome
 from runctl.log.chain import list_chunk_gaps
 from runctl.log.reader import LogReader
 from runctl.model.chunks import iterate_fragments
-from runctl.model.gaps import Gap, GapReason, clip_gaps, list_skipped_ranges, merge_gaps
+from runctl.model.gaps import Gap, GapReason, clip_gaps, intersect_gaps, list_skipped_ranges, merge_gaps, subtract_gaps
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import LATE_FRACTION
-from runctl.model.ticks import MAX_TICK, clip_ranges, intersect_ranges, subtract_ranges, to_seconds, to_ticks
+from runctl.model.ticks import (
+    MAX_TICK,
+    ceil_to_grid,
+    clip_ranges,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+    to_seconds,
+    to_ticks,
+)
 from runctl.protocol.queries import GetLogLayouts
 from runctl.protocol.storage import Presence, ReadSegment
 from runctl.readout.capture import SlotCapture
@@ -32,14 +41,17 @@ def check_chunks(layout, chunks):
     return epochs, merge_gaps(list_chunk_gaps(chunks))
 
 
-def check_loss_index(layout, epochs, gaps):
-    """Return the range of each fragment."""
+def check_loss_index(layout, epochs, gaps, timely):
+    """Return the range of each fragment. An `alert_late` record must be indexed as `ring_overrun` inside `timely`."""
     log = layout.slot, layout.stream
     indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]
     stored = [(tick, tick + GRID_TICKS) for tick in epochs]
     assert subtract_ranges(indexed, stored) == subtract_ranges(indexed, []), f"P1: a loss of {log} hides data"
     for gap in gaps:
-        is_indexed = clip_gaps(layout.losses, gap.start_tick, gap.end_tick) == [gap]
+        overrun_ranges = clip_ranges(timely, gap.start_tick, gap.end_tick) if gap.reason is GapReason.ALERT_LATE else []
+        overruns = [Gap(*item, GapReason.RING_OVERRUN) for item in overrun_ranges]
+        expected_losses = sorted([*overruns, *subtract_gaps([gap], overruns)])
+        is_indexed = clip_gaps(layout.losses, gap.start_tick, gap.end_tick) == expected_losses
         assert is_indexed or not gap.reason.is_loss, f"P1: the loss index of {log} lacks {gap}"
     return stored
 
@@ -206,7 +218,7 @@ class Oracle:
                 await self._check_stored_log(operator, layout.backfill)
                 own_count, stored = len(stored), await self._check_overlaid_log(operator, layouts, layout)
                 self.counts["backfilled_fragments"] += len(stored) - own_count
-                self._check_late_alerts(layout)
+            self._check_late_alerts(layout)
             indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]
             for record in records:
                 if coverage := compute_coverage(record, layout.slot).get(layout.stream):
@@ -226,7 +238,7 @@ class Oracle:
             for part in clip_gaps([gap], 0, layout.saved_tick):
                 assert clip_gaps(gaps, part.start_tick, part.end_tick) == [part], f"P1: {log} lacks the saved {gap}"
         self.counts["fragments"] += len(epochs)
-        return check_loss_index(layout, epochs, gaps)
+        return check_loss_index(layout, epochs, gaps, self._list_timely_ranges(layout))
 
     async def _check_overlaid_log(self, operator, layouts, layout):
         """Return the ranges of the fragments that a reader gets."""
@@ -237,14 +249,25 @@ class Oracle:
                     assert chunk.start_tick == position, f"P4: {chunk} does not start at {position}"
                     position = chunk.end_tick
                     chunks.append(chunk)
-        return check_loss_index(layout, *check_chunks(layout, chunks))
+        return check_loss_index(layout, *check_chunks(layout, chunks), self._list_timely_ranges(layout))
+
+    def _list_timely_ranges(self, layout):
+        """Return the ticks that a run requested, or that an alert requested while the ring held them."""
+        reach_ticks = to_ticks(self._world.spec.ring_depth_s * (1 - LATE_FRACTION))
+        timely = []
+        for run in self._world.read_table(RUNS).values():
+            if coverage := compute_coverage(run, layout.slot).get(layout.stream):
+                timely += coverage.requested
+        for dump in self._world.read_table(DUMPS).values() if layout.backfill else ():
+            for request in (*dump.windows, *dump.alerts):
+                oldest_tick = ceil_to_grid(request.accepted_tick - reach_ticks, GRID_TICKS)
+                timely.append((max(request.start_tick, oldest_tick), request.stop_tick))
+        return merge_ranges(timely)
 
     def _check_late_alerts(self, layout):
-        reach_ticks = to_ticks(self._world.spec.ring_depth_s * (1 - LATE_FRACTION)) - GRID_TICKS
         late = [gap for gap in layout.losses if gap.reason is GapReason.ALERT_LATE]
-        for window in (window for dump in self._world.read_table(DUMPS).values() for window in dump.windows):
-            held = clip_gaps(late, max(window.start_tick, window.accepted_tick - reach_ticks), window.stop_tick)
-            assert not held, f"P1: the ring of slot {layout.slot} held {held} when {window} was accepted"
+        held = intersect_gaps(late, self._list_timely_ranges(layout))
+        assert not held, f"P1: the ring of slot {layout.slot} held {held} when they were requested"
 
     def list_unrepaired_segments(self):
         """Return the sealed segments that do not list exactly `replica_count` nodes with complete copies."""

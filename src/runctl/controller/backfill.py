@@ -12,18 +12,10 @@ from runctl.etcd.store import Transaction
 from runctl.model.blocks import LogId
 from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_skipped_ranges, merge_gaps, subtract_gaps
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.schedule import Schedule, compute_max_lookback_s, compute_requested_ranges, list_timely_ranges
-from runctl.model.ticks import (
-    MAX_TICK,
-    MIN_TICK,
-    Tick,
-    TickRange,
-    clip_ranges,
-    intersect_ranges,
-    merge_ranges,
-    to_ticks,
-)
+from runctl.model.schedule import compute_max_lookback_s
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges, to_ticks
 from runctl.node.signals import Signal
+from runctl.runs.coverage import list_overruns
 
 RETRY_INTERVAL_S = 0.5
 
@@ -44,11 +36,13 @@ def list_pending_ranges(context: ActiveContext, slot: SlotId, stream: Stream) ->
 def list_unindexed_gaps(context: ActiveContext, slot: SlotId, stream: Stream) -> list[Gap]:
     """Return the gaps before the saved tick that the loss index may lack. Of two that overlap, the first applies."""
     overlaid = _list_overlaid_ranges(context, slot, stream)
-    if not overlaid:
-        return context.progress.list_skipped(slot, stream)
-    pending = [Gap(*item, GapReason.PENDING) for item in list_pending_ranges(context, slot, stream)]
-    skipped = intersect_gaps(_list_skipped(context, slot, Stream.BACKFILL), overlaid)
-    return [*pending, *_list_overruns(context, slot, skipped), *skipped]
+    if overlaid:
+        pending = [Gap(*item, GapReason.PENDING) for item in list_pending_ranges(context, slot, stream)]
+        skipped = intersect_gaps(_list_skipped(context, slot, Stream.BACKFILL), overlaid)
+    else:
+        pending, skipped = [], context.progress.list_skipped(slot, stream)
+    gaps = [*skipped, *context.losses.list_losses(slot, stream)]
+    return [*pending, *list_overruns(context.control.list_records(), context.spec, (slot, stream), gaps), *skipped]
 
 
 def persist_skipped(context: ActiveContext, log: LogId, next_trimmed_tick: Tick, present_tick: Tick) -> bool:
@@ -81,18 +75,6 @@ def _list_overlaid_ranges(context: ActiveContext, slot: SlotId, stream: Stream) 
     record = context.slot_records.get(slot)
     is_dump_stream = record is not None and stream is record.dump_stream and stream in record.chains
     return list_skipped_ranges(_list_skipped(context, slot, stream)) if is_dump_stream else []
-
-
-def _list_overruns(context: ActiveContext, slot: SlotId, skipped: list[Gap]) -> list[Gap]:
-    """Return the ticks of `skipped` whose alert was accepted in time, but reached the owner too late."""
-    spec, schedule = context.spec, context.schedule or Schedule()
-    end_tick = max([gap.end_tick for gap in skipped], default=MIN_TICK)
-    windows = [window for window in schedule.windows if window.is_dump and window.start_tick < end_tick]
-    if not windows or (slot_spec := spec.slots_by_id.get(slot)) is None:
-        return []
-    timely = list_timely_ranges(windows, to_ticks(spec.ring_depth_s), spec.grid_ticks)
-    requested = intersect_ranges(timely, compute_requested_ranges(schedule, slot_spec, slot_spec.dump_stream))
-    return [Gap(*item, GapReason.RING_OVERRUN) for item in intersect_ranges(requested, list_skipped_ranges(skipped))]
 
 
 def _list_uncopied_losses(context: ActiveContext, slot: SlotId, stream: Stream, overlaid: list[TickRange]) -> list[Gap]:

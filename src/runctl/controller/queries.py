@@ -11,7 +11,7 @@ from runctl.controller.context import ActiveContext
 from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
 from runctl.controller.segments.storage_health import list_disk_conditions, list_disks
 from runctl.controller.slots.capacity import SpareCapacityCheck, list_captured_slots
-from runctl.model.gaps import GapReason, clip_gaps, subtract_gaps
+from runctl.model.gaps import GapReason, clip_gaps, subtract_gaps, subtract_overruns
 from runctl.model.identifiers import FRONTEND_STREAMS, Epoch, NodeKind, SlotId, Stream
 from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import Tick
@@ -201,6 +201,7 @@ def build_log_layout(
     losses = context.losses.list_losses(slot, stream, start_tick, end_tick)
     unindexed = list_unindexed_gaps(context, slot, stream)
     overruns = clip_gaps([gap for gap in unindexed if gap.reason.is_loss], start_tick, end_tick)
+    losses = subtract_overruns(losses, overruns)
     has_backfill = record is not None and stream is record.dump_stream
     return LogLayout(
         slot=slot,

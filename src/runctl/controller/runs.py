@@ -193,7 +193,7 @@ class RunReconciler:
             self._trackers[key] = tracker
 
     async def _index_late_requests(self, change: ControlChange) -> bool:
-        """Index the `alert_late` ranges of the records that `change` closes, because owners report only recent ones."""
+        """Index the losses of the records that `change` closes whose requests reached the owners too late."""
         context = self._context
         commits = []
         for record in change.control.list_records():

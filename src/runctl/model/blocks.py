@@ -63,8 +63,8 @@ def mark_requested(block: Block) -> Block:
 
 
 def mark_overruns(block: Block, losses: Iterable[Gap]) -> list[Block]:
-    """Split a `not_requested` block where an alert was accepted in time, but reached the owner too late."""
-    if block.gap_reason is not GapReason.NOT_REQUESTED:
+    """Split a `not_requested` or `alert_late` block where a timely request reached the owner too late."""
+    if block.gap_reason is None or not block.gap_reason.may_be_overrun:
         return [block]
     overruns = clip_gaps(
         [gap for gap in losses if gap.reason is GapReason.RING_OVERRUN], block.start_tick, block.end_tick

@@ -25,6 +25,11 @@ class GapReason(StrEnum):
     def is_loss(self) -> bool:
         return self not in (GapReason.NOT_REQUESTED, GapReason.PAUSED, GapReason.EXCLUDED, GapReason.PENDING)
 
+    @property
+    def may_be_overrun(self) -> bool:
+        """An owner also records these reasons for ticks that a window unknown to it has requested in time."""
+        return self in (GapReason.NOT_REQUESTED, GapReason.ALERT_LATE)
+
 
 class Gap(Struct, frozen=True, array_like=True, order=True, gc=False):
     start_tick: Tick
@@ -65,9 +70,22 @@ def list_skipped_ranges(gaps: Iterable[Gap]) -> list[TickRange]:
     return merge_ranges([(gap.start_tick, gap.end_tick) for gap in gaps if gap.reason is GapReason.NOT_REQUESTED])
 
 
-def remove_overlaps(gaps: Iterable[Gap]) -> list[Gap]:
-    """Return merged, disjoint gaps. Of two that overlap, the one that starts first applies."""
+def subtract_overruns(losses: Sequence[Gap], gaps: Iterable[Gap]) -> list[Gap]:
+    """Return `losses` without the `alert_late` ticks that `gaps` list as `ring_overrun`.
+
+    Whoever recorded them as `alert_late` did not know yet that another window had requested them in time.
+    """
+    overruns = [gap for gap in gaps if gap.reason is GapReason.RING_OVERRUN]
+    return [
+        part
+        for loss in losses
+        for part in (subtract_gaps([loss], overruns) if loss.reason is GapReason.ALERT_LATE else [loss])
+    ]
+
+
+def remove_overlaps(gaps: Sequence[Gap]) -> list[Gap]:
+    """Return merged, disjoint gaps. `ring_overrun` replaces `alert_late`; otherwise the earlier start applies."""
     disjoint: list[Gap] = []
-    for gap in sorted(gaps):
+    for gap in sorted(subtract_overruns(gaps, gaps)):
         disjoint += clip_gaps([gap], disjoint[-1].end_tick, gap.end_tick) if disjoint else [gap]
     return merge_gaps(disjoint)

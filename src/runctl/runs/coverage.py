@@ -5,19 +5,20 @@ settled. Both derive from the record's windows and exclusions.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 
 from msgspec import Struct
 
+from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord, SlotGroup
-from runctl.model.gaps import Gap, GapReason
+from runctl.model.gaps import Gap, GapReason, subtract_overruns
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.names import parse_slots
-from runctl.model.schedule import Schedule, Window
-from runctl.model.spec import SlotSpec
-from runctl.model.ticks import Tick, TickRange, clip_ranges, subtract_ranges
+from runctl.model.schedule import Schedule, Window, list_timely_ranges
+from runctl.model.spec import ClusterSpec, SlotSpec
+from runctl.model.ticks import Tick, TickRange, clip_ranges, intersect_ranges, subtract_ranges, to_ticks
 
 
 class Coverage(Struct, frozen=True):
@@ -87,7 +88,7 @@ def iterate_logs(record: CaptureRecord) -> Iterator[tuple[SlotId, Stream, Covera
 
 
 def compute_gaps(
-    coverage: Coverage, losses: Iterable[Gap], skipped: Iterable[Gap], saved_tick: Tick, end_tick: Tick
+    coverage: Coverage, losses: Sequence[Gap], skipped: Sequence[Gap], saved_tick: Tick, end_tick: Tick
 ) -> list[Gap]:
     """Return the lost and pending parts of `coverage.requested` before `end_tick`.
 
@@ -95,12 +96,28 @@ def compute_gaps(
     """
     remaining = clip_ranges(coverage.requested, Tick(0), end_tick)
     gaps: list[Gap] = []
-    for gap in [*losses, *skipped]:
+    for gap in [*subtract_overruns(losses, [*losses, *skipped]), *skipped]:
         if overlap := clip_ranges(remaining, gap.start_tick, gap.end_tick):
             reason = gap.reason if gap.reason.is_loss or gap.reason is GapReason.PENDING else GapReason.ALERT_LATE
             gaps += [Gap(*item, reason) for item in overlap]
             remaining = subtract_ranges(remaining, overlap)
     return gaps + [Gap(*item, GapReason.PENDING) for item in clip_ranges(remaining, saved_tick, end_tick)]
+
+
+def list_overruns(records: Iterable[CaptureRecord], spec: ClusterSpec, log: LogId, gaps: Iterable[Gap]) -> list[Gap]:
+    """Return the `not_requested` and `alert_late` ticks of `gaps` that one of `records` requested in time."""
+    slot, stream = log
+    candidates = [(gap.start_tick, gap.end_tick) for gap in gaps if gap.reason.may_be_overrun]
+    timely: list[TickRange] = []
+    for record in records:
+        has_candidates = any(record.start_tick < end and start < record.stop_tick for start, end in candidates)
+        if has_candidates and (coverage := compute_coverage(record, slot).get(stream)):
+            if isinstance(record, DumpRecord):
+                reachable = list_timely_ranges(record.windows, to_ticks(spec.ring_depth_s), spec.grid_ticks)
+                timely += intersect_ranges(coverage.requested, reachable)
+            else:
+                timely += coverage.requested
+    return [Gap(*item, GapReason.RING_OVERRUN) for item in intersect_ranges(candidates, timely)] if timely else []
 
 
 def derive_schedule(control: ControlRecord) -> Schedule:

@@ -1,14 +1,15 @@
 """Alerts, and the dumps that they start or extend. Nothing here shortens a dump that is not a drill."""
 
 from collections.abc import Iterable
+from functools import partial
 
 from msgspec.structs import replace
 
 from runctl.model.control import Alert, AlertRecord, DumpRecord
 from runctl.model.identifiers import DumpNumber
-from runctl.model.schedule import MAX_TRIGGER_AGE_S
+from runctl.model.schedule import MAX_TRIGGER_AGE_S, list_timely_ranges
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import Tick, ceil_to_grid, floor_to_grid, to_ticks
+from runctl.model.ticks import Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import build_slot_groups, list_record_modules
 from runctl.transport.errors import RefusedError
@@ -62,7 +63,7 @@ def record_alert(change: ControlChange, alert: Alert) -> DumpNumber:
         and not (dump.is_closed or dump.cancelled_by)
         and max(dump.start_tick, alert.start_tick) < min(dump.stop_tick, alert.stop_tick)
     ]
-    dump = _extend_dump(overlapping[-1], alert) if overlapping else _start_dump(change, alert)
+    dump = _extend_dump(change.spec, overlapping[-1], alert) if overlapping else _start_dump(change, alert)
     change.put_record(dump)
     change.alert_records.append(AlertRecord(alert, dump.number))
     verb = "extended" if overlapping else "started"
@@ -132,7 +133,7 @@ def _start_dump(change: ControlChange, alert: Alert) -> DumpRecord:
     )
 
 
-def _extend_dump(dump: DumpRecord, alert: Alert) -> DumpRecord:
+def _extend_dump(spec: ClusterSpec, dump: DumpRecord, alert: Alert) -> DumpRecord:
     windows = list(dump.windows)
     if alert.start_tick < dump.start_tick:
         windows.insert(0, replace(alert.build_window(), stop_tick=dump.start_tick))
@@ -140,9 +141,13 @@ def _extend_dump(dump: DumpRecord, alert: Alert) -> DumpRecord:
         windows.append(replace(alert.build_window(), start_tick=dump.stop_tick))
     elif alert.stop_tick > dump.stop_tick:
         windows[-1] = replace(windows[-1], stop_tick=alert.stop_tick)
+    # An alert that is recorded after a later one can be in time for ticks that the later one requested too late.
+    list_timely = partial(list_timely_ranges, ring_depth_ticks=to_ticks(spec.ring_depth_s), grid_ticks=spec.grid_ticks)
+    if subtract_ranges(list_timely([alert.build_window()]), list_timely(windows)):
+        windows.insert(0, alert.build_window())
     return replace(
         dump,
-        start_tick=windows[0].start_tick,
+        start_tick=min(dump.start_tick, alert.start_tick),
         stop_tick=windows[-1].stop_tick,
         alerts=(*dump.alerts, alert)[:MAX_LISTED_ALERT_COUNT],
         alert_count=dump.alert_count + 1,

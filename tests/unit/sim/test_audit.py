@@ -310,6 +310,20 @@ def test_backfill_replaces_a_skipped_lookback(scenario, nodes, expected_kinds):
     assert ({violation.kind for violation in report.violations}, report.lost_ticks) == (expected_kinds, 0)
 
 
+def test_late_record_that_the_ring_held_must_be_indexed_as_an_overrun(scenario):
+    scenario.append_gap(20, GapReason.ALERT_LATE)
+    scenario.capture_until(30)
+    scenario.record_dump(accepted_s=20)
+    assert scenario.list_violation_kinds() == {"hidden"}
+    scenario.state.losses[LOG] = [
+        Gap(to_tick(3), to_tick(19), GapReason.ALERT_LATE),
+        Gap(to_tick(19), to_tick(20), GapReason.RING_OVERRUN),
+    ]
+    report = scenario.run_audit()
+    assert report.violations == []
+    assert report.lost_ticks_by_reason == {"alert_late": to_ticks(16), "ring_overrun": to_ticks(1)}
+
+
 def test_skipped_lookback_beyond_the_ring_is_a_late_alert(scenario):
     scenario.record_dump(accepted_s=12, trigger_tick=to_tick(1.5))
     report = scenario.run_audit()

@@ -5,7 +5,7 @@ from typing import Generic
 from runctl.etcd.keys import LOSSES, ValueT, parse_log_key
 from runctl.etcd.mirror import TableView
 from runctl.etcd.store import ABSENT_REVISION, Transaction
-from runctl.model.gaps import Gap, clip_gaps, merge_gaps, remove_overlaps
+from runctl.model.gaps import Gap, clip_gaps, merge_gaps, remove_overlaps, subtract_overruns
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges
 
@@ -32,7 +32,7 @@ class LogIndex(Generic[ValueT]):
 
 
 class LossIndex(LogIndex[Gap]):
-    """Concurrent insertions compare different keys, so entries can overlap. Of two that do, the earlier applies."""
+    """Concurrent insertions compare different keys, so entries can overlap. `remove_overlaps` resolves them."""
 
     def list_losses(
         self, slot: SlotId, stream: Stream, start_tick: Tick = MIN_TICK, end_tick: Tick = MAX_TICK
@@ -44,6 +44,7 @@ class LossIndex(LogIndex[Gap]):
         """Return the transaction that adds the ticks of `losses`. It has no puts if all are indexed."""
         indexed, merged = self.list_values(slot, stream), self.list_losses(slot, stream)
         for loss in losses:
+            merged = subtract_overruns(merged, [loss])
             covered = [(gap.start_tick, gap.end_tick) for gap in merged]
             new_ranges = subtract_ranges([(loss.start_tick, loss.end_tick)], covered)
             merged = merge_gaps([*merged, *(Gap(start, end, loss.reason) for start, end in new_ranges)])

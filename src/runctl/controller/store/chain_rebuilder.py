@@ -17,7 +17,7 @@ from runctl.model.identifiers import Epoch, Incarnation, SlotId, Stream
 from runctl.model.segments import Chain, Replica, Segment, SegmentId, SlotRecord
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.protocol.storage import Inventory
-from runctl.runs.coverage import compute_coverage, compute_gaps
+from runctl.runs.coverage import compute_coverage, compute_gaps, list_overruns
 
 # No node has this boot ID, so only the longest of all replicas proves where a segment ends (S5).
 UNKNOWN_BOOT_ID = Incarnation(0)
@@ -90,6 +90,7 @@ class ChainRebuilder:
             *(gap for gap in gaps if gap.reason.is_loss),
             *self._list_late_requests(log, trimmed_tick),
         ]
+        losses += list_overruns([*self._settled_records, *context.control.list_records()], context.spec, log, losses)
         # The next owner drops those that no window can request.
         skipped = select_skipped(self._skipped[log], MIN_TICK)
         chain = Chain(open_segment, (), tuple(skipped), min(old_chain.saved_tick, end_tick) if old_chain else MIN_TICK)

@@ -121,10 +121,15 @@ def list_data_ranges(log: AssembledLog) -> list[TickRange]:
 
 def list_losses(log: AssembledLog, requests: LogRequests) -> list[Extent]:
     """Only where nothing is on disk any more does the loss index count."""
-    losses = _list_stored_losses(log)
+    overruns = [loss for loss in log.indexed_losses if loss.gap_reason is GapReason.RING_OVERRUN]
+    losses: list[Extent] = []
+    for loss in _list_stored_losses(log):
+        replacements = list(clip_extents(overruns, *loss[:2])) if loss.gap_reason is GapReason.ALERT_LATE else []
+        losses += replacements
+        for tick_range in subtract_ranges([loss[:2]], merge_extent_ranges(replacements)):
+            losses += clip_extents([loss], *tick_range)
     for tick_range in subtract_ranges([(MIN_TICK, log.end_tick)], merge_extent_ranges(log.extents)):
         losses += clip_extents(log.indexed_losses, *tick_range)
-    overruns = [loss for loss in log.indexed_losses if loss.gap_reason is GapReason.RING_OVERRUN]
     for extent in _list_intended_gaps(log):
         losses += clip_extents(overruns, *extent[:2])
         late_ranges = subtract_ranges(clip_ranges(requests.requested, *extent[:2]), merge_extent_ranges(overruns))

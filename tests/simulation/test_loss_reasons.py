@@ -1,0 +1,111 @@
+"""Lost ticks are `alert_late` only if nothing requested them in time, in whichever order the requests arrive."""
+
+import asyncio
+
+import pytest
+
+from runctl.archive.source import DataSource
+from runctl.controller.context import ActiveContext
+from runctl.model.blocks import LogRange, mark_requested
+from runctl.model.gaps import Gap, GapReason, merge_gaps
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.runs.tables import DUMPS, RUNS
+from tests.simulation import scenario
+from tests.simulation.commands import Operator
+from tests.simulation.scenario import settle_runs, wait_until_capturing
+from tests.simulation.test_backfill import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
+from tests.simulation.test_store_rollback import roll_back_store
+
+
+def run_lossy_script(play_script, monkeypatch):
+    async def play_scenario(world, oracle, *_):
+        operator = Operator(world)
+        await world.boot()
+        await wait_until_capturing(world, operator)
+        await play_script(world, operator, oracle)
+        await asyncio.sleep(0.5)
+        await oracle.check_stored_logs(operator)
+
+    monkeypatch.setattr(scenario, "play_scenario", play_scenario)
+    result = scenario.run_seed(1, is_tolerated=True)
+    assert not result.failure, result.failure
+
+
+async def check_losses(world, operator, record, expected_losses):
+    """Check the losses of SLOT as `get gaps` lists them, and as `export` reads them."""
+    assert [gap for gap in await list_dump_gaps(world, operator, record) if gap.reason.is_loss] == expected_losses
+    position, end_tick = record.start_tick, expected_losses[-1].end_tick
+    source = DataSource(operator.controller, operator.peers)
+    [log] = (await source.open_logs([LogRange(SLOT, Stream.RAW, position, end_tick)])).values()
+    gaps = []
+    while position < end_tick:
+        for block in map(mark_requested, await log.read_blocks(position, end_tick)):
+            gaps += [Gap(block.start_tick, block.end_tick, block.gap_reason)] if block.gap_reason else []
+            position = block.end_tick
+    assert merge_gaps(gaps) == expected_losses
+
+
+@pytest.mark.parametrize("is_backfilled", [False, True])
+@pytest.mark.parametrize("is_same_dump", [False, True])
+def test_delayed_alert_has_an_overrun_where_another_alert_was_late(is_same_dump, is_backfilled, monkeypatch):
+    async def play_script(world, operator, _oracle):
+        delayed_alert = operator.build_alert(3.9)
+        await asyncio.sleep(1.5)
+        if is_backfilled:
+            await operator.send_alert(is_drill=True)
+        await asyncio.sleep(0.5)
+        await operator.send_alert(8.0, is_drill=not is_same_dump)
+        await asyncio.sleep(1)
+        late_gap = (await list_dump_gaps(world, operator, read_last_dump(world)))[0]
+        assert late_gap.reason is GapReason.ALERT_LATE
+
+        await operator.record_alert(delayed_alert)
+        # This alert keeps the dump open, so that the first check precedes its settlement.
+        await operator.send_alert()
+        await asyncio.sleep(0.1)
+        [dump] = [dump for dump in world.read_table(DUMPS).values() if delayed_alert in dump.alerts]
+        expected_losses = [Gap(delayed_alert.start_tick, late_gap.end_tick, GapReason.RING_OVERRUN)]
+        if is_same_dump:
+            expected_losses.insert(0, Gap(late_gap.start_tick, delayed_alert.start_tick, GapReason.ALERT_LATE))
+        await check_losses(world, operator, dump, expected_losses)
+        await settle_runs(world, operator)
+        await check_losses(world, operator, world.read_table(DUMPS)[DUMPS.build_key(dump.number)], expected_losses)
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+def test_raw_run_has_an_overrun_where_an_owner_knew_only_of_an_alert(monkeypatch):
+    async def play_script(world, operator, _oracle):
+        with monkeypatch.context() as patch:
+            patch.setattr(ActiveContext, "publish_schedule", lambda *_: None)
+            await operator.start_run(is_raw=True)
+            await asyncio.sleep(7)
+            alert = operator.build_alert(0.0)
+            await send_alert_to_owners(world, operator, alert)
+            await asyncio.sleep(6)
+        await operator.record_alert(alert)
+        await settle_runs(world, operator)
+        [run] = world.read_table(RUNS).values()
+        await check_losses(world, operator, run, [Gap(run.start_tick, alert.start_tick, GapReason.RING_OVERRUN)])
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+def test_settled_dump_keeps_its_overrun_when_the_store_and_the_controllers_forget_it(monkeypatch):
+    async def play_script(world, operator, oracle):
+        snapshot = world.store.take_snapshot()
+        await operator.send_alert()
+        first_dump, delayed_alert = read_last_dump(world), operator.build_alert(2.0)
+        await asyncio.sleep(6)
+        await operator.record_alert(delayed_alert)
+        await settle_runs(world, operator)
+        await asyncio.sleep(0.5)
+        roll_back_store(world, oracle, snapshot)
+        for name in world.list_names(NodeKind.CONTROLLER):
+            world.kill_node(name)
+            world.start_node(name)
+        await wait_until_capturing(world, operator)
+        expected_loss = Gap(delayed_alert.start_tick, first_dump.start_tick, GapReason.RING_OVERRUN)
+        await check_losses(world, operator, read_last_dump(world), [expected_loss])
+
+    run_lossy_script(play_script, monkeypatch)
