@@ -57,6 +57,24 @@ About 1.5% of such seeds (9 of 600) still differ from the lost history, by an ep
 is inherent: the disks can be identical whether or not etcd listed a segment, and preferring the gap could lose saved data.
 Closing it needs a "listed" flag in the log format.
 
+### A third pass
+
+`play_rollback` ran with overlapping faults in place of single ones. 6 of 600 seeds disagreed with the oracle, and one of them
+exposed a bug. A spool that etcd never listed held data inside a `ring_overrun` record of the next owner's segment, and split
+that segment into two pieces with one ID, of which repair tracks only one. Only a bridge starts before an older listed segment,
+so a newer segment that does so and is no bridge proves that the older one saved nothing. The rebuild uses that proof only to
+join a split segment, because a wrong proof would hide saved data.
+
+After the fix, 11 of 1,200 seeds disagree, including the same 6. The oracle was not changed for them. Each was replayed, and each
+is a difference that the guarantees list:
+
+| Seeds | Difference | Why it remains |
+|---|---|---|
+| 5 | A fragment has another owner's epoch. | The newer segment starts inside the older one, or with it. A successor of an abandoned segment does that, and so does a spool behind a listed one. |
+| 4 | Unacknowledged data replaces a `storage_full` or `not_requested` record. | The data lacked a copy, but so does saved data after a disk's rollback. |
+| 1 | In the seed that exposed the bug, a backfill log gets `storage_lost` before an abandoned spool. | A wiped bridge leaves the same hole. |
+| 1 | A run's record is missing. | A blackout erased the readout processes' memory, and simulated controllers have no disk and no agents. |
+
 ## Backups
 
 A backup is a logical dump, because restoring etcd's own snapshot needs a tool that differs between versions and all

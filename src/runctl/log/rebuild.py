@@ -1,8 +1,8 @@
 """Rebuilds a log's sealed segments from what fenced storage nodes hold, after etcd has lost its record of them.
 
 Storage cannot tell which segments etcd had listed, and segments overlap where a tail was copied or a writer gave up.
-All copies of a tick's data are equal, so data always wins over a gap record. Of two segments with data, the older one
-keeps what it knows to be replicated, as it does when a spool is linked (S6), and the newer one gets the rest.
+All copies of a tick's data are equal, so data that may have been saved wins over a gap record. Of two segments with
+data, the older one keeps what it knows to be replicated, as when a spool is linked (S6), and the newer gets the rest.
 """
 
 from collections import defaultdict
@@ -125,7 +125,7 @@ def _cut_spools_at_bridges(copies_by_id: dict[SegmentId, list[StoredCopy]]) -> N
 
 
 def _join_split_segments(pieces: list[Piece], copies_by_id: dict[SegmentId, list[StoredCopy]]) -> None:
-    """Repair identifies a segment by its ID, so give each one a single piece wherever that hides no data."""
+    """Repair identifies a segment by its ID, so give each one a single piece wherever that hides no saved data."""
 
     def list_data(segment_id: SegmentId) -> list[TickRange]:
         return merge_ranges(item for _, copy in copies_by_id[segment_id] for item in _list_data_ranges(copy))
@@ -133,7 +133,10 @@ def _join_split_segments(pieces: list[Piece], copies_by_id: dict[SegmentId, list
     def join_pieces(first: int, last: int, segment_id: SegmentId) -> bool:
         joined = Piece(pieces[first].start_tick, pieces[last].end_tick, segment_id)
         data = [
-            item for start, end, key in pieces[first : last + 1] for item in clip_ranges(list_data(key), start, end)
+            item
+            for start, end, key in pieces[first : last + 1]
+            if not _was_never_listed(key, segment_id, copies_by_id)
+            for item in clip_ranges(list_data(key), start, end)
         ]
         held = [item for _, copy in copies_by_id[segment_id] for item in copy.ranges]
         if subtract_ranges(data, list_data(segment_id)) or subtract_ranges([joined[:2]], held):
@@ -150,6 +153,22 @@ def _join_split_segments(pieces: list[Piece], copies_by_id: dict[SegmentId, list
         if pieces[first].segment_id == pieces[last].segment_id
     ):
         pass
+
+
+def _was_never_listed(old_id: SegmentId, new_id: SegmentId, copies_by_id: dict[SegmentId, list[StoredCopy]]) -> bool:
+    """Return whether `new_id` proves that etcd never listed `old_id`.
+
+    Only a bridge starts before an older listed segment, and a bridge has no data beyond the segments before it.
+    """
+    if new_id <= old_id:
+        return False
+    # A copy that repair has made has no replicated_tick, and can start later than its segment.
+    start_ticks = [copy.start_tick for _, copy in copies_by_id[old_id] if copy.start_tick <= copy.replicated_tick]
+    older_end_tick = max(copy.end_tick for key, copies in copies_by_id.items() if key < new_id for _, copy in copies)
+    return bool(start_ticks) and any(
+        copy.start_tick < min(start_ticks) and clip_ranges(_list_replicated_ranges(copy), older_end_tick, MAX_TICK)
+        for _, copy in copies_by_id[new_id]
+    )
 
 
 def _truncate_at_losses(copy: SegmentInventory, losses: Sequence[Gap]) -> SegmentInventory:

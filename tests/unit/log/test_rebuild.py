@@ -3,6 +3,7 @@ from types import SimpleNamespace
 
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from runctl.log.rebuild import rebuild_log
 from runctl.log.recovery import recover_segment
@@ -116,3 +117,24 @@ def test_gap_record_that_a_spool_repeats_does_not_split_the_older_segment():
 def test_node_that_lacks_the_end_of_a_segment_is_not_its_replica():
     [segment] = rebuild_log([build_copy("a", 1, 0, 12), build_copy("b", 1, 0, 10)], 0).segments
     assert (segment.replicas, segment.partial_nodes) == ((Replica("a", 1),), ("b",))
+
+
+def test_unlisted_spool_does_not_split_the_segment_of_the_next_owner():
+    loss = Gap(12, 27, GapReason.RING_OVERRUN)
+    old, spool = build_copy("a", 1, 0, 12, replicated_tick=10), build_copy("b", 2, 15, 31)
+    log = rebuild_log([old, spool, build_copy("c", 3, 10, 50, [loss], replicated_tick=50)], 0)
+    assert (describe_segments(log), log.gaps) == ([(1, 0, 10, "a"), (3, 10, 50, "c")], [loss])
+
+
+def test_bridge_that_may_be_abandoned_hides_no_data_of_a_spool():
+    gaps = [Gap(12, 27, GapReason.STORAGE_FULL)]
+    old, spool = build_copy("a", 1, 0, 50, gaps, replicated_tick=10), build_copy("b", 2, 15, 31)
+    log = rebuild_log([old, spool, build_copy("c", 2, 10, 50, gaps, sequence=1, replicated_tick=50)], 0)
+    assert log.gaps == [Gap(12, 15, GapReason.STORAGE_FULL)]
+
+
+def test_spool_hides_no_data_of_a_repair_copy_that_starts_inside_it():
+    replica, copy = build_copy("a", 1, 15, 31)
+    spool = build_copy("b", 2, 10, 50, [Gap(10, 27, GapReason.RING_OVERRUN)], replicated_tick=50)
+    log = rebuild_log([(replica, replace(copy, replicated_tick=0)), spool], 10)
+    assert log.gaps == [Gap(10, 15, GapReason.RING_OVERRUN)]
