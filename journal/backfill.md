@@ -60,3 +60,9 @@ the same chunks as before.
 - Asking who finalizes a pending range of a removed slot exposed another old bug. Such a slot has no owner to report its
   saved tick, so under the next controller its open segments were unreadable and never archived. The controller now
   stores the last report in the slot's record. That fails if no controller with a quorum gets one after the removal.
+
+## Reading a pending backfill
+
+`test_pending_reads.py` stalls the backfill, at its start or after 0.5 s of data, and runs the API's handlers and the client's
+export on the simulated daemons. `verify` and `export` count exactly the unsaved range as pending and nothing as lost. The file
+has a `pending` gap row there, and its name ends in `_pending`. After the backfill both are complete. No change was needed.

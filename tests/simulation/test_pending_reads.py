@@ -1,0 +1,83 @@
+"""The API's handlers and the client's export, on a dump whose backfill is not saved yet."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from runctl.api.routes import data
+from runctl.api.schemas.data import DataSelection
+from runctl.client.export import Export
+from runctl.model.blocks import LogRange, decode_blocks
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import MAX_TICK, clip_ranges, count_ticks
+from runctl.readout.capture import SlotCapture
+from tests.simulation.scenario import run_script, settle_runs
+from tests.simulation.test_backfill import read_last_dump
+from tests.simulation.world import GRID_TICKS
+from tests.support.archive import assert_tiling, read_records
+
+SELECTION = DataSelection(dump=1)
+
+
+def build_api_context(world, operator):
+    async def read_record(table, number):
+        return world.read_table(table)[table.build_key(number)], None
+
+    context = SimpleNamespace(
+        spec=world.spec, controller=operator.controller, peers=operator.peers, read_record=read_record
+    )
+    context.get_service = lambda service_type: service_type(context)
+    return context
+
+
+async def export_dump(context, output_directory):
+    """The export's threads cannot use the virtual loop, so every range of the plan is read beforehand."""
+    plan, pages = await data.plan_export(context, None, SELECTION), {}
+    for log in plan.logs:
+        for tick_range in plan.list_saved_ranges(log):
+            response = await data.read_log(context, None, log.slot, *tick_range, log.stream)
+            pages[LogRange(log.slot, log.stream, *tick_range)] = list(decode_blocks(response.body))
+    return Export(plan, None, lambda log_range, _: pages[log_range], None).write_files(SELECTION, output_directory)
+
+
+async def check_reports(world, operator, output_directory, pending_ranges):
+    context, dump, slot_count = build_api_context(world, operator), read_last_dump(world), len(world.spec.slots)
+    pending_ticks = slot_count * count_ticks(pending_ranges)
+    verification = await data.verify_data(context, None, SELECTION)
+    assert (verification.violations, verification.lost_ticks, verification.pending_ticks) == ([], 0, pending_ticks)
+    assert verification.fragment_count * GRID_TICKS == slot_count * (dump.stop_tick - dump.start_tick) - pending_ticks
+
+    export = await export_dump(context, output_directory)
+    assert (export.lost_ticks, export.pending_ticks) == (0, pending_ticks)
+    assert [path.endswith("_pending.hdf5") for path in export.files] == [bool(pending_ranges)]
+    logs = read_records(export.files)
+    assert len(logs) == slot_count
+    for records in logs.values():
+        assert_tiling(records, dump.start_tick, dump.stop_tick)
+        assert [row for row in records if isinstance(row[2], str)] == [(*item, "pending") for item in pending_ranges]
+
+
+@pytest.mark.parametrize("backfilled_ticks", [0, 10 * GRID_TICKS])
+def test_verify_and_export_report_an_unsaved_backfill_as_pending(backfilled_ticks, tmp_path, monkeypatch):
+    plan_reads = SlotCapture.plan_reads
+
+    async def play_script(world, operator):
+        def plan_limited_reads(capture):
+            for stream, tick_range in plan_reads(capture):
+                end_tick = pending_tick if stream is Stream.BACKFILL else MAX_TICK
+                yield from ((stream, item) for item in clip_ranges([tick_range], 0, end_tick))
+
+        await operator.send_alert()
+        await asyncio.sleep(0.5)
+        first_start_tick, alert = read_last_dump(world).start_tick, operator.build_alert(1.5)
+        pending_tick = alert.start_tick + backfilled_ticks
+        with monkeypatch.context() as patch:
+            patch.setattr(SlotCapture, "plan_reads", plan_limited_reads)
+            await operator.record_alert(alert)
+            await asyncio.sleep(2.5)
+            await check_reports(world, operator, tmp_path, [(pending_tick, first_start_tick)])
+        await settle_runs(world, operator)
+        await check_reports(world, operator, tmp_path, [])
+
+    assert run_script(play_script)["backfilled_fragments"] > 0
