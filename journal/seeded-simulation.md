@@ -107,3 +107,6 @@ would never change, but one tick would then have two reasons in `get gaps`, and 
 ticks. No system can satisfy both once an owner has saved such a record. It now requires exactly `ring_overrun` on the timely
 ticks of an `alert_late` record, and the record's own reason everywhere else. Timely ticks now include those of runs and of each
 listed alert, and the margin of one grid interval is gone.
+
+With the fixes and this oracle, seeds 1,000 to 2,199 pass. Random seeds had found the bug once in 100,000, so that shows only
+the absence of a frequent regression.
