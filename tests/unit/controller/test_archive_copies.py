@@ -6,14 +6,19 @@ from msgspec.structs import replace
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.catalogue import Catalogue, SpanHistory
 from runctl.controller.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
+from runctl.controller.archive.health import ArchiveHealth
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.requests import CatalogueService
 from runctl.controller.servers.membership import Membership
 from runctl.etcd.keys import ARCHIVE_LOSSES, LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
+from runctl.etcd.shift_tables import ALARMS
+from runctl.etcd.store import Transaction
+from runctl.model.alarms import Alarm
 from runctl.model.archive import ArchiveFile, Extent, FileState
 from runctl.model.directives import Directives
 from runctl.model.gaps import Gap, GapReason
+from runctl.model.health import Condition, Health
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.protocol.archive import CopyState, FileCopy, FileSelection, ReleaseArchiveFiles
@@ -52,6 +57,8 @@ class Surface:
             membership=Membership(spec),
             directives=Directives(),
             drain_blocker_sources=[],
+            condition_sources=[],
+            disk_sources=[],
             record_event=lambda *_, **__: None,
             router=Router(),
             is_store_reachable=True,
@@ -62,10 +69,13 @@ class Surface:
         pool = ArchiverPool(self.context, self.catalogue.unsettled_names)
         for member in self.context.membership.list_members(NodeKind.ARCHIVER):
             now = asyncio.get_running_loop().time()
-            pool.views[member.node.name] = ArchiverView(member, now, report=SimpleNamespace(), is_current=True)
+            pool.views[member.node.name] = ArchiverView(
+                member, now, report=SimpleNamespace(free_bytes=1, capacity_bytes=1), is_current=True
+            )
         self.views = list(pool.views.values())
         self.reconciler = CopyReconciler(self.context, self.catalogue, pool)
         self.losses = ArchiveLossRecorder(self.context, self.catalogue, pool, self.reconciler)
+        self.health = ArchiveHealth(self.context, pool, self.reconciler)
         CatalogueService(self.context, self.catalogue, SpanHistory(self.context), pool, self.reconciler, self.losses)
 
     async def report_copies(self, file, *states):
@@ -260,3 +270,18 @@ async def test_release_of_a_destroyed_file_keeps_its_untrimmed_ticks():
     await surface.report_copies(FILE)
     assert surface.reconciler.at_risk_files == []
     assert surface.losses.find_next_loss(0, Stream.RAW, 0) == Gap(0, 40, GapReason.STORAGE_LOST)
+
+
+@run_in_loop
+async def test_new_controller_keeps_the_archive_alarms_until_its_first_pass():
+    surface = Surface()
+    conditions = [
+        Condition(key=key, health=Health.HEALTHY, cause="cause", remedy="remedy")
+        for key in ("archive_backlog", "archive_file_lost")
+    ]
+    puts = {ALARMS.build_key(item.key): ALARMS.encode(Alarm(condition=item, raised_time=0)) for item in conditions}
+    await surface.context.commit(Transaction(dict.fromkeys(puts, 0), puts))
+    [list_conditions] = surface.context.condition_sources
+    assert list_conditions() == conditions
+    surface.health.set_backlog(0, 0)
+    assert list_conditions() == []

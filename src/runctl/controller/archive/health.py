@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.context import ActiveContext
+from runctl.etcd.shift_tables import ALARMS
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds
@@ -13,6 +14,7 @@ from runctl.protocol.maintenance import DiskState, DiskStatus
 # Beyond the duration of one file, which is the backlog's normal age.
 _BACKLOG_TOLERANCE_FILES = 5
 _FILLING_FREE_FRACTION = 0.15
+_INVENTORY_CONDITION_KEYS = ("surface_filling", "archive_file_lost", "archive_copy_missing")
 
 
 class ArchiveHealth:
@@ -22,11 +24,13 @@ class ArchiveHealth:
         self._copies = copies
         self._backlog_bytes = 0
         self._backlog_age_s = 0.0
+        self._is_backlog_known = self._are_inventories_assessed = False
         context.condition_sources.append(self._list_conditions)
         context.disk_sources.append(self._list_disks)
 
     def set_backlog(self, byte_count: float, age_ticks: int) -> None:
         self._backlog_bytes, self._backlog_age_s = round(byte_count), to_seconds(max(0, age_ticks))
+        self._is_backlog_known, self._are_inventories_assessed = True, self._pool.has_all_inventories()
 
     def _list_disks(self) -> Iterator[DiskStatus]:
         context = self._context
@@ -50,7 +54,17 @@ class ArchiveHealth:
                 write_bytes_per_s=share * capture_rate,
             )
 
-    def _list_conditions(self) -> Iterator[Condition]:
+    def _list_conditions(self) -> list[Condition]:
+        """A new controller keeps each alarm of its predecessor until it can assess that condition itself."""
+        conditions = {condition.key: condition for condition in self._assess_conditions()}
+        unknown_keys = [] if self._is_backlog_known else ["archive_backlog"]
+        unknown_keys += () if self._are_inventories_assessed else _INVENTORY_CONDITION_KEYS
+        for alarm in map(self._context.mirror.get_view(ALARMS).get, unknown_keys):
+            if alarm and alarm.cleared_time is None:
+                conditions.setdefault(alarm.condition.key, alarm.condition)
+        return list(conditions.values())
+
+    def _assess_conditions(self) -> Iterator[Condition]:
         replica_count = self._context.spec.replica_count
         archiver_count = len(self._context.membership.list_members(NodeKind.ARCHIVER))
         if self._backlog_age_s > _BACKLOG_TOLERANCE_FILES * self._context.spec.archive.file_duration_s:
