@@ -58,6 +58,7 @@ async def run_reconcilers(context: ActiveContext, witness: StoreWitness, activat
         group.create_task(context.monitor_store())
         await StoreRecovery(context, witness).recover_if_older(activate)
         reconcilers = [create_reconciler(context) for create_reconciler in RECONCILERS]
+        context.router.is_complete = True
         activate()
         for reconciler in reconcilers:
             group.create_task(reconciler.run())

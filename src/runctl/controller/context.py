@@ -30,9 +30,10 @@ from runctl.node.context import NodeContext
 from runctl.protocol.base import Message
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.maintenance import DiskStatus
-from runctl.protocol.membership import GetLeadership, Leadership, ScheduleUpdate
+from runctl.protocol.membership import NOT_ACTIVE, GetLeadership, Leadership, ScheduleUpdate
 from runctl.runs.tables import CONTROL
-from runctl.transport.connection import Router
+from runctl.transport.connection import Connection, HandlerResult, Router
+from runctl.transport.errors import RefusedError
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +42,17 @@ STORE_PROBE_INTERVAL_S = 0.25
 STORE_PROBE_TIMEOUT_S = 1.0
 SLOW_STORE_TIMEOUT_S = 2.5
 SCHEDULE_RECEIVERS = (NodeKind.READOUT, NodeKind.AGENT)
+
+
+class TermRouter(Router):
+    """The reconcilers add their handlers only after the store has been checked. Until then, callers must retry."""
+
+    is_complete = False
+
+    def handle_unrouted(self, connection: Connection, message: Message, /) -> HandlerResult:
+        if not self.is_complete:
+            raise RefusedError("the active controller is still checking or recovering the store", NOT_ACTIVE)
+        return super().handle_unrouted(connection, message)
 
 
 class ActiveContext:
@@ -54,7 +66,7 @@ class ActiveContext:
         self.membership = membership
         self.clock = clock
         # Receives every request and notification that reaches this controller.
-        self.router = Router()
+        self.router = TermRouter()
         self.batches = BatchCommitter(self.commit)
         self.slots = mirror.get_view(SLOTS)
         self.slot_records: dict[SlotId, SlotRecord] = {}
