@@ -11,6 +11,7 @@ from runctl.controller.context import ActiveContext
 from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
 from runctl.controller.segments.storage_health import list_disk_conditions, list_disks
 from runctl.controller.slots.capacity import SpareCapacityCheck, list_captured_slots
+from runctl.controller.throttling import QueryThrottle
 from runctl.model.gaps import GapReason, clip_gaps, subtract_gaps, subtract_overruns
 from runctl.model.identifiers import FRONTEND_STREAMS, Epoch, NodeKind, SlotId, Stream
 from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
@@ -43,8 +44,10 @@ def add_query_handlers(context: ActiveContext) -> None:
     context.condition_sources.append(partial(list_cluster_conditions, context, SpareCapacityCheck(context)))
     context.condition_sources.append(partial(list_disk_conditions, context))
     context.router.add(GetDisks, lambda *_: list_disks(context))
-    context.router.add(GetHealth, HealthCache(context).get_report)
-    context.router.add(GetServers, lambda *_: list_servers(context))
+    context.router.add(GetHealth, QueryThrottle(HealthCache(context).get_report))
+    context.router.add(GetServers, QueryThrottle(partial(list_servers, context)))
+    answer_slots = QueryThrottle(partial(list_slots, context))
+    answer_layouts = QueryThrottle(partial(list_log_layouts, context))
     loop = asyncio.get_running_loop()
     report_deadline = loop.time() + FIRST_REPORT_TIMEOUT_S
 
@@ -55,14 +58,13 @@ def add_query_handlers(context: ActiveContext) -> None:
         ):
             await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
 
-    async def get_slots(_connection: Connection, request: GetSlots) -> SlotStatusList:
+    async def get_slots(connection: Connection, request: GetSlots) -> SlotStatusList:
         await wait_for_first_reports()
-        specs = [spec for spec in context.spec.slots if request.slot in (None, spec.slot)]
-        return SlotStatusList([describe_slot(context, spec) for spec in specs])
+        return await answer_slots(connection, request)
 
-    async def get_log_layouts(_: Connection, request: GetLogLayouts) -> LogLayoutList:
+    async def get_log_layouts(connection: Connection, request: GetLogLayouts) -> LogLayoutList:
         await wait_for_first_reports()
-        return list_log_layouts(context, request)
+        return await answer_layouts(connection, request)
 
     context.router.add(GetSlots, get_slots)
     context.router.add(GetLogLayouts, get_log_layouts)
@@ -92,7 +94,7 @@ class HealthCache:
         self._inputs: tuple[object, ...] = ()
         self._expiry_time = 0.0
 
-    def get_report(self, _connection: Connection, _request: GetHealth) -> HealthReport:
+    def get_report(self, _request: GetHealth) -> HealthReport:
         context, now = self._context, self._context.membership.clock.time
         inputs = context.spec, context.directives, context.control, context.is_store_reachable
         if self._report is None or now >= self._expiry_time or inputs != self._inputs:
@@ -116,6 +118,11 @@ def build_health_report(context: ActiveContext) -> HealthReport:
         min_ring_headroom_s=min_ring_headroom_s,
         stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
     )
+
+
+def list_slots(context: ActiveContext, request: GetSlots) -> SlotStatusList:
+    specs = [spec for spec in context.spec.slots if request.slot in (None, spec.slot)]
+    return SlotStatusList([describe_slot(context, spec) for spec in specs])
 
 
 def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
@@ -146,7 +153,7 @@ def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
     )
 
 
-def list_servers(context: ActiveContext) -> ServerStatusList:
+def list_servers(context: ActiveContext, _request: GetServers) -> ServerStatusList:
     live_servers = list_live_servers(context)
     return ServerStatusList(
         [describe_server(context, item, item.name in live_servers) for item in context.spec.servers]

@@ -11,6 +11,7 @@ from runctl.controller.alerts import AlertRecorder
 from runctl.controller.backfill import list_pending_ranges, list_unindexed_gaps
 from runctl.controller.context import ActiveContext
 from runctl.controller.processes.transition_reports import ProcessFailure
+from runctl.controller.throttling import QueryThrottle
 from runctl.etcd.keys import SPEC
 from runctl.etcd.store import Outcome
 from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState
@@ -27,7 +28,6 @@ from runctl.runs.coverage import compute_gaps, derive_schedule, iterate_logs
 from runctl.runs.dumps import close_dump
 from runctl.runs.exclusions import apply_deferred_exclusions
 from runctl.runs.tables import CONTROL
-from runctl.transport.connection import Connection
 
 # Timeouts are noticed within this interval. Everything else wakes the reconciler at once.
 POLL_INTERVAL_S = 0.25
@@ -81,7 +81,7 @@ class RunReconciler:
         context.transitions.listeners.append(self._changed.notify)
         context.progress.listeners.append(lambda _: self._observe_progress())
         context.condition_sources.append(self._list_conditions)
-        context.router.add(GetLogProgress, self._get_log_progress)
+        context.router.add(GetLogProgress, QueryThrottle(self._get_log_progress))
         self._publish_schedule()
 
     async def run(self) -> None:
@@ -212,7 +212,7 @@ class RunReconciler:
                         commits.append(context.batches.submit(insertion))
         return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
 
-    def _get_log_progress(self, _: Connection, request: GetLogProgress) -> LogProgressList:
+    def _get_log_progress(self, request: GetLogProgress) -> LogProgressList:
         progress = self._context.progress
         logs = [
             LogProgress(

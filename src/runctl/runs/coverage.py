@@ -56,13 +56,19 @@ def compute_coverage(record: CaptureRecord, slot: SlotId) -> dict[Stream, Covera
     group = next((group for group in record.slot_groups if slot in get_group_slots(group)), None)
     if group is None:
         return {}
-    whole = [(record.start_tick, record.stop_tick)]
-    exclusion_ranges = [(item.start_tick, item.stop_tick) for item in record.exclusions if slot in item.slots]
-    included = subtract_ranges(whole, exclusion_ranges)
-    requested = subtract_ranges(included, record.pauses) if isinstance(record, RunRecord) else included
-    gaps = [Gap(*item, GapReason.EXCLUDED) for item in subtract_ranges(whole, included)]
+    exclusions = tuple((item.start_tick, item.stop_tick) for item in record.exclusions if slot in item.slots)
+    pauses = record.pauses if isinstance(record, RunRecord) else ()
+    coverage = _build_coverage((record.start_tick, record.stop_tick), exclusions, pauses)
+    return dict.fromkeys(list_group_streams(record, group), coverage)
+
+
+@lru_cache(maxsize=256)
+def _build_coverage(whole: TickRange, exclusions: tuple[TickRange, ...], pauses: tuple[TickRange, ...]) -> Coverage:
+    included = subtract_ranges([whole], exclusions)
+    requested = subtract_ranges(included, pauses)
+    gaps = [Gap(*item, GapReason.EXCLUDED) for item in subtract_ranges([whole], included)]
     gaps += [Gap(*item, GapReason.PAUSED) for item in subtract_ranges(included, requested)]
-    return dict.fromkeys(list_group_streams(record, group), Coverage(requested, sorted(gaps)))
+    return Coverage(requested, sorted(gaps))
 
 
 def list_group_streams(record: CaptureRecord, group: SlotGroup) -> tuple[Stream, ...]:
@@ -109,8 +115,8 @@ def list_overruns(records: Iterable[CaptureRecord], spec: ClusterSpec, log: LogI
     slot, stream = log
     candidates = [(gap.start_tick, gap.end_tick) for gap in gaps if gap.reason.may_be_overrun]
     timely: list[TickRange] = []
-    for record in records:
-        has_candidates = any(record.start_tick < end and start < record.stop_tick for start, end in candidates)
+    for record in records if candidates else ():
+        has_candidates = clip_ranges(candidates, record.start_tick, record.stop_tick)
         if has_candidates and (coverage := compute_coverage(record, slot).get(stream)):
             if isinstance(record, DumpRecord):
                 reachable = list_timely_ranges(record.windows, to_ticks(spec.ring_depth_s), spec.grid_ticks)

@@ -8,6 +8,7 @@ from runctl.controller.processes.replicas import ReplicaReconciler
 from runctl.controller.processes.transitions import TransitionReconciler
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.rolling_restart import RestartReconciler
+from runctl.controller.throttling import QueryThrottle
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import describe_unknown_name
@@ -31,7 +32,7 @@ class ProcessReconciler:
         self._agents.report_listeners.append(lambda _: self._conditions.clear())
         context.membership.change_listeners.append(lambda _: self._conditions.clear())
         context.condition_sources.append(self._list_conditions)
-        context.router.add(GetProcesses, self._get_processes)
+        context.router.add(GetProcesses, QueryThrottle(self._get_processes))
         context.router.add(RestartProcess, self._restart_process)
 
     async def run(self) -> None:
@@ -56,7 +57,7 @@ class ProcessReconciler:
             raise RefusedError(describe_unknown_name("process", name, statuses), "not_found")
         return statuses[name]
 
-    def _get_processes(self, _: Connection, request: GetProcesses) -> ProcessStatusList:
+    def _get_processes(self, request: GetProcesses) -> ProcessStatusList:
         return ProcessStatusList(self._list_statuses() if request.name is None else [self._get_status(request.name)])
 
     def _restart_process(self, _: Connection, request: RestartProcess) -> None:

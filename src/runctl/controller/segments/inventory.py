@@ -6,6 +6,7 @@ A node's answers count only for the boot that gave them, so a wiped or rolled-ba
 import asyncio
 import logging
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -99,6 +100,9 @@ class InventoryTracker:
         """Count the sealed segments that list `node` and are neither trimmed nor lost."""
         return sum(self._is_required(self.sealed_segments[key]) for key in self._sealed_ids_by_node[node])
 
+    def count_unsettled_segments(self) -> int:
+        return max(len(self.unsettled), len(self._unchecked_ids), len(self._refreshing_ids))
+
     def list_unverified_copies(self) -> list[tuple[SegmentId, str]]:
         """Return the copies on failed or restarted nodes that no refresh has assessed yet, so health need not wait."""
         nodes = self.nodes
@@ -126,24 +130,34 @@ class InventoryTracker:
         self._refreshing_ids, self._unchecked_ids = self._unchecked_ids, set()
         queries = [
             (copy.replica.node, segment_id)
-            for segment_id, replication in (await self._assess_segments(segment_ids)).items()
+            async for segment_id, replication in self._iterate_replications(segment_ids)
             for copy in replication.copies
             if copy.missing != [] or (copy.replica.node, segment_id) in damaged
         ]
         await self._fetch_inventories(queries)
-        replications = await self._assess_segments(segment_ids)
+        unsettled: dict[SegmentId, Replication] = {}
+        unreadable_ids = await self._update_unsettled(unsettled, segment_ids)
         # A replica that was replaced while it was down or draining still has its copy.
-        unreadable_ids = [key for key, item in replications.items() if item.unavailable and key in self.sealed_segments]
         await self._fetch_inventories(
             [(node, key) for key in unreadable_ids for node in self.nodes if self._get_held_ranges(node, key) is None]
         )
-        replications |= await self._assess_segments(unreadable_ids)
-        self.unsettled = {
-            key: replication for key, replication in replications.items() if self._needs_work(replication)
-        }
-        self._refreshing_ids = set()
-        for segment_id in replications.keys() - self.unsettled.keys() - self.sealed_segments.keys():
+        await self._update_unsettled(unsettled, unreadable_ids)
+        self.unsettled, self._refreshing_ids = unsettled, set()
+        for segment_id in set(segment_ids) - unsettled.keys() - self.sealed_segments.keys():
             self._forget_segment(segment_id)
+
+    async def _update_unsettled(
+        self, unsettled: dict[SegmentId, Replication], segment_ids: list[SegmentId]
+    ) -> list[SegmentId]:
+        """Return the sealed segments among `segment_ids` that have ticks with no readable copy."""
+        unreadable_ids = []
+        async for segment_id, replication in self._iterate_replications(segment_ids):
+            unsettled.pop(segment_id, None)
+            if self._needs_work(replication):
+                unsettled[segment_id] = replication
+            if replication.is_copy_missing and replication.unavailable and segment_id in self.sealed_segments:
+                unreadable_ids.append(segment_id)
+        return unreadable_ids
 
     async def _fetch_inventories(self, queries: list[tuple[str, SegmentId]]) -> None:
         ids_by_node: defaultdict[str, list[SegmentId]] = defaultdict(list)
@@ -176,14 +190,12 @@ class InventoryTracker:
         # The replicas of a segment in a slot's record are its writer's concern. Only damage is repaired here.
         return any(copy.missing for copy in replication.copies)
 
-    async def _assess_segments(self, segment_ids: list[SegmentId]) -> dict[SegmentId, Replication]:
-        replications = {}
+    async def _iterate_replications(self, segment_ids: list[SegmentId]) -> AsyncIterator[tuple[SegmentId, Replication]]:
         for index, segment_id in enumerate(segment_ids):
             if index % SLICE_SIZE == 0:
                 await asyncio.sleep(SLICE_INTERVAL_S)
             if replication := self.assess_segment(segment_id):
-                replications[segment_id] = replication
-        return replications
+                yield segment_id, replication
 
     def _find_chain_segment(self, segment_id: SegmentId) -> Segment | None:
         record = self._context.slot_records.get(segment_id.slot)

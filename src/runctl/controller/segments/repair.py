@@ -3,13 +3,12 @@
 import asyncio
 import logging
 from collections import Counter, defaultdict, deque
-from functools import partial
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.segments.inventory import InventoryTracker
 from runctl.controller.segments.lost_nodes import LostNodeHandler
 from runctl.controller.segments.replication import Replication
-from runctl.controller.segments.storage_health import list_copy_conditions
+from runctl.controller.segments.storage_health import CopyConditionCache
 from runctl.etcd.keys import SEGMENTS, build_segment_key
 from runctl.etcd.store import Transaction
 from runctl.model.health import format_names, format_slots
@@ -34,9 +33,9 @@ NODES_PER_WORKER = 8
 class RepairReconciler:
     def __init__(self, context: ActiveContext) -> None:
         self._context = context
+        self._pacer = FailoverPacer()
         self._tracker = InventoryTracker(context)
         self._lost_nodes = LostNodeHandler(context, self._tracker)
-        self._pacer = FailoverPacer()
         self._queue: deque[SegmentId] = deque()
         self._queued = Broadcast()
         self._running_ids: set[SegmentId] = set()
@@ -46,7 +45,7 @@ class RepairReconciler:
         # A new term usually begins with a failure.
         self._pacer.record_failover()
         context.slots.listeners.append(lambda *_: self._pacer.record_failover())
-        context.condition_sources.append(partial(list_copy_conditions, context, self._tracker))
+        context.condition_sources.append(CopyConditionCache(context, self._tracker).list_conditions)
         context.drain_blocker_sources.append(self._list_drain_blockers)
 
     async def run(self) -> None:

@@ -72,7 +72,7 @@ class Replication:
             or (copy.missing is None and Replica(copy.node.name, copy.node.boot_id) in self.segment.replicas)
         ]
 
-    @property
+    @cached_property
     def is_copy_missing(self) -> bool:
         expected_count = self.replica_count if self.segment.is_sealed else len(self.segment.replicas)
         return bool(self.required) and len(self.intact_copies) < expected_count
@@ -81,7 +81,7 @@ class Replication:
     def is_replicated(self) -> bool:
         return len(self._list_final_replicas()) == self.replica_count
 
-    @property
+    @cached_property
     def is_settled(self) -> bool:
         return not self.required or (self.is_replicated and self.build_record() == self.segment)
 

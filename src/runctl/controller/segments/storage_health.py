@@ -1,5 +1,6 @@
 """The state of each storage disk, and the conditions about disks and copies. One cause gives one condition."""
 
+import asyncio
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from runctl.protocol.storage import Priority
 FILLING_USED_FRACTION = 0.75
 # or when other programs have left less than this fraction of the capacity.
 FILLING_FREE_FRACTION = 0.02
+REUSE_S_PER_SEGMENT = 0.0002
 SPACE_REMEDY = "restore archiving or add disk space; see `runctl get storage`"
 DISK_CONDITIONS = {
     DiskState.FAILED: (
@@ -107,7 +109,25 @@ def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
         )
 
 
-def list_copy_conditions(context: ActiveContext, tracker: InventoryTracker) -> Iterator[Condition]:
+class CopyConditionCache:
+    """The conditions are reused for a time proportional to the number of segments that they had to examine."""
+
+    def __init__(self, context: ActiveContext, tracker: InventoryTracker) -> None:
+        self._context = context
+        self._tracker = tracker
+        self._conditions: list[Condition] = []
+        self._expiry_time = 0.0
+
+    def list_conditions(self) -> list[Condition]:
+        now = asyncio.get_running_loop().time()
+        # An empty list is never reused, so a missing copy shows at once.
+        if now >= self._expiry_time or not self._conditions:
+            self._conditions = list(_list_copy_conditions(self._context, self._tracker))
+            self._expiry_time = now + REUSE_S_PER_SEGMENT * self._tracker.count_unsettled_segments()
+        return self._conditions
+
+
+def _list_copy_conditions(context: ActiveContext, tracker: InventoryTracker) -> Iterator[Condition]:
     if unavailable := [item for item in tracker.unsettled.values() if item.unavailable]:
         condition = Condition(
             key="storage_unreadable",
