@@ -5,8 +5,11 @@
 The targets are 1 GB/s of payload per CPU-second of a readout process, and 80% of the disk's raw synced write rate. On an
 idle machine the first version reached 0.80 GB/s and 58%, and 0.5 GB/s for one slot. `export` reached about 120 MB/s.
 
-Every figure below is from a shared 32-core virtual machine at load averages of 25 to 640. CPU time per GB varied by up
-to 50% between identical runs, and wall time by more, so only alternating runs are comparable.
+In the [current trials](#current-trials), **the CPU target is met**, with at least 1.03 GB per CPU-second, and **the disk
+target is not**, with 49 to 51%.
+
+Every figure before that section is from a shared 32-core virtual machine at load averages of 25 to 640. CPU time per GB
+varied by up to 50% between identical runs, and wall time by more, so only alternating runs are comparable.
 
 ## Roofline
 
@@ -70,7 +73,7 @@ earlier run with Reno showed the same. The cause was not found.
 | Raw disk rate, GB/s | 1.37, 1.39, 1.60 | 1.16, 1.80, 1.67 |
 | `disk_rate_fraction` | 0.95, 1.07, 1.00 | 1.42, 1.11, 1.21 |
 
-A fraction above 1 means that the probe understated the disk: it ran beside other jobs, and it writes from ordinary
+A fraction above 1 means that the probe understated the disk: it ran beside other jobs, and it wrote from ordinary
 pages while storage writes from huge pages. So these runs do not show that the 80% target is met.
 
 What remains is mostly the kernel's copy for each replica. Sending from shared pages (`sendfile` from a memory file, or
@@ -100,6 +103,44 @@ A dump of 1.0 GB on `lab`, one run per cell, at load averages of 24 to 49. Wall 
 
 `verify` now reads 12 logs at once, not 4, in batches of 100 slots, and an archiver reads contiguous payloads outside
 h5py's lock. Before, it took 4.7 s from storage and 8.6 s from the archive on 14 servers at a much higher load, so no gain
-is proven. From the archive it is limited by one archiver's core: the dump fits in one file, and every read goes to that
-file's first copy. Archiving is slow for the same reason, and because it reads one log at a time: one of six archivers
+is proven. From the archive it was limited by one archiver's core: the dump fitted in one file, and every read went to that
+file's first copy. Archiving was slow for the same reason, and because it reads one log at a time: one of six archivers
 worked, at 70 MB/s. Reading from both copies, and splitting a dump into a file per archiver, are the next steps.
+
+## Later changes
+
+The measurements of these changes were not kept, so **the gain of each by itself is not known**. The 1.0 GB dump was not
+timed again. [command-latency.md](command-latency.md) has the current times of `verify` and `export` for a 5 s run.
+
+| Commit | Change | Reason |
+|---|---|---|
+| ffdb1a4 | The disk probe writes from huge pages, as storage does | It understated the disk. This corrects the measurement and leaves the data path unchanged |
+| 45f3611 | An idle daemon returns freed memory to the kernel | The allocator keeps up to 256 MiB for reuse, so one backlog enlarged a daemon permanently |
+| 20a38bf | A query about one slot is answered without the whole cluster | Each of an export's answers carried every storage node's address |
+| 87c1578 | `verify` reads logs from different archive files at once, and archivers reuse open files | Neighbouring logs are on one archiver. Data that fits in one file is still read from one |
+
+## Current trials
+
+`runctl bench throughput --seed 105 --json` at commit 1cdda48, on a virtual machine that ran nothing else, with 32 cores
+(AMD EPYC). Every trial passed its audit with no lost tick and no healthy slot moved. They did not alternate with an older
+commit.
+
+| Figure | Trial 1 | Trial 2 | Trial 3 | Target |
+|---|---|---|---|---|
+| GB per CPU-second of readout | 1.115 | 1.088 | 1.029 | 1 |
+| Four slots, GB/s | 1.087 | 1.064 | 1.007 | |
+| One slot, GB/s | 0.946 | 0.836 | 0.812 | |
+| Raw disk rate, GB/s | 4.479 | 4.178 | 4.143 | |
+| `disk_rate_fraction` | 0.485 | 0.509 | 0.486 | 0.8 |
+| Peak unsaved age, s | 1.804 | 1.912 | 2.150 | |
+| Headroom in the 120 s ring, s | 118.2 | 118.1 | 117.8 | |
+
+## What stands in the way
+
+The benchmark's one readout process is the limit: its rate divided by its rate per CPU-second is 0.97 to 0.98 cores in
+every trial. With two replicas, 80% of this disk needs 1.66 to 1.79 GB/s of payload, which is above that process's
+roofline of 1.5 GB/s. At the roofline the fraction would be 0.67 to 0.72. Meeting the target therefore needs sends without
+a copy, or a benchmark with several readout processes. Neither was tried, and these trials do not show that storage would
+then keep up; [storage-write-path.md](storage-write-path.md) measures a storage node alone.
+
+One slot holds 0.81 to 0.95 GB/s, about half of a real raw slot's 1.7 GB/s.
