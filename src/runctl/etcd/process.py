@@ -94,6 +94,8 @@ class MemberProcess:
         }
         # etcd would take ETCD_* variables as flags, and send its peer traffic through HTTPS_PROXY.
         environment = {"GOMAXPROCS": str(min(4, len(os.sched_getaffinity(0))))}
+        # Before version 1.16, Go would leave freed memory resident.
+        environment["GODEBUG"] = "madvdontneed=1"
         if platform.machine() == "aarch64":
             environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
         process = await asyncio.create_subprocess_exec(

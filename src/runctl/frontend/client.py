@@ -25,6 +25,7 @@ class FrontendClient:
         self._request_time: float | None = None
         # The ring's oldest tick in the latest reply.
         self.oldest_tick = MIN_TICK
+        self.reply_time = float("-inf")
 
     @property
     def is_down(self) -> bool:
@@ -50,5 +51,5 @@ class FrontendClient:
             return None
         self._failure_count, self._request_time = 0, None
         self._clock.add_sample(data.present_tick)
-        self.oldest_tick = data.oldest_tick
+        self.oldest_tick, self.reply_time = data.oldest_tick, asyncio.get_running_loop().time()
         return data

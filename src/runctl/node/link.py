@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message, ReplyT, Request
 from runctl.protocol.membership import (
     NOT_ACTIVE,
+    GetLeadership,
     GetRunMemory,
     Heartbeat,
     HighWaterMarks,
@@ -30,6 +32,7 @@ from runctl.transport.errors import AuthenticationError, RefusedError, Unreachab
 logger = logging.getLogger(__name__)
 
 REDIAL_INTERVAL_S = 0.25
+PROBE_TIMEOUT_S = 3.0
 # A timer can fire up to a millisecond early, and must not then fire again for the same period.
 MIN_TIMER_DELAY_S = 0.002
 
@@ -54,6 +57,8 @@ class ControllerLink(Router):
         self.on_leadership: Callable[[], None] = lambda: None
         self.collect_writers: Callable[[], tuple[WriterStatus, ...]] = tuple
         self.heartbeat_sequence = 0
+        # Heartbeats are suspended from this time until something is received.
+        self._reception_deadline = math.inf
         self.add(Leadership, self._accept_leadership)
         router.add(GetRunMemory, lambda *_: RunMemoryReport(self.run_memory))
 
@@ -69,10 +74,21 @@ class ControllerLink(Router):
                 for address in self._addresses:
                     if address not in dialers or dialers[address].done():
                         dialers[address] = group.create_task(self._maintain_connection(address))
-                heartbeat = Heartbeat(context.node.name, context.incarnation, sequence, self.collect_writers())
-                context.network.send_datagram(self._addresses, heartbeat)
-                self.heartbeat_sequence = sequence
+                if asyncio.get_running_loop().time() < self._reception_deadline:
+                    heartbeat = Heartbeat(context.node.name, context.incarnation, sequence, self.collect_writers())
+                    context.network.send_datagram(self._addresses, heartbeat)
+                    self.heartbeat_sequence = sequence
                 await asyncio.sleep(self.get_phase_delay(self.timing.get_heartbeat_interval(context.node.kind)))
+
+    def probe_reception(self) -> None:
+        """Suspend the heartbeats unless a controller answers, so that a process that can only send counts as failed."""
+        deadline = asyncio.get_running_loop().time() + self.timing.failure_timeout_s
+        self._reception_deadline = min(self._reception_deadline, deadline)
+        for connection in self._connections.values():
+            connection.call(GetLeadership(), PROBE_TIMEOUT_S).add_done_callback(self._handle_probe_result)
+
+    def record_reception(self) -> None:
+        self._reception_deadline = math.inf
 
     def get_phase_delay(self, interval_s: float) -> float:
         """Return the time until a periodic timer is due. The timers of a process share a phase, and so wake-ups.
@@ -111,6 +127,11 @@ class ControllerLink(Router):
             )
         return self._router.dispatch_message(connection, message)
 
+    def _handle_probe_result(self, call: asyncio.Future[Leadership]) -> None:
+        # A standby answers with a refusal.
+        if not isinstance(call.exception(), UnreachableError):
+            self.record_reception()
+
     def _accept_leadership(self, connection: Connection, leadership: Leadership) -> None:
         if leadership.term < self.marks.term:
             self._register(connection)
@@ -138,6 +159,7 @@ class ControllerLink(Router):
                 pass
             else:
                 self._connections[address] = connection
+                self.record_reception()
                 connection.keepalive_interval_s = self.timing.keepalive_interval_s
                 try:
                     self._register(connection)

@@ -186,11 +186,19 @@ class Readout:
             return None
         return WriterStatus(self._context.incarnation, self._followed_version, self._link.heartbeat_sequence)
 
+    def _check_reception(self) -> None:
+        recent_time = self._loop.time() - self._link.timing.progress_interval_s
+        if any(poller.frontend.reply_time > recent_time for poller in self._pollers.values()):
+            self._link.record_reception()
+        else:
+            self._link.probe_reception()
+
     async def _report_progress(self) -> None:
         report_time = self._loop.time()
         while True:
             await self._report_requested.wait(self._link.timing.progress_interval_s)
             self._replicator.refresh_nodes()
+            self._check_reception()
             elapsed_s, report_time = self._loop.time() - report_time, self._loop.time()
             captures = list(self.captures.values())
             report = ReportProgress(

@@ -34,6 +34,8 @@ _START_DELAY_S = 1.0
 _PASS_INTERVAL_S = 1.0
 _PLANNED_LOGS_PER_S = 1200
 _LOGS_PER_STEP = 100
+# A commit takes about ten iterations of the event loop, which must not each wait for a step.
+_STEP_INTERVAL_S = 0.005
 # Planning more logs than this takes much of a second, so a failover or a dump cancels the pass.
 _MAX_UNINTERRUPTED_LOG_COUNT = 3600
 # A file is at most this fraction of the underground's or one archiver's capacity, so small disks are freed in time.
@@ -105,7 +107,7 @@ class ArchiveReconciler:
         logs = [(slot, stream) for slot, record in context.slot_records.items() for stream in record.chains]
         for index, log in enumerate(logs):
             if index % _LOGS_PER_STEP == 0:
-                await asyncio.sleep(0)
+                await asyncio.sleep(_STEP_INTERVAL_S)
                 if len(logs) > _MAX_UNINTERRUPTED_LOG_COUNT and (is_yielding or self._pacer.compute_deferral()):
                     return {}
             trimmed_tick, saved_tick = (

@@ -1,6 +1,7 @@
-"""A silent rack is replaced sooner than a silent server, and tolerates the same stalls."""
+"""The failure of a whole rack is detected quickly, and its stalls are tolerated."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -30,6 +31,10 @@ def choose_standby_rack(world):
 
 def list_epochs(world):
     return [record.epoch for record in world.read_table(SLOTS).values()]
+
+
+def list_owners(world):
+    return {record.owner.node for record in world.read_table(SLOTS).values()}
 
 
 def pause_nodes(world, names):
@@ -80,3 +85,20 @@ def test_rack_timeout_applies_only_if_every_server_is_silent(surviving_count):
             assert [members[name].is_alive for name in names] == [surviving_count > 0] * len(names)
 
     scenario.run_script(play_script)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rack_that_receives_nothing_loses_its_slots_before_the_lag_timeout(seed):
+    async def play_script(world, operator):
+        await asyncio.sleep(1)
+        names = list_rack_nodes(world, choose_standby_rack(world))
+        links = list(itertools.product(faults.list_hosts(world), list_hosts(world, names)))
+        assert list_owners(world) & set(names)
+        world.fabric.cut_counts.update(links)
+        await asyncio.sleep(derive_timing(world.spec).lag_timeout_s)
+        assert not list_owners(world) & set(names)
+        world.fabric.cut_counts.subtract(links)
+        await asyncio.sleep(5)
+        assert world.daemons[get_active_controller(world)].active.membership.alive_nodes.keys() >= set(names)
+
+    scenario.run_script(play_script, seed)
