@@ -9,6 +9,8 @@ from runctl.etcd.keys import SLOTS, TERM
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import STALL_TOLERANCE_S, derive_timing
 from tests.simulation import faults, scenario
+from tests.simulation.commands import Operator
+from tests.simulation.world import FRONTEND
 
 RACKS = ("rack0", "rack1", "rack2")
 
@@ -102,3 +104,36 @@ def test_rack_that_receives_nothing_loses_its_slots_before_the_lag_timeout(seed)
         assert world.daemons[get_active_controller(world)].active.membership.alive_nodes.keys() >= set(names)
 
     scenario.run_script(play_script, seed)
+
+
+def test_stalled_server_does_not_expire_with_another_rack():
+    async def play_script(world, operator):
+        timing, names = derive_timing(world.spec), list_rack_nodes(world, choose_standby_rack(world))
+        members = world.daemons[get_active_controller(world)].active.membership.members
+        stalled_name = next(name for name in world.list_names(NodeKind.READOUT) if name not in names)
+        for _ in faults.cut_power(world, names):
+            await asyncio.sleep(timing.rack_timeout_s + timing.heartbeat_interval_s - STALL_TOLERANCE_S)
+            for _ in pause_nodes(world, [stalled_name]):
+                await asyncio.sleep(STALL_TOLERANCE_S)
+                assert [name for name in (*names, stalled_name) if members[name].is_alive] == [stalled_name]
+
+    scenario.run_script(play_script)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fail_nodes", [pause_nodes, isolate_nodes, faults.cut_power])
+def test_outage_of_all_controllers_moves_nothing_while_the_frontend_is_down(fail_nodes, seed, monkeypatch):
+    async def play_scenario(world, *_):
+        await world.boot()
+        await scenario.wait_until_capturing(world, Operator(world))
+        for _ in faults.cut_links(world, [FRONTEND.host], faults.list_hosts(world)):
+            await asyncio.sleep(5)
+            epochs = list_epochs(world)
+            for _ in fail_nodes(world, world.list_names(NodeKind.CONTROLLER)):
+                await asyncio.sleep(5 + world.random.random())
+            await asyncio.sleep(5)
+            assert list_epochs(world) == epochs
+
+    monkeypatch.setattr(scenario, "play_scenario", play_scenario)
+    result = scenario.run_seed(seed, is_tolerated=True)
+    assert not result.failure, result.failure

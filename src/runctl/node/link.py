@@ -57,7 +57,7 @@ class ControllerLink(Router):
         self.on_leadership: Callable[[], None] = lambda: None
         self.collect_writers: Callable[[], tuple[WriterStatus, ...]] = tuple
         self.heartbeat_sequence = 0
-        # Heartbeats are suspended from this time until something is received.
+        # Heartbeats are suspended from this time until something is received, or no connection is left to probe.
         self._reception_deadline = math.inf
         self.add(Leadership, self._accept_leadership)
         router.add(GetRunMemory, lambda *_: RunMemoryReport(self.run_memory))
@@ -82,6 +82,10 @@ class ControllerLink(Router):
 
     def probe_reception(self) -> None:
         """Suspend the heartbeats unless a controller answers, so that a process that can only send counts as failed."""
+        # With no connection, it may be the controllers that are cut off, and redialling outlasts the failure timeout.
+        if not self._connections:
+            self.record_reception()
+            return
         deadline = asyncio.get_running_loop().time() + self.timing.failure_timeout_s
         self._reception_deadline = min(self._reception_deadline, deadline)
         for connection in self._connections.values():
