@@ -44,8 +44,9 @@ Checked by experiment with h5py 3.16 and HDF5 2.0.
   had no directives, restart or recovery record; a test now demands a sample of every table.
 - The quorum size, the parent-death signal and the version header of state files each existed two to four times. vulture
   found one dead function; its other reports were callbacks and commands that are registered by name.
-- Left alone: the client builds a default request ID in two ways, which differ for an empty ID (one refuses it, the other
-  generates one). The polling loops of the tests, the benchmarks and the promise check stay separate, because they raise
+- The client built a default request ID in two ways, which differed for an empty ID. Since eb8f2df there is one way, and
+  an empty ID is refused.
+- The polling loops of the tests, the benchmarks and the promise check stay separate, because they raise
   different errors and the promise check must import nothing from the product.
 
 ## Checks that were changed after a failure
@@ -71,12 +72,52 @@ and now have the usual 5 s. The slow-disk script keeps 10 s, the bound of P5. It
 0.2 s from breaking the promise, and other seeds may break it.
 
 **The rollback test's allowance for `alert_late` had no bound**, so it would have accepted the loss of ticks that a run had
-asked for. It now also requires that no such gap overlaps a dump, or a run outside its pauses, as recorded before the
-rollback. All 30 seeds pass.
+asked for. The review bounded it, and dbf429d removed it.
 
-**The chaos growth limits are looser, and were fitted to the runs that they judge.** Medians are a better baseline than
-minima, and connection pools and retained buffers do grow. But the storage nodes' memory allowance applies to every kind
-of daemon. The check finds a fast leak only, and is no evidence against a slow one. It is unchanged.
+**The chaos growth limits had been fitted to the runs that they judge**, and let a leak pass. d2bba11 restored 64 MiB and
+32 files, measured between minima. Only the first connection to and from each live process is exempt.
+
+**The oracle's rule for `alert_late` is stricter, except in one case, which is now closed.** The old rules contradicted each
+other once an owner had saved `alert_late` on timely ticks. The new one still expects exactly one reason per tick, adds
+runs and single alerts, and drops a margin. But it accepted `ring_overrun` anywhere in an alert's window, even for a slot that
+the dump excluded. It now does so only on the ticks that the dump requested. The same commit narrowed the backfill
+tests' gap lists to the raw stream; they cover every stream again.
+
+**The audit's rule for `alert_late` is as strict.** An indexed `ring_overrun` replaces a stored `alert_late`. That leaves
+the lost ticks unchanged and only moves blame to the system. Without the entry, the ticks are still `hidden`. Unlike the
+oracle, the audit has never rejected a stored `alert_late` on ticks that only a run requested in time.
+
+**The rack tests were less strict than `test_nodes_that_went_silent_together_expire_together`**, which was removed with the
+mechanism that it tested. They showed that a rack expires together, but neither the exact timeout, nor that a server that
+stalls meanwhile survives. Both have a test again.
+
+## Bugs found by reading the whole code
+
+| Commit | Bug |
+|---|---|
+| 4b48da1 | A cached reader outlived the repair of an archive copy, and served the corrupt payload. |
+| 6e769ee | After an error in measuring the disk, an archiver reported its task as running forever. |
+| 00dc830 | A short write to the release log went unnoticed, and damaged the next entry. |
+| d30fbf3 | A lost file that was partly trimmed raised no alarm, and blocked later trims. |
+| ea0da52 | Releasing such a file trimmed the ticks that were still underground. |
+| 743d4f6 | `get config --json` retyped scalars, a retry with a revoked token reported that nothing changed, and the console got invalid IPv6 URLs. |
+| 2613148 | Timely ticks were listed as `alert_late` in [three more ways](seeded-simulation.md#losses-that-were-attributed-to-a-late-alert) than a seed had shown. |
+| 0321d71 | An unlisted spool split a rebuilt segment, and one piece was never repaired. |
+
+A review of the commits from 4b48da1 to 7463b5d found one regression. A readout process that heard no front-end kept its
+heartbeats suspended until it had redialled a controller, which can take longer than the failure timeout. With the front-end down,
+isolating all controllers for 5 to 6 s moved slots in 10 of 10 seeds, against none without the suspension. Heartbeats now resume
+when the last connection closes. Of 8 seeds, none then moved a slot for silence, and one moved slots for lag.
+
+That review left these unchanged:
+
+- With the front-end down, isolating all controllers for up to 3.5 s moves the slots of healthy owners in most seeds, with or
+  without the suspension. Some get gap-only leases. The cause was not traced.
+- A reason can change from `alert_late` to `ring_overrun`, so "what was shown changes only from `pending`" no longer holds
+  for reasons. The lost range stays the same, so P1 to P6 hold. `check_interim_reports` compares reasons, and would fail on
+  a record with that change.
+- From reading only: a throttled query that is waiting when a term ends is answered from that term's last state. And while
+  one archiver has never reported to a new controller, the inherited alarms about copies and free space do not clear.
 
 ## An open failure
 

@@ -251,7 +251,7 @@ class Oracle:
                     chunks.append(chunk)
         return check_loss_index(layout, *check_chunks(layout, chunks), self._list_timely_ranges(layout))
 
-    def _list_timely_ranges(self, layout):
+    def _list_timely_ranges(self, layout, include_excluded=False):
         """Return the ticks that a run requested, or that an alert requested while the ring held them."""
         reach_ticks = to_ticks(self._world.spec.ring_depth_s * (1 - LATE_FRACTION))
         timely = []
@@ -259,14 +259,17 @@ class Oracle:
             if coverage := compute_coverage(run, layout.slot).get(layout.stream):
                 timely += coverage.requested
         for dump in self._world.read_table(DUMPS).values() if layout.backfill else ():
+            coverage = compute_coverage(dump, layout.slot).get(layout.stream)
+            requested = coverage.requested if coverage else []
             for request in (*dump.windows, *dump.alerts):
                 oldest_tick = ceil_to_grid(request.accepted_tick - reach_ticks, GRID_TICKS)
-                timely.append((max(request.start_tick, oldest_tick), request.stop_tick))
+                tick_range = max(request.start_tick, oldest_tick), request.stop_tick
+                timely += [tick_range] if include_excluded else clip_ranges(requested, *tick_range)
         return merge_ranges(timely)
 
     def _check_late_alerts(self, layout):
         late = [gap for gap in layout.losses if gap.reason is GapReason.ALERT_LATE]
-        held = intersect_gaps(late, self._list_timely_ranges(layout))
+        held = intersect_gaps(late, self._list_timely_ranges(layout, include_excluded=True))
         assert not held, f"P1: the ring of slot {layout.slot} held {held} when they were requested"
 
     def list_unrepaired_segments(self):

@@ -38,12 +38,12 @@ def read_last_dump(world):
     return list(world.read_table(DUMPS).values())[-1]
 
 
-async def list_dump_gaps(world, operator, dump):
-    """Return the gaps of SLOT's raw stream as `get gaps` computes them."""
+async def list_dump_gaps(world, operator, dump, streams=tuple(Stream)):
+    """Return the gaps in `streams` of SLOT as `get gaps` computes them."""
     progress = await operator.controller.call(GetLogProgress(dump.start_tick))
     losses = [LogGap(*parse_log_key(LOSSES, key), gap) for key, gap in world.read_table(LOSSES).items()]
     snapshot = CaptureSnapshot(losses, progress.logs, world.get_present_tick())
-    return merge_gaps(row.gap for row in snapshot.iterate_missing(dump) if (row.slot, row.stream) == (SLOT, Stream.RAW))
+    return merge_gaps(row.gap for row in snapshot.iterate_missing(dump) if row.slot == SLOT and row.stream in streams)
 
 
 async def send_alert_to_owners(world, operator, alert):

@@ -33,7 +33,8 @@ def run_lossy_script(play_script, monkeypatch):
 
 async def check_losses(world, operator, record, expected_losses):
     """Check the losses of SLOT as `get gaps` lists them, and as `export` reads them."""
-    assert [gap for gap in await list_dump_gaps(world, operator, record) if gap.reason.is_loss] == expected_losses
+    listed_gaps = await list_dump_gaps(world, operator, record, [Stream.RAW])
+    assert [gap for gap in listed_gaps if gap.reason.is_loss] == expected_losses
     position, end_tick = record.start_tick, expected_losses[-1].end_tick
     source = DataSource(operator.controller, operator.peers)
     [log] = (await source.open_logs([LogRange(SLOT, Stream.RAW, position, end_tick)])).values()
@@ -56,7 +57,7 @@ def test_delayed_alert_has_an_overrun_where_another_alert_was_late(is_same_dump,
         await asyncio.sleep(0.5)
         await operator.send_alert(8.0, is_drill=not is_same_dump)
         await asyncio.sleep(1)
-        late_gap = (await list_dump_gaps(world, operator, read_last_dump(world)))[0]
+        late_gap = (await list_dump_gaps(world, operator, read_last_dump(world), [Stream.RAW]))[0]
         assert late_gap.reason is GapReason.ALERT_LATE
 
         await operator.record_alert(delayed_alert)

@@ -18,6 +18,14 @@ def test_observer_stall_is_not_counted_as_silence():
     assert detector.expire_senders(clock.time, TIMEOUT_S) == ["node"]
 
 
+def test_each_sender_expires_at_its_own_timeout():
+    detector = SilenceDetector()
+    detector.record_heartbeat("failed", 0.0)
+    detector.record_heartbeat("stalled", 0.002)
+    assert detector.expire_senders(0.399, 0.4) == []
+    assert detector.expire_senders(0.401, 0.4) == ["failed"]
+
+
 def test_probation_grows_with_repeats_and_is_forgotten():
     probation = Probation()
     for now, expected_duration_s in ((0, 3), (5, 9), (10, 27), (1000, 3)):
