@@ -1,7 +1,8 @@
 """The cost and the limit of the data path, with large fragments.
 
 The front-ends offer more than the path can carry, from a ring that is deep enough to lose nothing. The rate at which
-one readout process drains that backlog is the highest rate that it can hold.
+one readout process drains that backlog is the highest rate that it can hold. Storage is measured with a readout
+process per slot, because one alone cannot saturate a fast disk.
 """
 
 import os
@@ -15,7 +16,7 @@ from pathlib import Path
 import psutil
 
 from runctl.model.identifiers import Stream
-from runctl.sim.bench.experiment import start_experiment, wait_until
+from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
@@ -36,9 +37,12 @@ THROUGHPUT_PROFILE = Profile(
     archiver_count=0,
     run_bytes_per_s=OFFERED_BYTES_PER_S / RAW_RATE_FACTOR,
 )
+SINGLE_SLOT_PROFILE = replace(THROUGHPUT_PROFILE, slot_count=1, frontends_per_module=1)
+STORAGE_PROFILE = replace(THROUGHPUT_PROFILE, rack_sizes=(1,) * 8, slot_count=8, frontends_per_module=8)
 THROUGHPUT_OVERRIDES = {"ring_depth_s": 120, "dump.pretrigger_s": 0.5}
 PROBE_BLOCK_BYTES = 16 * 2**20
 PROBE_BLOCK_COUNT = 64
+PROBE_WRITER_COUNTS = (1, 3, 8)
 
 
 def measure_disk_rate(directory: Path, writer_count: int) -> float:
@@ -65,24 +69,28 @@ def _write_blocks(block: memoryview, path: Path) -> int:
         return file.tell()
 
 
-def measure_drain(config: Document, parent_directory: Path) -> Figures:
-    """Capture one dump with all slots on one readout process."""
+def gather_slots(experiment: Experiment) -> None:
+    client, server = experiment.client, experiment.get_slots()[0].server
+    if misplaced := [slot.slot for slot in client.list_slots() if slot.server != server]:
+        client.move_slots(misplaced, server)
+    wait_until(
+        lambda: {(slot.server, slot.state) for slot in client.list_slots()} == {(server, "capturing")},
+        f"{server} captures every slot",
+    )
+
+
+def measure_drain(config: Document, parent_directory: Path, *, has_single_owner: bool = True) -> Figures:
     with start_experiment(config, parent_directory, run_duration_s=0, intercept_disk_calls=False) as experiment:
-        client, server = experiment.client, experiment.get_slots()[0].server
-        if misplaced := [slot.slot for slot in client.list_slots() if slot.server != server]:
-            client.move_slots(misplaced, server)
-        wait_until(
-            lambda: {(slot.server, slot.state) for slot in client.list_slots()} == {(server, "capturing")},
-            f"{server} captures every slot",
-        )
+        if has_single_owner:
+            gather_slots(experiment)
         slots = experiment.get_slots()
         pids = {process.name: process.pid for process in experiment.cluster.list_processes()}
-        readout = psutil.Process(pids[str(slots[0].process)])
-        with StatusPollers(client.settings) as pollers:
-            initial_cpu_s = sum(readout.cpu_times()[:2])
+        owners = {psutil.Process(pids[str(slot.process)]) for slot in slots.values()}
+        with StatusPollers(experiment.client.settings) as pollers:
+            initial_cpu_s = sum(sum(owner.cpu_times()[:2]) for owner in owners)
             dump = experiment.start_dump()
             saves = experiment.read_remaining_saves()
-            cpu_s = sum(readout.cpu_times()[:2]) - initial_cpu_s
+            cpu_s = sum(sum(owner.cpu_times()[:2]) for owner in owners) - initial_cpu_s
         experiment.wait_for_dump()
         payload_bytes = sum(
             StreamGenerator(traffic).count_payload_bytes(dump.start_tick, dump.stop_tick)
@@ -101,19 +109,20 @@ def measure_drain(config: Document, parent_directory: Path) -> Figures:
 def run_throughput_trial(settings: TrialSettings) -> Figures:
     config, directory = settings.config, settings.parent_directory
     figures = measure_drain(config, directory)
-    disk_bytes_per_s = max(measure_disk_rate(directory, count) for count in (1, len(THROUGHPUT_PROFILE.rack_sizes)))
+    disk_bytes_per_s = max(measure_disk_rate(directory, count) for count in PROBE_WRITER_COUNTS)
     overrides = {"dump": config["dump"], "simulation.seed": config["simulation"]["seed"]}
-    single_slot_profile = replace(THROUGHPUT_PROFILE, slot_count=1, frontends_per_module=1)
-    single_slot = measure_drain(build_even_profile(single_slot_profile, overrides), directory)
+    single_slot = measure_drain(build_even_profile(SINGLE_SLOT_PROFILE, overrides), directory)
+    storage = measure_drain(build_even_profile(STORAGE_PROFILE, overrides), directory, has_single_owner=False)
+    drains = figures, single_slot, storage
     return figures | {
         "disk_bytes_per_s": disk_bytes_per_s,
         # All replicas share this machine's disk.
-        "disk_rate_fraction": config["replica_count"] * figures["payload_bytes_per_s"] / disk_bytes_per_s,
+        "disk_rate_fraction": config["replica_count"] * storage["payload_bytes_per_s"] / disk_bytes_per_s,
         "single_slot_bytes_per_s": single_slot["payload_bytes_per_s"],
-        "healthy_moves": figures["healthy_moves"] + single_slot["healthy_moves"],
-        "lost_ticks": str(int(figures["lost_ticks"]) + int(single_slot["lost_ticks"])),
-        "audit_ok": figures["audit_ok"] and single_slot["audit_ok"],
-        "audit_violations": figures["audit_violations"] + single_slot["audit_violations"],
+        "healthy_moves": sum(drain["healthy_moves"] for drain in drains),
+        "lost_ticks": str(sum(int(drain["lost_ticks"]) for drain in drains)),
+        "audit_ok": all(drain["audit_ok"] for drain in drains),
+        "audit_violations": [violation for drain in drains for violation in drain["audit_violations"]],
     }
 
 
