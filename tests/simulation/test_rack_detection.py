@@ -137,3 +137,43 @@ def test_outage_of_all_controllers_moves_nothing_while_the_frontend_is_down(fail
     monkeypatch.setattr(scenario, "play_scenario", play_scenario)
     result = scenario.run_seed(seed, is_tolerated=True)
     assert not result.failure, result.failure
+
+
+@pytest.mark.parametrize("duration_s", [0.3, 0.5, 1.5, 3.5])
+@pytest.mark.parametrize("has_run", [False, True])
+@pytest.mark.parametrize("is_frontend_down", [False, True])
+def test_short_isolation_of_all_controllers_moves_nothing(is_frontend_down, has_run, duration_s, monkeypatch):
+    async def play_scenario(world, *_):
+        operator = Operator(world)
+        await world.boot()
+        await scenario.wait_until_capturing(world, operator)
+        if has_run:
+            await operator.start_run()
+        for _ in faults.cut_links(world, [FRONTEND.host] if is_frontend_down else [], faults.list_hosts(world)):
+            await asyncio.sleep(3 + world.random.random())
+            epochs = list_epochs(world)
+            for _ in isolate_nodes(world, world.list_names(NodeKind.CONTROLLER)):
+                await asyncio.sleep(duration_s)
+            await asyncio.sleep(5)
+            assert list_epochs(world) == epochs
+
+    monkeypatch.setattr(scenario, "play_scenario", play_scenario)
+    result = scenario.run_seed(1, is_tolerated=True)
+    assert not result.failure, result.failure
+
+
+@pytest.mark.parametrize("has_stalling_node", [False, True])
+def test_controller_that_hears_a_minority_replaces_failed_owners(has_stalling_node):
+    async def play_script(world, operator):
+        active_rack = world.nodes[get_active_controller(world)].server.rack
+        names = [name for rack in RACKS if rack != active_rack for name in list_rack_nodes(world, rack)]
+        assert list_owners(world) & set(names)
+        for _ in faults.cut_power(world, names):
+            # Only the first stall begins with the power loss, so only that one may postpone the takeover.
+            for _ in range(3 if has_stalling_node else 1):
+                for _ in pause_nodes(world, list_rack_nodes(world, "rack3") if has_stalling_node else []):
+                    await asyncio.sleep(STALL_TOLERANCE_S)
+                await asyncio.sleep(0.07)
+            assert not list_owners(world) & set(names)
+
+    scenario.run_script(play_script)

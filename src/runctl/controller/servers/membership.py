@@ -33,6 +33,8 @@ class Member:
     storage_report: StorageReport | None = None
     heartbeat: Heartbeat | None = None
     heard_time: float = 0.0
+    # Until this time, its silence may be due to a partition that had cut off this controller.
+    reconnection_deadline: float = 0.0
     past_incarnations: deque[Incarnation | None] = field(default_factory=lambda: deque(maxlen=8))
 
     @property
@@ -57,6 +59,7 @@ class Membership:
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
         self._rack_detector = SilenceDetector()
         self._silent_racks: set[str] = set()
+        self._reconnection_check_time = 0.0
         self._members_by_connection: dict[Connection, Member] = {}
         # For each writer, when a storage node last admitted its appends, and the status that they carried.
         self._writer_activity: dict[Incarnation | None, tuple[float, WriterStatus]] = {}
@@ -104,6 +107,9 @@ class Membership:
     def is_suspected(self, member: Member) -> bool:
         """Servers that fail together can expire a few milliseconds apart, and none should get another's slots."""
         return self.clock.time - member.heard_time > self.timing.failure_timeout_s / 2
+
+    def is_reconnecting(self, member: Member) -> bool:
+        return self.clock.time < member.reconnection_deadline
 
     def hears_majority(self) -> bool:
         """If this is false, it may be this controller that is cut off."""
@@ -218,7 +224,25 @@ class Membership:
             member.connection.close()
             member.connection = None
 
+    def _extend_reconnection_deadlines(self, silence_start_time: float) -> None:
+        """If a member returns while most are silent, give those that went silent with it a new failure timeout.
+
+        Members that were silent well before `silence_start_time` get none, so a flapping member cannot block healing.
+        """
+        # The cost is linear in the number of members, so it is paid once per clock step.
+        if self._reconnection_check_time == self.clock.time:
+            return
+        self._reconnection_check_time = self.clock.time
+        if self.hears_majority():
+            return
+        timeout_s = self.timing.failure_timeout_s
+        for member in self.list_members(NodeKind.READOUT):
+            if self.is_suspected(member) and member.heard_time > silence_start_time - timeout_s / 2:
+                member.reconnection_deadline = self.clock.time + timeout_s
+
     def _mark_heard(self, member: Member) -> None:
+        if member.node.kind in CAPTURE_KINDS and self.is_suspected(member):
+            self._extend_reconnection_deadlines(member.heard_time)
         member.heard_time = self.clock.time
         self._detectors[member.node.kind].record_heartbeat(member.node.name, member.heard_time)
         self._rack_detector.record_heartbeat(member.node.server.rack, member.heard_time)

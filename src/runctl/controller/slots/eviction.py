@@ -86,7 +86,8 @@ class EvictionPolicy:
             return Cause.EXITED
         # Busy storage relays a dead writer's last appends late, so only the most recent flush counts as evidence.
         relay_delay_s = context.timing.rack_timeout_s - context.timing.writer_evidence_s
-        if not member.is_alive and not self._is_writing(member, member.heard_time + relay_delay_s):
+        is_silent = not member.is_alive and not context.membership.is_reconnecting(member)
+        if is_silent and not self._is_writing(member, member.heard_time + relay_delay_s):
             return Cause.SILENT
         if member.node.server.name in context.directives.draining_servers:
             return Cause.DRAINING
@@ -169,6 +170,8 @@ class EvictionPolicy:
             if any(map(self._has_current_report, context.slots_by_node[record.owner.node])):
                 return True
             member = context.membership.members.get(record.owner.node)
+            if member and context.membership.is_reconnecting(member):
+                return False
             has_taken_over = any(chain.open_segment.id.epoch == record.epoch for chain in record.chains.values())
             return not (member and has_taken_over and self._is_writing(member, 0.0))
         report = context.progress.reports[slot]

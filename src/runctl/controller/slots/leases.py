@@ -101,6 +101,12 @@ class LeaseReconciler:
             or context.membership.clock.time - self._arrival_time > BOOT_SETTLE_S
         )
 
+    def _may_be_isolated(self) -> bool:
+        """When a partition ends, etcd can answer before the first heartbeat arrives."""
+        membership = self._context.membership
+        members = membership.list_members(NodeKind.READOUT)
+        return all(map(membership.is_suspected, members)) and not membership.hears_majority()
+
     def _plan_grants(self) -> list[Grant]:
         context = self._context
         grants = []
@@ -112,7 +118,7 @@ class LeaseReconciler:
             elif slot in context.slot_records and context.slot_records[slot].owner:
                 grants.append(Grant(slot, Cause.OPERATOR, None))
         self._unchecked_slots = {*causes, *(grant.slot for grant in grants)}
-        if not causes:
+        if not causes or self._may_be_isolated():
             return grants
         lagging_servers = {slot: self._find_server(slot) for slot, cause in causes.items() if cause is Cause.LAGGING}
         for server in filter(None, lagging_servers.values()):
