@@ -18,7 +18,7 @@ from runctl.model.identifiers import Incarnation, NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.node.context import NodeContext
 from runctl.node.credentials import CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
-from runctl.node.memory import release_memory_when_idle
+from runctl.node.memory import release_freed_memory
 from runctl.transport.tcp import TcpNetwork
 
 DAEMON_MODULES = {
@@ -74,7 +74,7 @@ def run_node(node: NodeSpec, spec: ClusterSpec, server_directory: Path, credenti
         context = build_context(node, spec, server_directory, credentials_directory)
         daemon = asyncio.create_task(module.run_daemon(context))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, daemon.cancel)
-        memory_release = asyncio.create_task(release_memory_when_idle())
+        memory_release = asyncio.create_task(release_freed_memory())
         with contextlib.suppress(asyncio.CancelledError):
             await daemon
         memory_release.cancel()

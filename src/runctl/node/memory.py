@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import itertools
 import time
 
 # The parameters of mallopt(3).
@@ -10,6 +11,8 @@ _M_MMAP_THRESHOLD = -3
 RELEASE_INTERVAL_S = 3.0
 # A busier process is about to reuse its buffers.
 MAX_IDLE_CPU_FRACTION = 0.25
+# It may be busy with smaller buffers than before, so it releases once in this many intervals.
+BUSY_INTERVAL_COUNT = 4
 
 
 def retain_freed_memory() -> None:
@@ -19,11 +22,12 @@ def retain_freed_memory() -> None:
         set_option(_M_TRIM_THRESHOLD, 256 * 2**20)
 
 
-async def release_memory_when_idle() -> None:
+async def release_freed_memory() -> None:
     """Return free pages to the kernel. Otherwise a process stays as large as its largest backlog made it."""
     trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
-    while trim_heap:
+    for index in itertools.count(1):
         initial_cpu_time_s = time.process_time()
         await asyncio.sleep(RELEASE_INTERVAL_S)
-        if time.process_time() - initial_cpu_time_s < MAX_IDLE_CPU_FRACTION * RELEASE_INTERVAL_S:
+        is_idle = time.process_time() - initial_cpu_time_s < MAX_IDLE_CPU_FRACTION * RELEASE_INTERVAL_S
+        if trim_heap and (is_idle or index % BUSY_INTERVAL_COUNT == 0):
             trim_heap(ctypes.c_size_t(0))

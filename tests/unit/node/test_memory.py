@@ -14,7 +14,7 @@ async def wait_for_release():
     buffers = [b"x" * (2**20 + index) for index in range(100)]
     buffers.clear()
     assert process.memory_info().rss > max_resident_bytes
-    task = asyncio.create_task(memory.release_memory_when_idle())
+    task = asyncio.create_task(memory.release_freed_memory())
     while process.memory_info().rss > max_resident_bytes:
         await asyncio.sleep(0.1)
 
