@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from runctl.archive.hdf5_reader import Hdf5Reader
@@ -17,6 +18,8 @@ from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
 _MAX_READ_BYTES = 16 * 2**20
+# h5py's calls are serialized, so more threads only compete for its lock.
+_READER_THREAD_COUNT = 2
 _MAX_IDLE_READERS = 32
 _READER_IDLE_TIMEOUT_S = 1.0
 
@@ -33,6 +36,7 @@ class FileServer(Router):
         super().__init__()
         self._repository = repository
         self._scrubber = scrubber
+        self._executor = ThreadPoolExecutor(_READER_THREAD_COUNT)
         # By file name and slot. Opening a log costs several times as much as reading one block from it.
         self._idle_readers: dict[tuple[str, SlotId], _IdleReader] = {}
         self.add(ReadArchiveFile, self._read_bytes)
@@ -73,7 +77,7 @@ class FileServer(Router):
             return block, find_corrupt_fragment(block) is None
 
         try:
-            block, has_valid_checksums = await asyncio.to_thread(read_block)
+            block, has_valid_checksums = await asyncio.get_running_loop().run_in_executor(self._executor, read_block)
         except (IndexError, UnsupportedFormatError) as error:
             raise RefusedError(str(error)) from error
         except Exception as error:

@@ -1,15 +1,16 @@
 """Reads blocks from a file in the HDF5 layout of docs/archive.md."""
 
 import os
+from functools import cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import h5py
 import numpy as np
 from crc32c import crc32c
 
 from runctl.archive.hdf5_writer import FORMAT_VERSION
-from runctl.archive.tables import Table, build_data_block
+from runctl.archive.tables import FRAGMENT_DTYPE, GAP_DTYPE, Table, build_data_block
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.formats import check_format_version
 from runctl.model.gaps import Gap, GapReason, clip_gaps
@@ -25,6 +26,18 @@ class _OpenLog(NamedTuple):
     fragments: Table
     gaps: list[Gap]
     payload: h5py.Dataset
+
+
+_get_memory_type = cache(h5py.h5t.py_create)
+
+
+def _read_table(group: h5py.Group, name: bytes, dtype: np.dtype[Any]) -> Table:
+    """Indexing a dataset would convert its compound type on every call, which takes longer than the read."""
+    dataset = h5py.h5d.open(group.id, name)
+    table = np.empty(dataset.shape, dtype)
+    if len(table):
+        dataset.read(h5py.h5s.ALL, h5py.h5s.ALL, table, _get_memory_type(dtype))
+    return table
 
 
 class Hdf5Reader:
@@ -70,7 +83,10 @@ class Hdf5Reader:
     def _load_log(self, slot: SlotId, stream: Stream) -> _OpenLog:
         if self._open_log is None or self._open_log.log != (slot, stream):
             group = self._file[f"slots/{slot}/{stream}"]
-            fragments, gap_table = group["fragments"][:], group["gaps"][:]
+            fragments, gap_table = (
+                _read_table(group, b"fragments", FRAGMENT_DTYPE),
+                _read_table(group, b"gaps", GAP_DTYPE),
+            )
             if crc32c(gap_table.tobytes(), crc32c(fragments.tobytes())) != group.attrs["tables_crc32c"]:
                 raise DamagedFileError(f"the tables of {group.name} do not match tables_crc32c")
             gaps = [Gap(start, end, GapReason(reason.decode())) for start, end, reason in gap_table.tolist()]
