@@ -158,3 +158,17 @@ seconds.
 | 305 | 0.845 | 0.592 | 0.898 | 1.388 | 3.963 |
 | 306 | 1.221 | 1.381 | 1.115 | 1.637 | 3.939 |
 | Target (p99) | 0.25 | 0.5 | 0.25 | 0.05 | |
+
+## Reading short logs from the archive
+
+`verify` and `export` were the slowest commands, and one archiver's core was the limit: 7 ms per log, mostly in h5py.
+These are three calls of `verify` on an archived 5 s run on `lab`, each change on top of the previous one, not alternated.
+
+| Change | Seconds | Kept |
+|---|---|---|
+| None | 4.58, 4.56, 4.66 | |
+| Convert each table's compound type once, not on every read | 3.43, 3.18, 3.35 | Yes |
+| Two reader threads instead of twelve that compete for h5py's lock | 2.62, 2.39, 2.31 | Yes |
+| Read alternate slots from alternate copies | 1.73, 1.61, 1.57 | No. An export would no longer read one whole copy, and so would miss half of that copy's damage. |
+
+`large` was not timed again.

@@ -112,7 +112,7 @@ when the last connection closes. Of 8 seeds, none then moved a slot for silence,
 That review left these unchanged:
 
 - With the front-end down, isolating all controllers for up to 3.5 s moves the slots of healthy owners in most seeds, with or
-  without the suspension. Some get gap-only leases. The cause was not traced.
+  without the suspension. Some get gap-only leases. It was fixed afterwards (`rack-timeout.md`).
 - A reason can change from `alert_late` to `ring_overrun`, so "what was shown changes only from `pending`" no longer holds
   for reasons. The lost range stays the same, so P1 to P6 hold. `check_interim_reports` compares reasons, and would fail on
   a record with that change.
