@@ -78,6 +78,13 @@ def restore_snapshot(snapshot_directory: Path, directory: Path) -> None:
 
 def corrupt_node_data(kind: NodeKind, directory: Path) -> bool:
     """Invert one byte that the daemon depends on. Return False if it has stored nothing."""
+    while True:
+        # The running daemon can delete a file after it was listed.
+        with contextlib.suppress(FileNotFoundError):
+            return _corrupt_listed_file(kind, directory)
+
+
+def _corrupt_listed_file(kind: NodeKind, directory: Path) -> bool:
     locations: list[tuple[Path, int]] = []
     if kind is NodeKind.STORAGE:
         locations = [
