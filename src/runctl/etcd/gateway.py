@@ -202,11 +202,11 @@ def _convert_grpc_errors(url: str) -> Iterator[None]:
     except GRPCError as error:
         raise GatewayError(f"{url} answered {error.message}") from error
     except (OSError, StreamTerminatedError, H2Error) as error:
-        # grpclib interrupts a call by cancelling its task. Unless that is undone, Python 3.11.2 turns the task's next
-        # timeout into a cancellation. Any further cancellation is the caller's, and grpclib has swallowed it.
+        # grpclib interrupts a call by cancelling its task, once each time that the connection is closed. Unless that is
+        # undone, Python 3.11.2 turns the task's next timeout into a cancellation.
         task = asyncio.current_task()
-        if isinstance(error, StreamTerminatedError) and task and task.uncancel():
-            raise asyncio.CancelledError from error
+        while isinstance(error, StreamTerminatedError) and task and task.cancelling():
+            task.uncancel()
         raise NoAnswerError(f"{url} did not answer: {error!r}") from error
 
 

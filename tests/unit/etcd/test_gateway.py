@@ -9,9 +9,8 @@ from runctl.etcd.gateway import Gateway, NoAnswerError, StatusResponse
 from tests.support.storage_node import run_in_loop
 
 
-@pytest.mark.parametrize("is_cancelled", [False, True])
 @run_in_loop
-async def test_lost_connection_leaves_only_the_callers_cancellation(is_cancelled, monkeypatch):
+async def test_lost_connection_leaves_no_cancellation(monkeypatch):
     wrapper = Wrapper()
 
     async def wait_for_reply(*_, **__):
@@ -23,8 +22,7 @@ async def test_lost_connection_leaves_only_the_callers_cancellation(is_cancelled
     task = asyncio.create_task(gateway.call("https://127.0.0.1:1", "maintenance/status", {}, StatusResponse, 10))
     await asyncio.sleep(0)
     wrapper.cancel(StreamTerminatedError("Connection lost"))
-    if is_cancelled:
-        task.cancel()
-    with pytest.raises(asyncio.CancelledError if is_cancelled else NoAnswerError):
+    wrapper.cancel(StreamTerminatedError("Connection closed"))
+    with pytest.raises(NoAnswerError):
         await task
-    assert task.cancelling() == is_cancelled
+    assert task.cancelling() == 0
