@@ -14,7 +14,7 @@ the documented interface, and read the capture path and the history of the tests
 |---|---|
 | P1: stored once, or listed as a gap | Exported payloads have their checksum and their slot, stream and tick prefix. The files, `get gaps`, `lost_ticks`, the dump's state and `verify` agree. |
 | P1: saved means durable | Nothing reported as saved before a fault is lost later, a blackout included. Followers of both streams receive each log from tick 0 to the last window's end, and it equals the export. |
-| What was shown changes only from `pending` | No loss, gap or result that a dump's reports showed during the faults is withdrawn later. |
+| What was shown changes only from `pending` | No loss, gap or result that a dump's reports showed during the faults is withdrawn later. Runs' reports are not checked (finding 16). A loss's reason [can change](../docs/guarantees.md) from `alert_late` to `ring_overrun`; the check would reject that, but the scenario sends no late alert. |
 | A single fault costs no data | Every loss lies inside the capacity shortage or the blackout. |
 | P2 | One PID per slot and epoch. Epochs never decrease along a log. |
 | P3 | Eight racing operators' commands and reads have a linearization. A retry returns the first result. The registry has exactly the acknowledged runs, with unchanged boundaries. `next` leaves no dead time. |
@@ -30,7 +30,8 @@ fragment that is empty everywhere was empty at the front-end.
 
 ## Runs
 
-All used seed 1 and 32 cores. On `lab` a dump lasted 30 s until the backfill steps made six dumps of one; now it lasts 15 s.
+All used 32 cores, and seed 1 unless stated. On `lab` a dump lasted 30 s until the backfill steps made six dumps of one;
+now it lasts 15 s.
 
 | Profile | Load average | Result |
 |---|---|---|
@@ -42,6 +43,11 @@ All used seed 1 and 32 cores. On `lab` a dump lasted 30 s until the backfill ste
 | `small`, backfill steps | 340 to 760 | Failed through a defect of the tool: its raw followers began after the first look-back. They now begin at tick 0. |
 | `lab`, a130580 | Alone | No verdict. All six dumps were `complete`, but exporting them through one API server exceeded the 330 s allowed. Exports now use all three. |
 | `lab`, 7a255d0 | Alone | Passed in 272 s: 13 faults, 7,918 calls, 214 run commands, 6 complete dumps, 8.0 million fragments, 13.2 GB. Each tolerated fault resumed within 3.2 s. |
+| `lab`, b19a5b1, seed 7 | Alone | Passed in 331 s: 13 faults, 7,454 calls, 201 run commands, 6 complete dumps, 7.7 million fragments, 13.3 GB. Each tolerated fault resumed within 1.9 s. Its record also showed finding 16. |
+
+A separate analysis of the last record found no 5xx response, and no saved tick, epoch or term that decreased. Outside the
+blackout, no call took more than 2.3 s. The only loss was 71.1 slot-seconds of `no_capacity`, during the capacity shortage.
+Status's `present_tick` decreased six times, by at most 0.16 s.
 
 The seeded simulation was also run with operators who cancel drills and exclude slots. One of 500 seeds failed: repair
 skipped a range that was indexed as lost, which the authors had fixed meanwhile. 500 new seeds passed at bdedcf7, and
@@ -63,20 +69,26 @@ skipped a range that was indexed as lost, which the authors had fixed meanwhile.
 8. `get runs` and `get gaps` omitted the ticks of destroyed archive files. See `archive-and-retention.md`.
 9. After a change of controller, a removed slot's saved tick stayed at the start of its open segment, so its data could
    not be read.
+10. A slot that was removed and added again could change its streams, so a settled dump's backfilled ticks read as
+    `not_requested`. `apply` now refuses that (b4303e2, `test_apply.py`).
+11. A raw run's `storage_full` record blocked a later alert's look-back. A dump now also saves the run's ticks that the
+    ring holds (f9b6b10, `test_backfill.py`).
+12. An owner that could send but not receive kept its slots for 2.5 to 3.2 s. It now suspends its heartbeats, and must
+    lose them within 1.5 s in the simulation (7463b5d, `test_rack_detection.py`). Seed 7 cut both directions, so the check
+    has not measured the fix. An owner that still hears a controller takes about 3 s, as documented.
+13. The unsaved age that an overload excused had no upper limit. The limit is now halfway between the median age and the
+    ring's depth (e2dfa4e, `test_eviction.py`).
 
 ## Open
 
-10. A slot that is removed and added again can change its streams. With `[reduced]` becoming `[reduced, raw]`, the
-    backfilled ticks of a settled dump read as `not_requested`. Confirmed in the simulation.
-11. While the disks have only their dump reserve, a raw run's `storage_full` record blocks a look-back, because backfill
-    replaces only `not_requested`. A drill and an alert 2 s earlier lost those 2 s, and reported it. Confirmed in the
-    simulation.
-12. An owner on `lab` that could send but not receive kept its slots for 2.5 to 3.2 s. That exceeds the headroom of an
-    alert whose trigger is more than about 2 s old. It was measured once, before 20200aa shortened a related timeout.
-13. From reading only. The unsaved age that an overload excuses has no upper limit, and can exceed the ring's depth. Ticks
-    that are lost while a frozen API server holds an alert count as `alert_late`, not as the system's loss.
 14. `sim processes` has the extra kind `helper`, because it must list every OS process. `logs` takes a replica's name,
     as `get processes` lists it, and suggests that for a declared name. Both are kept.
+15. From reading only: ticks that are lost while a frozen API server holds an alert count as `alert_late`, not as the
+    system's loss.
+16. At b19a5b1, a response that races with a pause can report a loss that never happened. One `GET /runs` gave 76
+    slot-seconds as `lost_ticks`, and one `resume` gave 38. Later responses, the exports and `verify` gave 0 for both
+    runs. The cause, from reading: the API reads the run's record before `read_snapshot`, so `compute_gaps` classifies
+    the skipped ticks of a pause that commits in between as `alert_late`. Both calls took about 0.5 s.
 
 Wrong guesses: that an etcd outage after a stop's commit would be reported as "nothing changed"; that removing a slot
 while a skipped range is `pending` would leave it so; and that readers and `get gaps` would disagree after the replicas
