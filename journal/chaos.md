@@ -142,3 +142,46 @@ and lost nothing. Their peak unsaved ages were 2.6, 2.6, 3.4, 2.0 and 1.9 s. `la
 The wait before a member's removal gave no stall over 0.4 s in seven outages, which does not prove a fix for a fault seen
 in one of nine. In one demo on 2 cores, an owner that was paused just after an etcd server's return was still replaced
 only after 4 s. The cause was not examined.
+
+## `lab`, alone on its machine
+
+Trials of 100 faults on 32 cores. The host's other tenants took up to 10% of the CPU time in the last eight, and were not
+measured in the first two. A sampling profiler ran inside the controllers. No trial is left out.
+
+| Commit | Seed | Sync (s) | Peak unsaved age (s) | Least headroom (s) | Result |
+|---|---|---|---|---|---|
+| 3c0aa1e | 1245784408 | 2.6 | 32.1 | -27.2 | **loss**: 480 slot-seconds; etcd grew 86 MiB |
+| 3c0aa1e | 2707062895 | 1.0 | 19.6 | -9.7 | **loss**: 99 slot-seconds; etcd grew 87 MiB |
+| a081421 | 923423128 | 0.9 | 8.2 | 1.8 | passed |
+| a081421 | 1839921889 | 1.7 | 7.7 | 1.2 | **loss**: 7 slot-seconds of a look-back |
+| a081421 | 1051275880 | 1.4 | 8.9 | 0.8 | no loss; **etcd grew 90 MiB** |
+| a081421 | 4236104675 | 1.4 | 6.5 | 1.7 | passed |
+| 7463b5d | 2244074086 | 1.5 | 5.5 | 3.8 | no loss; **a storage node grew 104 MiB** |
+| 7463b5d | 515705913 | 0.7 | 3.8 | 1.7 | passed |
+| 7463b5d | 2587012831 | 0.7 | 6.9 | 3.1 | no loss; **etcd grew 65 MiB** |
+| 27f3987 | 2800066612 | 0.6 | 5.3 | 0.9 | no loss; **etcd grew 76 MiB** |
+
+- The first two losses came from a controller that its own queries saturated (`controller-load.md`, fixed in a081421).
+- The third came from a rack that could send but not receive (`rack-timeout.md`, fixed in 7463b5d).
+- The storage node was probably too busy with repair ever to return freed buffers. A busy process now does so every 12 s.
+- etcd keeps between 5,000 and 10,000 Raft entries in memory, and a trial writes about 4,000 large ones, so it is still
+  filling when the trial ends. That is an inference, not a heap profile. Making Go return freed pages (`madvdontneed`, in
+  7463b5d) did not bring it under the limit of 64 MiB. The limit is unchanged, so such trials exit with 1.
+
+## Long trials on `small`
+
+Each ran alone on an 8-core machine.
+
+| Commit | Trials | Faults each | Result |
+|---|---|---|---|
+| 1cdda48 | 1 | 1,300 | **Stopped** after about 1,000: a new controller refused a query as unsupported while it checked the store. Callers now retry. |
+| bad9bef | 12 | 300 | Passed; peak ages 3.0 to 6.1 s |
+| 3c0aa1e | 1 | 900 | Passed; 3.4 s |
+| a081421 | 3 | 1,300 | **No verdict**: a wiped archiver had not copied its files back within 65 s. That wait now grows with the trial. |
+| 27f3987 | 3 | 1,000 | Two passed; 5.3 and 5.0 s. **No verdict** for the third: its archivers filled, because a trial releases no files. |
+
+Growth in the two passing trials of 17 minutes, in MiB: agents and readout processes 0, archivers up to 1, storage 2 and 5,
+the API 7 and 8, the controller 7 and 13, etcd 47 and 52. Open files grew by at most 4.
+
+The first trial's log also showed the archive's alarms clearing and returning at each change of controller, which discarded
+their acknowledgements. A new controller now keeps them until it has assessed the archive.

@@ -110,3 +110,7 @@ listed alert, and the margin of one grid interval is gone.
 
 With the fixes and this oracle, seeds 1,000 to 2,199 pass. Random seeds had found the bug once in 100,000, so that shows only
 the absence of a frequent regression.
+
+## The last pass
+
+At commit 27f3987, none of seeds 0 to 100,019 failed. The mixtures were not repeated.

@@ -45,3 +45,16 @@ It now does so twice a second.
 
 With two demos on every three cores, ten had taken 55 to 87 s, with peak unsaved ages of up to 6.5 s and one failure.
 After all of these changes, eight took 33 to 39 s, with at most 1.9 s and no failure.
+
+## The whole suite on Debian's Python
+
+The suite ran without root, in 24 shards on two cores each, with Python 3.11.2. Ten tests failed, and several looked like
+more CPU starvation. Most were one bug: a process never saw an etcd member again after that member's restart.
+
+grpclib interrupts a call by cancelling its task, and never undoes that. Python 3.11.2 raises `TimeoutError` only if a task
+has no other cancellation, so the probe's next timeout ended its task silently. Python 3.11.7 hid it. The gateway now clears
+the cancellations. A first version cleared one and treated any other as the caller's, but grpclib cancels a call again when
+another task closes the same channel.
+
+At commit 8483040, one test failed and the rest passed or were skipped. The short chaos trial, on the slowest machine at a
+load average of 43, lost nothing but reached an unsaved age of 10.4 s, against its limit of 10 s.
