@@ -95,7 +95,14 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
     losses = [LogGap(*parse_log_key(LOSSES, key), LOSSES.decode(value)) for key, value, _ in entries if value]
     # These come last, so that ticks which were lost before they were archived keep their reason.
     losses += expand_archive_losses(ARCHIVE_LOSSES.decode(value) for _, value, _ in archive_entries if value)
-    return CaptureSnapshot(losses, progress, present_tick)
+    return CaptureSnapshot(losses, progress, present_tick, await _read_unsettled_again(context.store, records))
+
+
+async def _read_unsettled_again(store: Store, records: Sequence[CaptureRecord]) -> list[CaptureRecord]:
+    unsettled = [record for record in records if not record.is_settled]
+    keys = [(RUNS if isinstance(record, RunRecord) else DUMPS).build_key(record.number) for record in unsettled]
+    entries = (await store.get_keys(keys, LIST_TIMEOUT_S)).entries if keys else []
+    return [(RUNS if key.startswith(RUNS.prefix) else DUMPS).decode(value) for key, value, _ in entries if value]
 
 
 def expand_archive_losses(losses: Iterable[ArchiveLoss]) -> list[LogGap]:

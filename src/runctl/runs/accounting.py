@@ -5,8 +5,10 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from runctl.model.blocks import LogId
-from runctl.model.control import CaptureRecord
+from runctl.model.control import CaptureRecord, RunRecord
 from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.spec import ClusterSpec
@@ -22,11 +24,21 @@ class LogGap(NamedTuple):
 
 
 class CaptureSnapshot:
-    """The loss index and the saved ticks. Read `progress` first: every loss before a saved tick is then indexed."""
+    """The loss index and the saved ticks. Read `progress` first: every loss before a saved tick is then indexed.
 
-    def __init__(self, losses: Sequence[LogGap], progress: Iterable[LogProgress] | None, present_tick: Tick) -> None:
+    Read `latest_records` last: they then explain every range that an owner skipped on purpose.
+    """
+
+    def __init__(
+        self,
+        losses: Sequence[LogGap],
+        progress: Iterable[LogProgress] | None,
+        present_tick: Tick,
+        latest_records: Iterable[CaptureRecord] = (),
+    ) -> None:
         """`progress=None` means unknown, so that every tick of an unsettled record is pending unless it is lost."""
         self.present_tick = present_tick
+        self._latest_records = {(type(record), record.number): record for record in latest_records}
         self._progress = None if progress is None else {(log.slot, log.stream): log for log in progress}
         # Losses that overlap in time form one outage, so that a lookup is a binary search.
         outages = merge_ranges((loss.gap.start_tick, loss.gap.end_tick) for loss in losses)
@@ -35,6 +47,15 @@ class CaptureSnapshot:
         self._outage_losses: list[list[LogGap]] = [[] for _ in outages]
         for loss in losses:
             self._outage_losses[bisect_right(self._outage_starts, loss.gap.start_tick) - 1].append(loss)
+
+    def refresh_record(self, record: CaptureRecord) -> CaptureRecord:
+        """Add the pauses, exclusions and stop that were committed after `record` was read."""
+        latest = self._latest_records.get((type(record), record.number))
+        if latest is None:
+            return record
+        if isinstance(record, RunRecord) and isinstance(latest, RunRecord):
+            record = replace(record, pauses=latest.pauses)
+        return replace(record, exclusions=latest.exclusions, stop_tick=min(record.stop_tick, latest.stop_tick))
 
     def find_losses(self, start_tick: Tick, end_tick: Tick) -> Mapping[LogId, list[Gap]]:
         first_index, end_index = bisect_right(self._outage_ends, start_tick), bisect_left(self._outage_starts, end_tick)
@@ -47,6 +68,7 @@ class CaptureSnapshot:
 
     def iterate_missing(self, record: CaptureRecord) -> Iterator[LogGap]:
         """Yield the lost and pending ranges of `record`. Ticks in the future are neither."""
+        record = self.refresh_record(record)
         losses = self.find_losses(record.start_tick, record.stop_tick)
         if record.is_settled:
             for (slot, stream), gaps in losses.items():
@@ -65,6 +87,7 @@ class CaptureSnapshot:
 
 def list_record_gaps(record: CaptureRecord, snapshot: CaptureSnapshot) -> list[LogGap]:
     """Return every range of `record` up to the present that holds no saved data."""
+    record = snapshot.refresh_record(record)
     end_tick = snapshot.present_tick if record.stop_tick == MAX_TICK else record.stop_tick
     intended = [
         LogGap(slot, stream, gap)
@@ -84,7 +107,7 @@ def list_all_gaps(
     """Return every part of `tick_range` that no run or dump has saved. `records` must include all that overlap it."""
     coverages: dict[LogId, list[Coverage]] = {(slot.slot, stream): [] for slot in spec.slots for stream in slot.streams}
     missing: dict[LogId, list[Gap]] = defaultdict(list)
-    for record in records:
+    for record in map(snapshot.refresh_record, records):
         if slots is None:
             logs = iterate_logs(record)
         else:

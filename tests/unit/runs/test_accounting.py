@@ -44,6 +44,20 @@ def test_unknown_progress_is_pending(scenario):
     assert describe_gaps(rows) == [(0, "reduced", 100, 110, "pending"), (1, "reduced", 100, 110, "pending")]
 
 
+def test_pause_after_the_read_of_a_record_is_no_loss(scenario):
+    scenario.start_run(100)
+    stale_run = scenario.get_run(1)
+    scenario.apply_transition(110, transitions.pause_run, "a", None)
+    scenario.apply_transition(112, transitions.resume_run, "a", None)
+    progress = [
+        LogProgress(slot, Stream.REDUCED, to_ticks(120), [build_gap(110, 112, "not_requested")]) for slot in (0, 1)
+    ]
+    snapshot = CaptureSnapshot([], progress, to_ticks(120), [scenario.get_run(1)])
+    assert list(snapshot.iterate_missing(stale_run)) == []
+    expected_gaps = [(slot, "reduced", 110, 112, "paused") for slot in (0, 1)]
+    assert describe_gaps(list_record_gaps(stale_run, snapshot)) == expected_gaps
+
+
 def test_detector_gaps_account_for_all_time_and_omit_what_a_dump_saved(scenario):
     scenario.start_run(100, "b")
     scenario.apply_transition(110, transitions.pause_run, "b", None)
