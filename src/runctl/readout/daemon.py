@@ -32,6 +32,8 @@ logger = logging.getLogger(__name__)
 # How long one front-end's data waits for the others', so that they share an append.
 FLUSH_COALESCING_S = 0.005
 REPORT_TIMEOUT_S = 2.0
+# A read that takes this many flush intervals is repeated on a new connection.
+STALLED_READ_FLUSH_COUNT = 6
 # A replaced owner keeps saving until its successor fences it, or for this long, so a slow successor loses nothing.
 HANDOVER_TIMEOUT_S = 2.0
 
@@ -138,7 +140,8 @@ class Readout:
 
     def _get_poller(self, address: Address) -> FrontendPoller:
         if address not in self._pollers:
-            frontend = FrontendClient(self._frontend_peers, address, self._cluster_clock)
+            stall_timeout_s = STALLED_READ_FLUSH_COUNT * self._link.timing.flush_interval_s
+            frontend = FrontendClient(self._frontend_peers, address, self._cluster_clock, stall_timeout_s)
             self._pollers[address] = FrontendPoller(frontend, self._get_flush_delay, self._request_flush)
             self._group.create_task(self._pollers[address].run())
         return self._pollers[address]
