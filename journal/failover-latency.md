@@ -42,11 +42,44 @@ with a fault in the first 0.61 s gave 0.775, 0.788, 1.034 and 1.216 s. Part of t
   With a 0.2 s limit, and 5 s on the log after one late read, etcd uses 0.25 of a core in a dump.
 - Flattening the nested transaction saved only a tenth of etcd's CPU time, so it stays nested.
 
-## Not finished
+## Later changes
 
-- Four of 21 `leader-rack-loss` trials resumed after 3.75 to 3.83 s instead of about 0.75 s. The constant suggests one of the
-  3 s timeouts (the watch's, a chain call's, or a connection's), but that is a guess.
-- `noise` moves slots (`noise.md`), so these timers are not validated. One untested suspect is the benchmark's own save
-  trace, which a readout process writes to the shared disk from its event loop.
-- Ray was tried beside `peer-rack-loss` only on 8-core machines, where it aborted or timed out in all nine attempts. There
-  `runctl` resumed in 0.433 to 0.569 s, median 0.470.
+| Change | Evidence |
+|---|---|
+| No election backoff when the active controller's whole server is silent | It explains the four of 21 `leader-rack-loss` trials that took 3 s longer: moving the leaders beforehand had made short terms. The guess had been one of the 3 s timeouts. None of 20 later trials had that delay. |
+| etcd syncs its database every 2 s, not every 100 ms | Two pairs with debug logging: 0.786 and 0.750 s before, 0.752 and 0.729 s after. |
+| A fence reads the tail during its sync | Not measured by itself. |
+| A fence's reads share one thread and file descriptor | No gain: 0.621 to 0.682 s before (b7055e7, three undisturbed trials) and 0.616 to 0.703 s after (1cdda48, six). |
+| A shorter timeout for a whole rack | 0.637 to 0.563 s at the median, and the roofline falls to 0.42 s. See `rack-timeout.md`. |
+
+A trace after the last change, with debug logging: rack silent 0.30, assignments received 0.37, segments recovered 0.43, tails
+copied 0.48, chains committed 0.57. The controller's one event loop and etcd's syncs on the shared disk take most of that.
+
+## A series on a contended host
+
+Commit e8b81b7 alternated with the baseline. "Wait" is the time for which the virtual CPUs waited for the host's, over the
+CPU time used. Figures are peak unsaved ages in seconds, and * marks a fault in the look-back. No trial lost data or moved a
+healthy slot.
+
+| Round | Baseline, wait | Baseline `rack-loss` | Wait | `rack-loss` | `leader-rack-loss` |
+|---|---|---|---|---|---|
+| 1 | 120% | 14.8 (its fault missed the dump), 28.2 | 59% | 1.70 6.77 .79 1.19 1.01 .89 1.58* | 1.16 1.16 1.71* 1.40 1.50 1.05 1.60 |
+| 2 | 1% | .82 .88 | 17% | .71 .81 .65 .73 .62 .58 1.27* | .91 .84 .85 .78 .77 1.17 1.35 |
+| 3 | 19% | 1.11 1.12 | 8% | 1.04* .65 .60 .67 1.07* 1.01* | 1.07* .85 1.68* 1.07 1.10 .89 |
+
+| Round | `process-kill`, time to resume | `peer-rack-loss`, time to resume | Ray 2.61.0, in the baseline's turn |
+|---|---|---|---|
+| 1 | .112 .068 .105 .102 .068 .107 .451* | .468 .473 | .652 .573 |
+| 2 | .181* .120 .209 .202 .260 .321 .144 | .369 .370 | .453 .440 |
+| 3 | Not run | .391* .382 | .484 .455 |
+
+## What stands in the way
+
+- **`rack-loss` in the look-back:** see the roofline. Only a faster disk, or one disk per server, shortens that window. The
+  benchmark's 5 s dump puts about a fifth of its faults there; a real dump would put under 1%.
+- **`leader-rack-loss`:** etcd's election takes 0.25 to 0.5 s, twice that after a split vote, and the controller's term and
+  the takeover follow it in series. A shorter election timeout would not tolerate a 250 ms stall.
+- **`process-kill`:** the exit is reported after 10 to 16 ms, and four syncs follow in series, at 6 to 45 ms each on a disk
+  that all servers share. Ray resumes in 0.028 s, but makes nothing durable.
+- **`peer-rack-loss`:** 0.137 s beyond the stall tolerance against Ray's 0.220 s, where half would be 0.110 s. Detection takes
+  0.035 s of that, and the same four syncs take most of the rest.

@@ -139,3 +139,18 @@ These trials were not profiled.
    any fault.
 4. **The controller's load after an alert.** `controller_cores` is the mean from the alert to the fault. It was 0.85 when
    the fault came during the look-back, and 0.47 to 0.53 otherwise.
+
+## At commit 27f3987
+
+| Trial | Peak unsaved age, s | Resume, s | Least headroom, s | Controller cores |
+|---|---|---|---|---|
+| 1 | **Failed** | | | |
+| 2 | 3.14 | 2.55 | 6.84 | 0.71 |
+| 3, in the look-back | 4.79 | 3.42 | 0.43 | 0.80 |
+| 4, in the look-back | 3.32 | 2.25 | 2.31 | 0.93 |
+| 5 | 3.22 | 2.74 | 6.76 | 0.50 |
+
+**The first trial timed out:** about 75 slots had not acknowledged their windows when the run stopped, and at least one still
+had not 90 s later. It was not audited, so it may have lost data, and its logs were not kept. It was the first large cluster
+on a new virtual machine, whose first access to memory is slow. One attempt to reproduce it in the same way, at 8483040, passed
+with 3.75 s. The cause is not known.

@@ -1,7 +1,7 @@
 # The `noise` benchmark
 
-The target is 0 slots moved. **Commit 4bb703d misses it: 120 slot moves in 30 minutes, in five of six trials.** No tick
-was lost, and every audit passed.
+The target is 0 slots moved. **Commit 4bb703d missed it: 120 slot moves in 30 minutes, in five of six trials.** No tick
+was lost, and every audit passed. The last sections have the later trials.
 
 ## Method
 
@@ -53,9 +53,21 @@ was profiled. A move after a stall that really exceeded 0.378 s is correct behav
 move after one of 0.25 s is a defect of the system. These figures do not separate the two, and do not explain the eight
 controller changes.
 
-## Not yet tried
+## The injector was at fault
 
-1. Inject stalls from a dedicated process, and report the source server's last stall beside each move.
-2. Repeat with a low `archive.max_bytes_per_s`, to test whether archiving causes the peak.
-3. Repeat on a later commit. Since 4bb703d, the simulator keeps cores free for the control plane on `lab` (cba6a6d), and
-   a busy controller keeps sending heartbeats (a8b9f11).
+Its thread waited for the interpreter lock, which lengthened the stalls. It is now a process of its own. In a trial of 30
+minutes at commit 8483040 (seed 3749505753), the longest of 3,559 stalls was 0.268 s, no owner went silent, and the controller
+never changed. The host's other tenants took 5% of the CPU time.
+
+## Stalled front-end reads
+
+**That trial still moved 24 slots**, in five events, each because one owner "did not keep up". It lost nothing; its peak unsaved
+age was 2.47 s and its least headroom 3.6 s. In the four events examined, the owner had saved nothing for about 2 s.
+
+With 1.5% loss and debug logging, the pauses of over 1.1 s involved no suspected replica, and some owners reported an
+unreachable front-end. So the probable cause is TCP's retransmission backoff on the one connection to the front-end.
+Storage has a 0.25 s timeout and other replicas; a read had neither. The first guess, a cascade of replica changes, was wrong.
+
+A read that follows a quick one is now repeated on a new connection after six flush intervals. After a slow read it is not,
+so an overloaded front-end gets no duplicates. Lengthening the eviction timeout instead would have cost look-back headroom
+when a front-end is really unreachable. At 1.5% loss, pauses of over 1.1 s fell from six in 160 s to one in 145 s.

@@ -119,7 +119,7 @@ timed again. [command-latency.md](command-latency.md) has the current times of `
 | 20a38bf | A query about one slot is answered without the whole cluster | Each of an export's answers carried every storage node's address |
 | 87c1578 | `verify` reads logs from different archive files at once, and archivers reuse open files | Neighbouring logs are on one archiver. Data that fits in one file is still read from one |
 
-## Current trials
+## Trials at commit 1cdda48
 
 `runctl bench throughput --seed 105 --json` at commit 1cdda48, on a virtual machine that ran nothing else, with 32 cores
 (AMD EPYC). Every trial passed its audit with no lost tick and no healthy slot moved. They did not alternate with an older
@@ -144,3 +144,13 @@ a copy, or a benchmark with several readout processes. Neither was tried, and th
 then keep up; [storage-write-path.md](storage-write-path.md) measures a storage node alone.
 
 One slot holds 0.81 to 0.95 GB/s, about half of a real raw slot's 1.7 GB/s.
+
+## With eight readout processes
+
+The benchmark now measures storage with a readout process per slot, and probes the disk with up to eight writers. At commit
+27f3987, three trials gave fractions of 0.54, 0.59 and 0.55 of 5.2, 5.2 and 4.8 GB/s, so storage wrote about 2.8 GB/s instead
+of 2.1. One trial on another machine gave 0.80. The front-ends offer 3 GB within one second, so 80% of the faster disk would
+mean finishing 0.45 s after the last fragment exists. These trials were not profiled.
+
+The same trials gave 0.985, 0.985 and 0.976 GB per CPU-second, and 0.79, 0.87 and 0.63 GB/s for one slot. They did not
+alternate with 1cdda48, so the difference may be the machine's.
