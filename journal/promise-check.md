@@ -44,10 +44,15 @@ now it lasts 15 s.
 | `lab`, a130580 | Alone | No verdict. All six dumps were `complete`, but exporting them through one API server exceeded the 330 s allowed. Exports now use all three. |
 | `lab`, 7a255d0 | Alone | Passed in 272 s: 13 faults, 7,918 calls, 214 run commands, 6 complete dumps, 8.0 million fragments, 13.2 GB. Each tolerated fault resumed within 3.2 s. |
 | `lab`, b19a5b1, seed 7 | Alone | Passed in 331 s: 13 faults, 7,454 calls, 201 run commands, 6 complete dumps, 7.7 million fragments, 13.3 GB. Each tolerated fault resumed within 1.9 s. Its record also showed finding 16. |
+| `lab`, 2c5e3ce, seed 11 | 18 to 23 | Passed in 273 s: 13 faults, 7,687 calls, 208 run commands, 6 complete dumps, 7.8 million fragments, 13.2 GB. Each tolerated fault resumed within 1.3 s. |
 
-A separate analysis of the last record found no 5xx response, and no saved tick, epoch or term that decreased. Outside the
-blackout, no call took more than 2.3 s. The only loss was 71.1 slot-seconds of `no_capacity`, during the capacity shortage.
-Status's `present_tick` decreased six times, by at most 0.16 s.
+A separate analysis of seed 7's record found no 5xx response, and no saved tick, epoch or term that decreased. Outside
+the blackout, no call took more than 2.3 s. The only loss was 71.1 slot-seconds of `no_capacity`, during the capacity
+shortage. Status's `present_tick` decreased six times, by at most 0.16 s.
+
+Seed 11's record has no 5xx response either, and none of its 691 run descriptions and 877 dump descriptions has more
+`lost_ticks` than the final value. Outside the blackout, no call took more than 2.0 s. The only loss was 78.9
+slot-seconds of `no_capacity`.
 
 The seeded simulation was also run with operators who cancel drills and exclude slots. One of 500 seeds failed: repair
 skipped a range that was indexed as lost, which the authors had fixed meanwhile. 500 new seeds passed at bdedcf7, and
@@ -74,10 +79,15 @@ skipped a range that was indexed as lost, which the authors had fixed meanwhile.
 11. A raw run's `storage_full` record blocked a later alert's look-back. A dump now also saves the run's ticks that the
     ring holds (f9b6b10, `test_backfill.py`).
 12. An owner that could send but not receive kept its slots for 2.5 to 3.2 s. It now suspends its heartbeats, and must
-    lose them within 1.5 s in the simulation (7463b5d, `test_rack_detection.py`). Seed 7 cut both directions, so the check
-    has not measured the fix. An owner that still hears a controller takes about 3 s, as documented.
+    lose them within 1.5 s in the simulation (7463b5d, `test_rack_detection.py`). Seed 7 cut both directions and seed 11
+    the outbound one, so the check has not measured the fix. An owner that still hears a controller takes about 3 s, as
+    documented.
 13. The unsaved age that an overload excused had no upper limit. The limit is now halfway between the median age and the
     ring's depth (e2dfa4e, `test_eviction.py`).
+
+Finding 16 is fixed too. At b19a5b1, two responses that raced with a pause gave 76 and 38 slot-seconds as `lost_ticks`
+for runs that lost nothing. The API read the run's record before the owners' progress, so the ticks of a pause that
+committed in between counted as `alert_late`. It now reads unsettled records again last (e8b81b7, `test_accounting.py`).
 
 ## Open
 
@@ -85,10 +95,10 @@ skipped a range that was indexed as lost, which the authors had fixed meanwhile.
     as `get processes` lists it, and suggests that for a declared name. Both are kept.
 15. From reading only: ticks that are lost while a frozen API server holds an alert count as `alert_late`, not as the
     system's loss.
-16. At b19a5b1, a response that races with a pause can report a loss that never happened. One `GET /runs` gave 76
-    slot-seconds as `lost_ticks`, and one `resume` gave 38. Later responses, the exports and `verify` gave 0 for both
-    runs. The cause, from reading: the API reads the run's record before `read_snapshot`, so `compute_gaps` classifies
-    the skipped ticks of a pause that commits in between as `alert_late`. Both calls took about 0.5 s.
+17. Since 8483040, the etcd gateway also discards its caller's cancellation if the connection is lost before the task
+    next runs. With a mock of the gRPC call, a cancelled `MemberMonitor.run` kept probing and had not ended 4 s later.
+    From reading: `connect_store` then never exits, and `EtcdStore.call` can resend a request after it has returned,
+    which the receipts make safe. Not seen on a cluster. The probe and resend loops need their own exit conditions.
 
 Wrong guesses: that an etcd outage after a stop's commit would be reported as "nothing changed"; that removing a slot
 while a skipped range is `pending` would leave it so; and that readers and `get gaps` would disagree after the replicas
