@@ -73,6 +73,15 @@ healthy slot.
 | 2 | .181* .120 .209 .202 .260 .321 .144 | .369 .370 | .453 .440 |
 | 3 | Not run | .391* .382 | .484 .455 |
 
+## Commit 8005f22
+
+The virtual CPUs waited for under 1% of their CPU time. No trial lost data or moved a healthy slot.
+
+| Benchmark | Peak unsaved age, s |
+|---|---|
+| `rack-loss` | .671 .568 1.031* .651 1.002* .656 .575 .577 .630 .622 .548 .638 .560 .576 .581 .908* .557 .588 .551 .927* |
+| `leader-rack-loss` | .854 .816 1.041 1.351* .771 1.432* |
+
 ## What stands in the way
 
 - **`rack-loss` in the look-back:** see the roofline. Only a faster disk, or one disk per server, shortens that window. The

@@ -71,3 +71,6 @@ Storage has a 0.25 s timeout and other replicas; a read had neither. The first g
 A read that follows a quick one is now repeated on a new connection after six flush intervals. After a slow read it is not,
 so an overloaded front-end gets no duplicates. Lengthening the eviction timeout instead would have cost look-back headroom
 when a front-end is really unreachable. At 1.5% loss, pauses of over 1.1 s fell from six in 160 s to one in 145 s.
+
+With that change (8005f22), a trial of 609 s at 1% loss had 1,190 stalls and moved no slot. At the earlier rate, a trial that
+short has no event about one time in five, so it does not prove the fix. The 30-minute trial has not been repeated.
