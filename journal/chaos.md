@@ -177,7 +177,7 @@ Each ran alone on an 8-core machine.
 | 1cdda48 | 1 | 1,300 | **Stopped** after about 1,000: a new controller refused a query as unsupported while it checked the store. Callers now retry. |
 | bad9bef | 12 | 300 | Passed; peak ages 3.0 to 6.1 s |
 | 3c0aa1e | 1 | 900 | Passed; 3.4 s |
-| a081421 | 3 | 1,300 | **No verdict**: a wiped archiver had not copied its files back within 65 s. That wait now grows with the trial. |
+| a081421 | 3 | 1,300 | **No verdict**: a wiped archiver had not copied its files back within 65 s. The next row ran with that wait raised to 200 s. That loosened the check after a failure, so it is 65 s again. |
 | 27f3987 | 3 | 1,000 | Two passed; 5.3 and 5.0 s. **No verdict** for the third: its archivers filled, because a trial releases no files. |
 
 Growth in the two passing trials of 17 minutes, in MiB: agents and readout processes 0, archivers up to 1, storage 2 and 5,

@@ -125,7 +125,7 @@ of a backfill were declared lost.
 | Retention's file order | As strict. The assertion is unchanged, and the wait ensures that the files are due. |
 | Chaos growth limits | Restored to 64 MiB, 32 files and minima. One connection per live peer and direction is exempt, which cannot hide an unbounded leak. |
 | Store rollback, simulated | Restored to no loss, and stricter: every run and dump must survive a restart of the controllers. |
-| Store rollback on a cluster, 15 s ring | **Loosened, and accepted.** Recovery has 10 s for the look-back instead of 5 s, which was more than is guaranteed. `test_lookback_rollback.py` keeps the 5 s in virtual time (3.0 s measured), without a real etcd's restart. |
+| Store rollback on a cluster | Its ring had been raised to 15 s after a failure, and is 10 s again. It passed once with that, and can still fail on a loaded machine. `test_lookback_rollback.py` has the same 5 s bound in virtual time (3.0 s measured). |
 | Drained etcd leader | As strict. The member itself must not lead when `drain` returns; only the API's view may lag. |
 | Failover benchmark's 10 s dump | Accepted. The assertions are unchanged and need the fault inside the dump. It falls inside the look-back less often. |
 | Late alert, interrupted stop | As strict. The first follows the new behaviour, and the second ensures its precondition. |

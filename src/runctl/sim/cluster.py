@@ -160,10 +160,6 @@ class SimulatedCluster:
 
         self._wait_for_no_problems("accept the configuration", try_apply, None)
 
-    @property
-    def wait_timeout_s(self) -> float:
-        return 60 + len(self.spec.servers) / 3
-
     def wait_until_healthy(self, timeout_s: float | None = None) -> None:
         """Wait until health is `healthy`, every server is up and every process runs."""
 
@@ -222,7 +218,7 @@ class SimulatedCluster:
         return problems
 
     def _wait_for_no_problems(self, goal: str, list_problems: Callable[[], list[str]], timeout_s: float | None) -> None:
-        timeout_s = timeout_s or self.wait_timeout_s
+        timeout_s = timeout_s or 60 + len(self.spec.servers) / 3
         deadline = time.monotonic() + timeout_s
         initial_exit_counts = self._call_supervisor("get_exit_counts")
         while True:

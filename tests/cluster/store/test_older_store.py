@@ -64,8 +64,7 @@ def check_runs_are_intact(cluster, runs):
 
 
 def test_store_goes_back_three_runs_during_a_run_and_a_dump(start_cluster):
-    # The etcd servers own slots too. With this ring, an unsaved look-back lasts for the 10 s of P5.
-    cluster = start_cluster(overrides={"dump.duration_s": 8, "ring_depth_s": 15})
+    cluster = start_cluster(overrides={"dump.duration_s": 8})
     runs = take_runs(cluster, 1)
     cluster.inject_fault("snapshot-disk", *list_etcd_targets(cluster))
     runs += take_runs(cluster, 2)

@@ -52,8 +52,6 @@ COMMAND_WEIGHTS = {
 }
 # For the disk space check: the data captured per fault, dumps included, as seconds of a run.
 RUN_DURATION_PER_FAULT_S = 8.0
-# A wiped archiver must copy all the data of the trial again.
-REPAIR_TIME_PER_FAULT_S = 0.2
 MAX_THREAD_COUNT = 64
 MAX_LOG_LINE_COUNT = 20_000
 MAX_LISTED_LOSS_COUNT = 10
@@ -90,7 +88,7 @@ class ChaosTrial:
             self._run_schedule()
         schedule_figures = self._describe_schedule()
         self._settings.report_progress("  Waiting for the repairs, and checking the promises.")
-        cluster.wait_until_healthy(max(cluster.wait_timeout_s, REPAIR_TIME_PER_FAULT_S * self._settings.fault_count))
+        cluster.wait_until_healthy()
         finish_captures(cluster)
         history = clients.collect_history()
         # `verify` reads every copy, so it also reveals the damage that no scrub has reached yet.
