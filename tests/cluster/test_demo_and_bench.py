@@ -40,12 +40,12 @@ def test_interrupted_demo_leaves_no_process_and_no_data(tmp_path):
     [("rack-loss", []), ("leader-rack-loss", ["etcd", "controller"]), ("process-kill", [])],
 )
 def test_failover_benchmark_measures_the_orphaned_slots(tmp_path, name, expected_lost_leaders):
-    result, trial = run_bench(tmp_path, name, "--profile", "small", "--set", "dump.duration_s=10")
+    result, trial = run_bench(tmp_path, name, "--profile", "small", "--set", "dump.duration_s=3")
     assert trial["orphan_moves"] == trial["orphaned_slots"] > 0
     assert trial["lost_leaders"] == expected_lost_leaders
     assert 0 < trial["resume_s"] < 10
     assert 0 < trial["peak_unsaved_age_s"] <= 10 - trial["min_ring_headroom_s"] < 10
-    assert result["conditions"]["dump_duration_s"] == 10
+    assert result["conditions"]["dump_duration_s"] == 3
 
 
 def test_transitions_benchmark_reports_each_latency(tmp_path):

@@ -9,15 +9,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from runctl.api.errors import UnavailableError
+from runctl.api.errors import ApiError, BadInputError, UnavailableError
 from runctl.api.schemas.slots import SlotInfo
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Window
 from runctl.model.spec import ClusterSpec
 from runctl.readout.trace import TRACE_DIRECTORY_VARIABLE
+from runctl.sim.audit.report import AuditError
 from runctl.sim.bench.saves import Save, SaveMeter, TraceReader
 from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.diagnostics import save_logs
 from runctl.sim.documents import Document
 from runctl.sim.errors import SimulationError
 from runctl.sim.frontend.clock import open_clock
@@ -28,6 +30,7 @@ POLL_INTERVAL_S = 0.1
 WAIT_TIMEOUT_S = 90.0
 # For etcd's preallocated logs, the storage nodes' reserve files and process output.
 BASE_DISK_BYTES = 10**9
+MAX_LOG_LINE_COUNT = 20_000
 
 
 def wait_until(condition: Callable[[], object], goal: str, timeout_s: float = WAIT_TIMEOUT_S) -> None:
@@ -128,7 +131,10 @@ class Experiment:
             saves.extend(self.read_new_saves())
             return [slot for window in windows for slot in self._meter.list_unsaved_slots(window)]
 
-        wait_until(lambda: not list_unsaved_slots(), f"slots {format_slots(list_unsaved_slots())} are saved")
+        try:
+            wait_until(lambda: not list_unsaved_slots(), "every slot is saved")
+        except SimulationError as error:
+            raise SimulationError(f"{error}: slots {format_slots(set(list_unsaved_slots()))} are not") from error
         return saves
 
 
@@ -141,7 +147,7 @@ def start_experiment(
     intercept_disk_calls: bool = True,
     report_progress: Callable[[str], None] = lambda _: None,
 ) -> Iterator[Experiment]:
-    """Boot a cluster in a new subdirectory of `parent_directory`, and delete it afterwards."""
+    """Boot a cluster in a new subdirectory of `parent_directory`, and delete it afterwards. A failure leaves a log."""
     check_free_space(parent_directory, validate_document(config)[0], run_duration_s)
     layout = ClusterLayout(parent_directory / f"runctl-{secrets.token_hex(6)}")
     cluster = SimulatedCluster.start(
@@ -156,6 +162,10 @@ def start_experiment(
         experiment = Experiment(cluster)
         yield experiment
         is_kept = experiment.is_kept
+    except BadInputError:
+        raise
+    except (SimulationError, AuditError, ApiError) as error:
+        raise SimulationError(f"{error}. The logs are in {save_logs(cluster, MAX_LOG_LINE_COUNT)}") from error
     finally:
         if is_kept:
             cluster.detach()

@@ -4,6 +4,7 @@ import random
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import psutil
@@ -11,7 +12,6 @@ import psutil
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.slots import SlotInfo
 from runctl.model.identifiers import NodeKind, SlotId
-from runctl.model.ticks import to_ticks
 from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes, compute_resume_time
@@ -130,10 +130,13 @@ def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) ->
             experiment.start_run()
             slots, leaders = experiment.get_slots(), wait_for_leaders(experiment.cluster)
             measure_controller_cores = start_cpu_meter(controllers[leaders[NodeKind.CONTROLLER]])
-            dump = experiment.start_dump()
-            experiment.sleep_until(dump.accepted_tick + to_ticks(fault_delay_s))
-            controller_cores = measure_controller_cores()
-            fault_time = experiment.cluster.inject_fault(failure.kind, failure.target)
+            # The dump starts when the alert arrives. The reply can take seconds longer, so the fault does not await it.
+            with ThreadPoolExecutor(1) as executor:
+                alert = executor.submit(experiment.start_dump)
+                time.sleep(fault_delay_s)
+                controller_cores = measure_controller_cores()
+                fault_time = experiment.cluster.inject_fault(failure.kind, failure.target)
+            dump = alert.result()
             dump_state = experiment.wait_for_dump()
             experiment.stop_run()
         saves = experiment.read_remaining_saves()

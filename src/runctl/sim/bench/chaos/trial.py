@@ -10,21 +10,18 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 
-from runctl.api.errors import ApiError
 from runctl.api.schemas.runs import GapInfo
 from runctl.model.gaps import GapReason
 from runctl.sim.audit.cluster import audit_cluster
-from runctl.sim.audit.report import AuditError
 from runctl.sim.bench.chaos.actions import perform_action
 from runctl.sim.bench.chaos.monitor import Execution, RecoveryMonitor
 from runctl.sim.bench.chaos.resources import ResourceSampler, iterate_trends, summarize_trends
 from runctl.sim.bench.chaos.schedule import ActionKind, OperatorCommand, Scheduler
-from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
+from runctl.sim.bench.experiment import MAX_LOG_LINE_COUNT, Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.trial import Figures, TrialSettings, describe_trial
 from runctl.sim.diagnostics import save_logs
-from runctl.sim.errors import SimulationError
 from runctl.sim.faults import NETWORK_KINDS, FaultKind
 from runctl.sim.linearizability.checker import check_history
 from runctl.sim.linearizability.history import Command
@@ -53,7 +50,6 @@ COMMAND_WEIGHTS = {
 # For the disk space check: the data captured per fault, dumps included, as seconds of a run.
 RUN_DURATION_PER_FAULT_S = 8.0
 MAX_THREAD_COUNT = 64
-MAX_LOG_LINE_COUNT = 20_000
 MAX_LISTED_LOSS_COUNT = 10
 
 
@@ -202,11 +198,7 @@ def run_chaos_trial(settings: TrialSettings) -> Figures:
     """After a failure, the output of all processes is kept in a file in `settings.parent_directory`."""
     run_duration_s = RUN_DURATION_PER_FAULT_S * settings.fault_count
     with start_experiment(settings.config, settings.parent_directory, run_duration_s=run_duration_s) as experiment:
-        try:
-            figures = ChaosTrial(experiment, settings).run()
-        except (SimulationError, AuditError, ApiError) as error:
-            log_path = save_logs(experiment.cluster, MAX_LOG_LINE_COUNT)
-            raise SimulationError(f"the chaos trial failed: {error}. The logs are in {log_path}") from error
+        figures = ChaosTrial(experiment, settings).run()
         if figures["violations"] or not figures["audit_ok"] or int(figures["lost_ticks"]):
             figures["log_path"] = str(save_logs(experiment.cluster, MAX_LOG_LINE_COUNT))
             settings.report_progress(f"  The trial failed. The logs are in {figures['log_path']}.")
