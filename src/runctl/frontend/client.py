@@ -18,9 +18,7 @@ DOWN_FAILURE_COUNT = 2
 
 
 class FrontendClient:
-    def __init__(
-        self, peers: PeerPool, address: Address, cluster_clock: ClockEstimate, stall_timeout_s: float = READ_TIMEOUT_S
-    ) -> None:
+    def __init__(self, peers: PeerPool, address: Address, cluster_clock: ClockEstimate, stall_timeout_s: float) -> None:
         self._stall_timeout_s = stall_timeout_s
         self._was_read_quick = False
         self._peers = peers
