@@ -25,9 +25,11 @@ def retain_freed_memory() -> None:
 async def release_freed_memory() -> None:
     """Return free pages to the kernel. Otherwise a process stays as large as its largest backlog made it."""
     trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
+    if trim_heap is None:
+        return
     for index in itertools.count(1):
         initial_cpu_time_s = time.process_time()
         await asyncio.sleep(RELEASE_INTERVAL_S)
         is_idle = time.process_time() - initial_cpu_time_s < MAX_IDLE_CPU_FRACTION * RELEASE_INTERVAL_S
-        if trim_heap and (is_idle or index % BUSY_INTERVAL_COUNT == 0):
+        if is_idle or index % BUSY_INTERVAL_COUNT == 0:
             trim_heap(ctypes.c_size_t(0))

@@ -1,5 +1,8 @@
+import asyncio
 import subprocess
 import sys
+
+from runctl.node import memory
 
 # The allocator's settings apply to a whole process.
 PROGRAM = """
@@ -25,3 +28,8 @@ asyncio.run(wait_for_release())
 def test_idle_process_releases_the_buffers_of_a_backlog():
     result = subprocess.run([sys.executable, "-c", PROGRAM], capture_output=True, text=True, timeout=30)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_release_task_ends_without_malloc_trim(monkeypatch):
+    monkeypatch.setattr(memory.ctypes, "CDLL", lambda _: object())
+    asyncio.run(asyncio.wait_for(memory.release_freed_memory(), 10))
