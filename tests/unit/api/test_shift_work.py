@@ -47,6 +47,15 @@ def test_lock_refuses_maintenance_commands_of_other_operators(api, method_name):
     assert api.store.revision == revision
 
 
+def test_only_the_holder_of_the_lock_cancels_a_rolling_restart(api):
+    api.client.start_rolling_restart()
+    holder = api.create_user("day-shift", Role.OPERATOR)
+    holder.acquire_lock()
+    with pytest.raises(CommandRefusedError, match="day-shift has held"):
+        api.client.cancel_rolling_restart()
+    assert holder.cancel_rolling_restart().state == "cancelled"
+
+
 def test_drain_loses_a_race_with_the_acquisition_of_the_lock(api):
     holder = api.create_user("day-shift", Role.OPERATOR)
 

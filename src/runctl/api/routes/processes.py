@@ -129,8 +129,9 @@ async def cancel_rolling_restart(context: Context, principal: Operator, request:
         old, revision = await context.read_record(RESTART)
         if old is None or old.state != "running":
             raise CommandRefusedError("no rolling restart is running")
+        compares = await check_all_control_locks(context, principal)
         new = replace(old, is_cancelled=True)
-        return _build_decision(new, "cancelled the rolling restart", {RESTART.build_key(): revision})
+        return _build_decision(new, "cancelled the rolling restart", {**compares, RESTART.build_key(): revision})
 
     return await commit_command(
         context, principal, "restart_cancelled", request, RollingRestartInfo, decide_cancellation
