@@ -1,7 +1,6 @@
 """Resolves a selection of a run or dump into the ranges to read from each log."""
 
 from typing import Any
-from unicodedata import normalize
 
 import msgspec
 
@@ -95,7 +94,7 @@ def _select_ticks(context: ApiContext, record: CaptureRecord, label: str, select
 
 
 def _select_slots(record: CaptureRecord, label: str, selection: DataSelection) -> set[SlotId]:
-    module = None if selection.module is None else normalize("NFC", selection.module)
+    module = selection.module
     if module is not None:
         if module not in list_record_modules(record):
             raise NotFoundError.from_name(f"module of {label}", module, list_record_modules(record))

@@ -9,6 +9,7 @@ from runctl.api.auth import Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import Context
 from runctl.api.history import HistoryQuery, read_history
+from runctl.api.schemas.base import NormalizedName
 from runctl.api.schemas.events import AddNoteRequest, EventInfo, LogbookNote
 from runctl.etcd.keys import EVENTS
 from runctl.etcd.shift_tables import LOGBOOK, LogbookRecord
@@ -24,7 +25,7 @@ async def list_events(
     selection: HistoryQuery,
     kind: str | None = None,
     slot: int | None = None,
-    server: str | None = None,
+    server: NormalizedName | None = None,
     run: int | None = None,
 ) -> list[EventInfo]:
     """List operators' actions and the controller's decisions, oldest first."""

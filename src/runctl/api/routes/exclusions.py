@@ -1,7 +1,6 @@
 """Excluding and including slots."""
 
 from collections.abc import Callable, Sequence
-from unicodedata import normalize
 
 from fastapi import APIRouter
 
@@ -60,7 +59,7 @@ def _resolve_slots(spec: ClusterSpec, request: IncludeRequest) -> frozenset[Slot
     if request.module is None:
         check_slots_exist(spec, request.slots)
         return frozenset(request.slots)
-    if slots := frozenset(slot.slot for slot in spec.slots if slot.module == normalize("NFC", request.module)):
+    if slots := frozenset(slot.slot for slot in spec.slots if slot.module == request.module):
         return slots
     raise NotFoundError.from_name("module", request.module, {slot.module for slot in spec.slots})
 

@@ -12,7 +12,7 @@ from runctl.api.context import ApiContext, Context
 from runctl.api.control_commands import get_mirrored_control
 from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.locks import check_all_control_locks
-from runctl.api.schemas.base import CommandRequest
+from runctl.api.schemas.base import CommandRequest, NormalizedName
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
     ProcessInfo,
@@ -50,7 +50,7 @@ async def list_processes(context: Context, _: Viewer) -> list[ProcessInfo]:
 
 
 @router.get("/processes/{name}")
-async def get_process(context: Context, _: Viewer, name: str) -> ProcessInfo:
+async def get_process(context: Context, _: Viewer, name: NormalizedName) -> ProcessInfo:
     """Return one process."""
     return _describe_process(await _fetch_status(context, name))
 
@@ -59,7 +59,7 @@ async def get_process(context: Context, _: Viewer, name: str) -> ProcessInfo:
 async def read_process_output(
     context: Context,
     _: Viewer,
-    name: str,
+    name: NormalizedName,
     cursor: Annotated[str | None, Query(pattern=CURSOR_PATTERN)] = None,
     line_count: Annotated[int, Query(ge=0, le=100_000)] = DEFAULT_LINE_COUNT,
 ) -> ProcessOutput:
@@ -81,7 +81,7 @@ async def read_process_output(
 
 @router.post("/processes/{name}/restart")
 async def restart_process(
-    context: Context, principal: Operator, name: str, request: RestartProcessRequest
+    context: Context, principal: Operator, name: NormalizedName, request: RestartProcessRequest
 ) -> ProcessInfo:
     """Restart one process on its server, and return its status before the restart."""
     status = await _fetch_status(context, name)

@@ -17,6 +17,7 @@ from runctl.api.run_views import (
     list_slot_losses,
     omit_max_tick,
 )
+from runctl.api.schemas.base import NormalizedName
 from runctl.api.schemas.runs import (
     GapInfo,
     PartitionInfo,
@@ -54,7 +55,10 @@ async def list_partitions(context: Context, _: Viewer) -> list[PartitionInfo]:
 
 @router.get("/runs")
 async def list_runs(
-    context: Context, _: Viewer, partition: str | None = None, limit: Annotated[int | None, Query(ge=1)] = None
+    context: Context,
+    _: Viewer,
+    partition: NormalizedName | None = None,
+    limit: Annotated[int | None, Query(ge=1)] = None,
 ) -> list[RunInfo]:
     """List all runs, or the latest `limit`, oldest first. The read is linearizable."""
     runs = await context.get_service(RunRegistry).list_runs()

@@ -2,6 +2,7 @@
 
 import secrets
 from typing import Annotated
+from unicodedata import normalize
 
 from pydantic import AfterValidator, BaseModel, ConfigDict, Field, PlainSerializer, WithJsonSchema
 
@@ -20,6 +21,8 @@ _DECIMAL_SCHEMA = WithJsonSchema({"type": "string", "pattern": "^[0-9]+$"})
 JsonTick = Annotated[Tick, Field(ge=0, le=MAX_TICK), _DECIMAL_SERIALIZER, _DECIMAL_SCHEMA]
 JsonTickCount = Annotated[int, Field(ge=0), _DECIMAL_SERIALIZER, _DECIMAL_SCHEMA]
 Name = Annotated[str, AfterValidator(validate_name)]
+# A name to look up. It is not validated, so that a misspelt one gets a suggestion.
+NormalizedName = Annotated[str, AfterValidator(lambda name: normalize("NFC", name))]
 # A comment or a reason.
 UserText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH)]
 NonBlankText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH, pattern=r"\S")]

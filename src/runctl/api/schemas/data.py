@@ -2,7 +2,7 @@
 
 from typing import Any, Literal
 
-from runctl.api.schemas.base import JsonTick, JsonTickCount, RequestModel, ResponseModel
+from runctl.api.schemas.base import JsonTick, JsonTickCount, NormalizedName, RequestModel, ResponseModel
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import TickRange, subtract_ranges
@@ -15,7 +15,7 @@ class DataSelection(RequestModel):
     dump: int | None = None
     # Range notation, such as "0-3,7".
     slots: str | None = None
-    module: str | None = None
+    module: NormalizedName | None = None
     # Widened to the grid.
     start_tick: JsonTick | None = None
     end_tick: JsonTick | None = None

@@ -5,7 +5,16 @@ from typing import Annotated
 
 from pydantic import Field
 
-from runctl.api.schemas.base import CommandRequest, JsonTick, JsonTickCount, Name, NonBlankText, ResponseModel, UserText
+from runctl.api.schemas.base import (
+    CommandRequest,
+    JsonTick,
+    JsonTickCount,
+    Name,
+    NonBlankText,
+    NormalizedName,
+    ResponseModel,
+    UserText,
+)
 from runctl.model.control import DEFAULT_RUN_TYPE, DeferredAction, PartitionState, RunState
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
@@ -52,7 +61,7 @@ class QueueRunRequest(RunSettingsRequest):
 
 class IncludeRequest(CommandRequest):
     slots: list[SlotId] = Field(default=[], max_length=MAX_SLOT_COUNT)
-    module: str | None = None
+    module: NormalizedName | None = None
     reason: UserText = ""
 
 

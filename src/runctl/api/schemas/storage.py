@@ -1,6 +1,6 @@
 """Disks, drains and lost storage servers."""
 
-from runctl.api.schemas.base import CommandRequest, ResponseModel, UserText
+from runctl.api.schemas.base import CommandRequest, NormalizedName, ResponseModel, UserText
 
 
 class DiskInfo(ResponseModel):
@@ -22,7 +22,7 @@ class DiskInfo(ResponseModel):
 
 
 class ServerRequest(CommandRequest):
-    server: str
+    server: NormalizedName
     reason: UserText = ""
 
 

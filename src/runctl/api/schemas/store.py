@@ -4,7 +4,7 @@ from typing import Annotated
 
 from pydantic import Field
 
-from runctl.api.schemas.base import JsonTick, RequestModel, ResponseModel
+from runctl.api.schemas.base import JsonTick, NormalizedName, RequestModel, ResponseModel
 
 MAX_RESTORED_KEY_COUNT = 5000
 MAX_RESTORED_BYTES = 6 * 2**20
@@ -20,7 +20,7 @@ class StoreMember(ResponseModel):
 
 
 class RecoverStoreRequest(RequestModel):
-    absent_servers: Annotated[list[str], Field(min_length=1)]
+    absent_servers: Annotated[list[NormalizedName], Field(min_length=1)]
 
 
 class RestoreRequest(RequestModel):

@@ -3,7 +3,7 @@
 from datetime import datetime
 from enum import StrEnum
 
-from runctl.api.schemas.base import CommandRequest, Name, ResponseModel
+from runctl.api.schemas.base import CommandRequest, Name, NormalizedName, ResponseModel
 
 
 class Role(StrEnum):
@@ -41,4 +41,4 @@ class CreateTokenRequest(CommandRequest):
 
 
 class RevokeTokenRequest(CommandRequest):
-    name: str
+    name: NormalizedName
