@@ -42,7 +42,7 @@ def merge_records(
 
 
 def _rank_record(record: CaptureRecord) -> tuple[int, ...]:
-    """Return a key that increases with every change of the ticks that `record` requests."""
+    """Return a key that orders the forms of one record. Forms that differ only in their exclusions are equal."""
     if isinstance(record, DumpRecord):
         return record.is_settled, record.is_closed, bool(record.cancelled_by), record.alert_count
     pause_tick_count = sum(tick != MAX_TICK for pause in record.pauses for tick in pause)

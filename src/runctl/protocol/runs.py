@@ -37,7 +37,7 @@ class LogProgress(Struct, array_like=True, gc=False):
     slot: SlotId
     stream: Stream
     saved_tick: Tick
-    # The `pending` and the recent `not_requested` ranges before `saved_tick`.
+    # The `pending`, `ring_overrun` and recent `not_requested` ranges that the loss index may lack.
     skipped: list[Gap]
 
 
