@@ -76,10 +76,13 @@ def matrix_cluster(start_module_cluster, reusable_clusters):
         cluster.stop()
 
 
+def are_servers_ready(cluster):
+    return all(server.state == "ready" for server in cluster.client.list_servers())
+
+
 def is_cluster_reusable(cluster):
-    """A server's probation can last a minute, and a new cluster boots in seconds."""
-    are_servers_ready = all(server.state == "ready" for server in cluster.client.list_servers())
-    return are_servers_ready and len(cluster.client.list_runs()) < MAX_CASES_PER_CLUSTER
+    """Another fault would triple a server's probation, and a new cluster boots in seconds."""
+    return are_servers_ready(cluster) and len(cluster.client.list_runs()) < MAX_CASES_PER_CLUSTER
 
 
 def choose_target(cluster, case, slots):
@@ -155,3 +158,4 @@ def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase)
         assert {gap.slot for gap in cluster.client.list_gaps() if gap.reason.is_loss} == unreadable_slots
     elif is_cluster_reusable(cluster):
         reusable_clusters.append(cluster)
+    wait_until(lambda: are_servers_ready(cluster), timeout_s=120)

@@ -35,7 +35,7 @@ def roll_back_store(world, oracle, snapshot):
     world.store.restore_snapshot(snapshot)
 
 
-async def play_rollback(world, oracle, faults, is_tolerated):
+async def play_rollback(world, oracle, faults, _is_tolerated):
     operator, random = Operator(world), world.random
     await world.boot()
     await scenario.wait_until_capturing(world, operator)
@@ -77,7 +77,7 @@ async def play_rollback(world, oracle, faults, is_tolerated):
     await scenario.settle_runs(world, operator)
     segment_ids = [segment.id for segment in world.read_table(SEGMENTS).values()]
     assert len(set(segment_ids)) == len(segment_ids), f"repair needs unique segment IDs: {list(map(str, segment_ids))}"
-    assert await oracle.check_stored_logs(operator) == 0 or not is_tolerated
+    assert await oracle.check_stored_logs(operator) == 0
     assert operator.started_run_numbers == sorted(operator.started_run_numbers)
     assert world.read_table(TERM)[TERM.prefix].term > term
     assert start_ticks.items() <= read_start_ticks(world).items(), f"{start_ticks} became {read_start_ticks(world)}"

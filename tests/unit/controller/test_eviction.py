@@ -1,7 +1,7 @@
 """The evidence on which a slot leaves its owner."""
 
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.eviction import compute_overload_age
+from runctl.controller.slots.eviction import MASS_FAILOVER_CHANGE_COUNT, MassFailoverDetector, compute_overload_age
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.protocol.leases import CaptureState, SlotProgress
@@ -31,3 +31,13 @@ def test_relayed_append_is_evidence_only_if_it_followed_a_lost_heartbeat():
     for index, (heartbeat_sequence, is_expected) in enumerate([(5, False), (6, True), (5, True)]):
         membership.record_heartbeat(Heartbeat("storage-a", 8, index, (WriterStatus(7, 3, heartbeat_sequence),)))
         assert membership.is_writing(membership.members["readout-a-0"], 3, after_time=0.5) == is_expected
+
+
+def test_continual_changes_explain_lag_for_half_of_the_ring_at_most():
+    detector, explained_times = MassFailoverDetector(), []
+    for now in range(20):
+        for _ in range(MASS_FAILOVER_CHANGE_COUNT if 2 <= now < 12 or now == 16 else 0):
+            detector.count_change()
+        if detector.check_scan(now, ring_depth_s=10):
+            explained_times.append(now)
+    assert explained_times == [2, 3, 4, 5, 6, 16, 17]

@@ -282,6 +282,23 @@ def test_declared_loss_requires_that_no_listed_replica_survives(scenario):
     assert (report.violations, report.lost_ticks) == ([], to_ticks(2))
 
 
+@pytest.mark.parametrize(("is_backfilled", "expected_kinds"), [(False, {"hidden"}), (True, set())])
+def test_only_the_backfill_log_may_record_a_loss_after_the_next_data_was_served(
+    scenario, is_backfilled, expected_kinds
+):
+    scenario.append_gap(4, GapReason.NOT_REQUESTED if is_backfilled else GapReason.RING_OVERRUN)
+    scenario.capture_until(7)
+    scenario.record_dump(accepted_s=5)
+    scenario.capture_until(16)
+    if is_backfilled:
+        log, loss = (0, Stream.BACKFILL), Gap(to_tick(3), to_tick(4), GapReason.RING_OVERRUN)
+        segment = Segment(SegmentId(*log, 1, 1), tuple(Replica(node, 1) for node in NODES), 0)
+        chunks = [build_gap_chunk(gap, 1) for gap in (Gap(0, loss.start_tick, GapReason.NOT_REQUESTED), loss)]
+        scenario.write_records([SegmentRecord(segment.id, 0, loss.end_tick, 0, chunks)], NODES)
+        scenario.state.chains[log], scenario.state.losses[LOG] = [segment], [loss]
+    assert scenario.list_violation_kinds() == expected_kinds
+
+
 def test_saved_loss_must_be_in_the_loss_index(scenario):
     scenario.append_gap(20, GapReason.NO_CAPACITY)
     scenario.capture_until(30)

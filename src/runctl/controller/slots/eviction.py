@@ -1,5 +1,6 @@
 """Decides which slots need a new owner, and says why."""
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import Enum
@@ -63,6 +64,23 @@ def compute_overload_age(reports: Iterable[SlotProgress], ring_depth_s: float) -
     return min(OVERLOAD_AGE_FACTOR * typical_age_s, (typical_age_s + ring_depth_s) / 2)
 
 
+class MassFailoverDetector:
+    def __init__(self) -> None:
+        # The changes of slot records since the latest scan, and between that scan and the one before.
+        self._change_count = self._previous_change_count = 0
+        self._start_time = math.inf
+
+    def count_change(self, *_: object) -> None:
+        self._change_count += 1
+
+    def check_scan(self, now: float, ring_depth_s: float) -> bool:
+        """Return whether a mass failover explains lag. Continual changes must not protect a faulty owner for ever."""
+        change_count = self._change_count + self._previous_change_count
+        self._previous_change_count, self._change_count = self._change_count, 0
+        self._start_time = min(self._start_time, now) if change_count >= MASS_FAILOVER_CHANGE_COUNT else math.inf
+        return 0 <= now - self._start_time < ring_depth_s / 2
+
+
 class EvictionPolicy:
     def __init__(self, context: ActiveContext) -> None:
         self._context = context
@@ -70,9 +88,8 @@ class EvictionPolicy:
         self._histories: dict[SlotId, SlotHistory] = {}
         self._lagging_slots: set[SlotId] = set()
         self._scan_time = self._clock.time
-        # The changes of slot records since the latest scan, and between that scan and the one before.
-        self._change_count = self._previous_change_count = 0
-        context.slots.listeners.append(self._count_change)
+        self._mass_failover = MassFailoverDetector()
+        context.slots.listeners.append(self._mass_failover.count_change)
 
     def find_cause(self, slot: SlotId) -> Cause | None:
         context = self._context
@@ -132,8 +149,7 @@ class EvictionPolicy:
         elapsed_s, self._scan_time = now - self._scan_time, now
         # An owner that has reported a new schedule version since the previous scan is following the schedule.
         stuck_time = now - max(elapsed_s, context.timing.progress_interval_s)
-        is_mass_failover = self._change_count + self._previous_change_count >= MASS_FAILOVER_CHANGE_COUNT
-        self._previous_change_count, self._change_count = self._change_count, 0
+        is_mass_failover = self._mass_failover.check_scan(now, context.spec.ring_depth_s)
         for slot, record in context.slot_records.items():
             history = self._get_history(slot)
             if not can_save or not self._is_owner_at_fault(record, tolerated_age_s, stuck_time):
@@ -156,9 +172,6 @@ class EvictionPolicy:
         if is_cut_off and self._get_history(slot).healthy_time <= progress.state_change_times[slot]:
             return timeout_s / 2
         return timeout_s
-
-    def _count_change(self, *_: object) -> None:
-        self._change_count += 1
 
     def _is_owner_at_fault(self, record: SlotRecord, tolerated_age_s: float, stuck_time: float) -> bool:
         context, slot = self._context, record.slot

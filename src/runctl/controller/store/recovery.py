@@ -126,8 +126,7 @@ class StoreRecovery:
             key=lambda item: (item.is_reachable, item.marks.schedule_version, item.node.kind is NodeKind.AGENT)
         )
         reports = await call_members(members[-MAX_MEMORY_SOURCE_COUNT:], GetRunMemory(), QUERY_TIMEOUT_S)
-        for report in reports.values():
-            self._witness.add_run_memory(report.memory)
+        self._witness.add_run_memories(report.memory for report in reports.values())
 
     async def _restore_control(self, evidence: str) -> bool:
         """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""

@@ -112,10 +112,13 @@ class StoreWitness:
         version = self.state.control.schedule_version
         return any(version < marks.schedule_version for marks in (self.state.marks, *peer_marks))
 
-    def add_run_memory(self, memory: RunMemory) -> None:
-        self._remember_records(memory.runs.values(), memory.dumps.values())
-        if memory.control.schedule_version > self.state.control.schedule_version:
-            self._observe_control(CONTROL.prefix, None, memory.control)
+    def add_run_memories(self, memories: Iterable[RunMemory]) -> None:
+        """Of two forms of a record that differ only in their exclusions, the newer memory has the right one."""
+        own_memory = RunMemory(self.state.control, self.state.runs, self.state.dumps)
+        for memory in sorted([*memories, own_memory], key=lambda memory: memory.control.schedule_version):
+            self._remember_records(memory.runs.values(), memory.dumps.values())
+            if memory.control.schedule_version > self.state.control.schedule_version:
+                self._observe_control(CONTROL.prefix, None, memory.control)
 
     async def wait_until_saved(self) -> None:
         version = self.state.control.schedule_version

@@ -42,6 +42,7 @@ class AssembledLog:
         self.end_tick = state.trimmed_ticks.get(log, MIN_TICK)
         # The `not_requested` ranges that the backfill log has not saved yet. They have no extent.
         self.pending: list[TickRange] = []
+        self.backfill_losses: list[TickRange] = []
         if log[1] is not Stream.BACKFILL:
             self._add_archive(archive_copy_count)
         self._add_segments(state.chains.get(log, []))
@@ -65,6 +66,10 @@ class AssembledLog:
             for part in parts:
                 append_extent(self.extents, part)
         self.violations += backfill.violations
+        self.backfill_losses = merge_extent_ranges([*backfill.indexed_losses, *backfill.list_stored_losses()])
+
+    def list_stored_losses(self) -> list[Extent]:
+        return [extent for extent in self.extents if extent.gap_reason and extent.gap_reason.is_loss]
 
     def _add_archive(self, copy_count: int) -> None:
         file_ranges = self._inventory.archive_file_ranges[self.log].values()

@@ -58,17 +58,17 @@ def check_production(log: AssembledLog, source: SourceHistory) -> None:
 
 
 def check_loss_records(
-    log: AssembledLog, source: SourceHistory, state: ClusterState, backfill_end_ticks: set[Tick]
+    log: AssembledLog, source: SourceHistory, state: ClusterState, capture_starts: set[Tick]
 ) -> None:
     """A loss record precedes the next data in the log, so its ticks must be unreadable once that data is served."""
     readable_tick = source.current_readable_tick
     next_data_tick = None
     for extent in reversed(log.extents):
         # The backfill log records a loss later than the dump stream stores the data that follows it.
-        if extent.end_tick in backfill_end_ticks and extent.gap_reason not in (
-            None,
-            GapReason.NOT_REQUESTED,
-            GapReason.STORAGE_FULL,
+        if (
+            extent.end_tick in capture_starts
+            and any(start_tick < extent.end_tick <= end_tick for start_tick, end_tick in log.backfill_losses)
+            and extent.gap_reason not in (None, GapReason.NOT_REQUESTED, GapReason.STORAGE_FULL)
         ):
             readable_tick, next_data_tick = source.current_readable_tick, None
         if extent.gap_reason is None:
@@ -94,7 +94,7 @@ def _is_forced_loss(reason: GapReason, next_data_tick: Tick | None, state: Clust
 def check_loss_index(log: AssembledLog) -> None:
     """Users see the index, so it must list every saved loss and nothing that is stored as data."""
     indexed = merge_extent_ranges(log.indexed_losses)
-    saved_losses = clip_ranges(merge_extent_ranges(_list_stored_losses(log)), MIN_TICK, log.reported_saved_tick)
+    saved_losses = clip_ranges(merge_extent_ranges(log.list_stored_losses()), MIN_TICK, log.reported_saved_tick)
     for tick_range in subtract_ranges(saved_losses, [*indexed, *log.reported_pending]):
         log.add_violation(ViolationKind.MISREPORTED, tick_range, "the log records a loss that the loss index omits")
     for loss_range in indexed:
@@ -123,7 +123,7 @@ def list_losses(log: AssembledLog, requests: LogRequests) -> list[Extent]:
     """Only where nothing is on disk any more does the loss index count."""
     overruns = [loss for loss in log.indexed_losses if loss.gap_reason is GapReason.RING_OVERRUN]
     losses: list[Extent] = []
-    for loss in _list_stored_losses(log):
+    for loss in log.list_stored_losses():
         replacements = list(clip_extents(overruns, *loss[:2])) if loss.gap_reason is GapReason.ALERT_LATE else []
         losses += replacements
         for tick_range in subtract_ranges([loss[:2]], merge_extent_ranges(replacements)):
@@ -135,10 +135,6 @@ def list_losses(log: AssembledLog, requests: LogRequests) -> list[Extent]:
         late_ranges = subtract_ranges(clip_ranges(requests.requested, *extent[:2]), merge_extent_ranges(overruns))
         losses += (Extent(*tick_range, GapReason.ALERT_LATE, extent.epoch) for tick_range in late_ranges)
     return losses
-
-
-def _list_stored_losses(log: AssembledLog) -> list[Extent]:
-    return [extent for extent in log.extents if extent.gap_reason and extent.gap_reason.is_loss]
 
 
 def _list_intended_gaps(log: AssembledLog) -> list[Extent]:

@@ -32,7 +32,7 @@ def merge_digests(
     _check_traffic(digests, ledgers)
     inventory = Inventory((node for digest in digests for node in digest.nodes), state.catalogue)
     sources, requests = index_ledgers(ledgers, present_tick), index_requests(state)
-    backfill_end_ticks = collect_capture_starts(state)
+    capture_starts = collect_capture_starts(state)
     archive_copy_count = min(state.spec.replica_count, len(state.spec.list_nodes(NodeKind.ARCHIVER)))
     violations = [*inventory.violations, *check_dumps(state), *check_runs(state)]
     lost_ticks: Counter[str] = Counter()
@@ -47,7 +47,7 @@ def merge_digests(
         source = sources.get(log_id, SourceHistory([], {}, MAX_TICK))
         log_requests = requests.get(log_id, LogRequests([], [], [], []))
         check_production(log, source)
-        check_loss_records(log, source, state, backfill_end_ticks)
+        check_loss_records(log, source, state, capture_starts)
         check_loss_index(log)
         check_requests(log, log_requests)
         violations += log.violations

@@ -10,6 +10,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from runctl.api.errors import ApiError, BadInputError, UnavailableError
+from runctl.api.schemas.dumps import DumpInfo
+from runctl.api.schemas.runs import RunInfo
 from runctl.api.schemas.slots import SlotInfo
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Stream
@@ -131,8 +133,13 @@ class Experiment:
             saves.extend(self.read_new_saves())
             return [slot for window in windows for slot in self._meter.list_unsaved_slots(window)]
 
+        def have_ended_with_losses() -> bool:
+            """The gap records that link a spool to its log are not traced."""
+            captures: list[RunInfo | DumpInfo] = [*self.client.list_runs(), *self.client.list_dumps()]
+            return any(item.lost_ticks for item in captures) and not any(item.pending_ticks for item in captures)
+
         try:
-            wait_until(lambda: not list_unsaved_slots(), "every slot is saved")
+            wait_until(lambda: not list_unsaved_slots() or have_ended_with_losses(), "every slot is saved")
         except SimulationError as error:
             raise SimulationError(f"{error}: slots {format_slots(set(list_unsaved_slots()))} are not") from error
         return saves
