@@ -33,7 +33,9 @@ CALL_TIMEOUT_S = 0.5
 # The windows are sent repeatedly, so that a restarted readout process receives them too.
 RESEND_INTERVAL_S = 1.0
 RETRY_INTERVAL_S = 0.25
-REPORT_INTERVAL_S = 2.0
+REPORT_TIMEOUT_S = 2.0
+# A recorded alert is reported only to learn of its expiry, so a larger cluster does that less often.
+PROGRESS_INTERVALS_PER_REPORT = 8
 
 
 class AlertFile(msgspec.Struct):
@@ -113,8 +115,9 @@ class AlertRelay:
             timeout_s = RETRY_INTERVAL_S if self._alerts else None
             if self._alerts:
                 with contextlib.suppress(TransportError, OSError):
-                    status = await self._link.call(ReportAlerts(list(self._alerts.values())), REPORT_INTERVAL_S)
-                    timeout_s = REPORT_INTERVAL_S if status.are_recorded else RETRY_INTERVAL_S
+                    status = await self._link.call(ReportAlerts(list(self._alerts.values())), REPORT_TIMEOUT_S)
+                    if status.are_recorded:
+                        timeout_s = PROGRESS_INTERVALS_PER_REPORT * self._link.timing.progress_interval_s
                     if expired := set(status.expired):
                         self._alerts = {key: alert for key, alert in self._alerts.items() if alert not in expired}
                         self._windows_changed.notify()
