@@ -16,6 +16,7 @@ import aiohttp
 import msgspec
 from grpclib.client import Channel, StreamStreamMethod, UnaryUnaryMethod
 from grpclib.exceptions import GRPCError, StreamTerminatedError
+from grpclib.utils import Wrapper
 from h2.exceptions import H2Error
 from msgspec import Struct, field
 
@@ -116,6 +117,29 @@ class MembersResponse(Response):
     members: list[Member] = []
 
 
+class _CancellationWrapper(Wrapper):
+    """Separates grpclib's cancellation of a task from the caller's.
+
+    grpclib interrupts a call by cancelling its task, once each time that the connection is closed. Its own wrapper
+    then discards a simultaneous cancellation by the caller, and leaves `Task.cancelling()` raised, so that Python
+    3.11.2 turns the task's next timeout into a cancellation.
+    """
+
+    def __enter__(self) -> None:
+        super().__enter__()
+        [self._task] = self._tasks
+        self._initial_cancel_count = self._task.cancelling()
+
+    def __exit__(self, *exception_info: Any) -> None:
+        if self.cancelled and self._task.uncancel() > self._initial_cancel_count:
+            raise asyncio.CancelledError
+        super().__exit__(*exception_info)
+
+    def cancel(self, error: Exception) -> None:
+        if not self.cancelled:
+            super().cancel(error)
+
+
 class Gateway:
     def __init__(self, session: aiohttp.ClientSession, grpc_tls_context: ssl.SSLContext) -> None:
         self._session = session
@@ -140,6 +164,7 @@ class Gateway:
             request_type, response_type = MESSAGE_CLASSES["WatchRequest"], MESSAGE_CLASSES["WatchResponse"]
             method = StreamStreamMethod(channel, "/etcdserverpb.Watch/Watch", request_type, response_type)
             async with method.open(metadata=GRPC_METADATA) as stream:
+                stream._wrapper = _CancellationWrapper()
                 async with asyncio.timeout(idle_timeout_s):
                     await stream.send_message(request_type(create_request=request))
                 while True:
@@ -163,11 +188,15 @@ class Gateway:
         channel = self._channels[url] = self._channels.get(url) or self._create_channel(url)
         service, name = GRPC_METHODS[method]
         request_type, response_type = MESSAGE_CLASSES[f"{name}Request"], MESSAGE_CLASSES[f"{name}Response"]
-        send_request = UnaryUnaryMethod(channel, f"/etcdserverpb.{service}/{name}", request_type, response_type)
+        grpc_method = UnaryUnaryMethod(channel, f"/etcdserverpb.{service}/{name}", request_type, response_type)
         try:
             with _convert_grpc_errors(url):
-                async with asyncio.timeout(timeout_s):
-                    return convert_message(await send_request(request_type(**request), metadata=GRPC_METADATA))
+                async with asyncio.timeout(timeout_s), grpc_method.open(metadata=GRPC_METADATA) as stream:
+                    stream._wrapper = _CancellationWrapper()
+                    await stream.send_message(request_type(**request), end=True)
+                    response = await stream.recv_message()
+            assert response is not None
+            return convert_message(response)
         except NoAnswerError:
             self._drop_channel(url, channel)
             raise
@@ -202,11 +231,6 @@ def _convert_grpc_errors(url: str) -> Iterator[None]:
     except GRPCError as error:
         raise GatewayError(f"{url} answered {error.message}") from error
     except (OSError, StreamTerminatedError, H2Error) as error:
-        # grpclib interrupts a call by cancelling its task, once each time that the connection is closed. Unless that is
-        # undone, Python 3.11.2 turns the task's next timeout into a cancellation.
-        task = asyncio.current_task()
-        while isinstance(error, StreamTerminatedError) and task and task.cancelling():
-            task.uncancel()
         raise NoAnswerError(f"{url} did not answer: {error!r}") from error
 
 

@@ -1,28 +1,40 @@
 import asyncio
-import ssl
 
 import pytest
-from grpclib.exceptions import StreamTerminatedError
-from grpclib.utils import Wrapper
+from grpclib.client import Channel
 
 from runctl.etcd.gateway import Gateway, NoAnswerError, StatusResponse
 from tests.support.storage_node import run_in_loop
 
+URL = "https://member"
+TIMEOUT_S = 60
 
+
+async def fetch_status(gateway):
+    await gateway.call(URL, "maintenance/status", {}, StatusResponse, TIMEOUT_S)
+
+
+async def read_watch(gateway):
+    await anext(gateway.watch(URL, {"key": b"/key"}, TIMEOUT_S))
+
+
+@pytest.mark.parametrize("send_request", [fetch_status, read_watch])
+@pytest.mark.parametrize("is_cancelled", [False, True])
 @run_in_loop
-async def test_lost_connection_leaves_no_cancellation(monkeypatch):
-    wrapper = Wrapper()
-
-    async def wait_for_reply(*_, **__):
-        with wrapper:
-            await asyncio.Event().wait()
-
-    monkeypatch.setattr("grpclib.client.UnaryUnaryMethod.__call__", wait_for_reply)
-    gateway = Gateway(None, ssl.create_default_context())
-    task = asyncio.create_task(gateway.call("https://127.0.0.1:1", "maintenance/status", {}, StatusResponse, 10))
-    await asyncio.sleep(0)
-    wrapper.cancel(StreamTerminatedError("Connection lost"))
-    wrapper.cancel(StreamTerminatedError("Connection closed"))
-    with pytest.raises(NoAnswerError):
-        await task
-    assert task.cancelling() == 0
+async def test_lost_connection_leaves_only_the_callers_cancellation(send_request, is_cancelled, monkeypatch):
+    connections = asyncio.Queue()
+    async with await asyncio.start_server(lambda _, writer: connections.put_nowait(writer), "127.0.0.1", 0) as server:
+        channel = Channel(*server.sockets[0].getsockname())
+        processor = (await channel.__connect__()).processor
+        monkeypatch.setattr(Gateway, "_create_channel", lambda *_: channel)
+        task = asyncio.create_task(send_request(Gateway(None, None)))
+        while not (processor.streams or task.done()):
+            await asyncio.sleep(0)
+        processor.close("Connection lost")
+        processor.close("Connection closed")
+        if is_cancelled:
+            task.cancel()
+        with pytest.raises(asyncio.CancelledError if is_cancelled else NoAnswerError):
+            await task
+        assert task.cancelling() == is_cancelled
+        (await connections.get()).close()
