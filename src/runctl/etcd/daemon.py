@@ -23,7 +23,14 @@ from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, d
 from runctl.etcd.gateway import GatewayError, Member, RangeResponse, StatusResponse
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
-from runctl.etcd.members import change_membership, fetch_member_reports, find_member, lacks_running_voters, list_members
+from runctl.etcd.members import (
+    change_membership,
+    fetch_member_reports,
+    find_member,
+    is_member_working,
+    lacks_running_voters,
+    list_members,
+)
 from runctl.etcd.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
 from runctl.etcd.process import MemberProcess, MemberSettings
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
@@ -154,6 +161,17 @@ class MemberSupervisor:
             self._spec_revision = item.mod_revision
             self._adopt_members(spec.generation, list_member_servers(spec))
 
+    async def _remove_undeclared_members(self) -> None:
+        """A member is removed only once it has stopped, so a removal never reduces the working voters."""
+        members = await list_members(self._store)
+        # In the opposite order, a member that was declared and added between the two reads would be removed.
+        await self._read_declared_members()
+        declared_urls = set(self._get_declared_peer_urls().values())
+        for member in members:
+            if declared_urls.isdisjoint(member.peer_urls) and not await is_member_working(self._store, member):
+                logger.info("removing the member at %s, which the configuration does not declare", member.peer_urls)
+                await change_membership(self._store, "remove", {"ID": member.id})
+
     async def _join_as_learner(self) -> None:
         await self._read_declared_members()
         if self._server.name not in self._get_declared_peer_urls():
@@ -266,7 +284,9 @@ class MemberSupervisor:
                 elif status := self._store.monitor.get_statuses().get(self._server.name):
                     self._commit_index = status.raft_index
                     await self._read_declared_members()
-                    await self._maintenance.run_once(self._report.member_servers)
+                    await self._maintenance.run_once(len(self._report.member_servers))
+                    if status.is_leader:
+                        await self._remove_undeclared_members()
             except STORE_ERRORS as error:
                 logger.debug("will retry: %s", error)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S if self._report.state is MemberState.VOTER else POLL_INTERVAL_S)
@@ -307,6 +327,8 @@ class MemberSupervisor:
         if status.raft_applied_index < leader_status.raft_index:
             return
         if status.is_learner:
+            # With a stopped fourth voter, the quorum would be all three declared members.
+            await self._remove_undeclared_members()
             await change_membership(self._store, "promote", {"ID": status.header.member_id})
             # A member syncs its commit index only with the next entry. Until then it would restart as a learner.
             await self._store.commit(Transaction({}))

@@ -3,11 +3,10 @@
 import asyncio
 import logging
 
-from runctl.etcd.addresses import get_client_url, get_peer_url
+from runctl.etcd.addresses import get_client_url
 from runctl.etcd.client import EtcdStore
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.gateway import Response, StatusResponse
-from runctl.etcd.members import change_membership, list_members
 from runctl.etcd.process import MemberSettings
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.store import ABSENT_REVISION, MAX_OPERATION_COUNT, Transaction, compute_prefix_end
@@ -29,12 +28,11 @@ class Maintenance:
         self._receipt_scan_revision = 0
         self._full_retry_time = 0.0
 
-    async def run_once(self, member_servers: list[ServerSpec]) -> None:
-        await self._defragment_database(len(member_servers))
+    async def run_once(self, member_count: int) -> None:
+        await self._defragment_database(member_count)
         await self._clear_space_alarm()
         if self._store.get_leader_server() == self._server.name:
             await self._write_format_version()
-            await self._remove_undeclared_members(member_servers)
             await self._delete_expired_receipts()
 
     def _is_fragmented(self, status: StatusResponse) -> bool:
@@ -76,15 +74,6 @@ class Maintenance:
         key = FORMAT.build_key()
         if (await self._store.get_keys([key])).entries[0].value is None:
             await self._store.commit(Transaction({key: ABSENT_REVISION}, {key: FORMAT.encode(FORMAT_VERSION)}))
-
-    async def _remove_undeclared_members(self, member_servers: list[ServerSpec]) -> None:
-        """A member is removed only once its agent has stopped it, so a removal never reduces the working voters."""
-        declared_urls = {get_peer_url(server) for server in member_servers}
-        for member in await list_members(self._store):
-            running_ids = {status.header.member_id for status in self._store.monitor.get_statuses().values()}
-            if declared_urls.isdisjoint(member.peer_urls) and member.id not in running_ids:
-                logger.info("removing the member at %s, which the configuration does not declare", member.peer_urls)
-                await change_membership(self._store, "remove", {"ID": member.id})
 
     async def _delete_expired_receipts(self) -> None:
         """Delete the receipts that have not changed since the previous scan. Each exited client leaves some."""

@@ -2,10 +2,11 @@
 
 import asyncio
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 
 from runctl.etcd.addresses import get_peer_url, get_supervisor_address, list_member_servers
 from runctl.etcd.client import EtcdStore
-from runctl.etcd.gateway import GatewayError, Member, MembersResponse
+from runctl.etcd.gateway import GatewayError, Member, MembersResponse, StatusResponse
 from runctl.etcd.requests import JsonObject
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
@@ -31,6 +32,15 @@ async def change_membership(store: EtcdStore, action: str, request: JsonObject) 
 
 def find_member(members: Iterable[Member], server: ServerSpec) -> Member | None:
     return next((member for member in members if get_peer_url(server) in member.peer_urls), None)
+
+
+async def is_member_working(store: EtcdStore, member: Member) -> bool:
+    """Return whether `member` answers and has a leader. The store's monitor may not have discovered it yet."""
+    for url in member.client_urls:
+        with suppress(GatewayError):
+            await store.gateway.call(url, "maintenance/status", {}, StatusResponse, REPORT_TIMEOUT_S)
+            return True
+    return False
 
 
 async def lacks_running_voters(store: EtcdStore, running_peer_urls: Collection[str]) -> bool:

@@ -39,6 +39,11 @@ async def wait_until_blocked(etcd, servers, absent_server):
     )
 
 
+async def apply_members(etcd, store, servers):
+    etcd.declare_members(servers)
+    await put_value(store, SPEC.build_key(), SPEC.encode(etcd.spec))
+
+
 def test_first_boot_waits_for_every_member(tmp_path):
     with EtcdCluster(tmp_path / "etcd") as etcd:
         etcd.start_members("s3", "s1")
@@ -176,8 +181,7 @@ def test_members_follow_the_declared_roles(etcd):
     @run_with_store(etcd)
     async def check_membership(store):
         for added, removed in (("s4", "s1"), ("s5", "s2")):
-            etcd.declare_members([server for server in [*etcd.servers, added] if server != removed])
-            await put_value(store, SPEC.build_key(), SPEC.encode(etcd.spec))
+            await apply_members(etcd, store, [server for server in [*etcd.servers, added] if server != removed])
             etcd.kill_members(removed)
             etcd.start_members(added)
             await etcd.wait_for_voters()
@@ -189,6 +193,33 @@ def test_members_follow_the_declared_roles(etcd):
         await poll_until(lambda: store.list_voting_servers() == ["s3", "s4", "s5"])
         etcd.kill_members("s3")
         assert SPEC.decode(await read_value(store, SPEC.build_key())) == etcd.spec
+
+
+def test_new_member_removes_a_stopped_undeclared_voter_before_it_votes(etcd):
+    @run_with_store(etcd)
+    async def check_quorum(store):
+        # Their etcd processes keep running, without the leader's periodic removal of undeclared members.
+        for server in etcd.servers:
+            etcd.get_supervisor(server).suspend()
+        await apply_members(etcd, store, ["s2", "s3", "s4"])
+        etcd.kill_members("s1")
+        etcd.start_members("s4")
+        await etcd.wait_for_voters("s4")
+        etcd.kill_members("s2")
+        await put_value(store, "/key", b"acknowledged by s3 and s4")
+
+
+def test_declared_members_regain_a_quorum_that_counts_a_killed_undeclared_voter(start_etcd):
+    etcd = start_etcd(4)
+
+    @run_with_store(etcd)
+    async def check_recovery(store):
+        await apply_members(etcd, store, ["s2", "s3", "s4"])
+        etcd.kill_members("s1", "s2")
+        etcd.start_members("s2")
+        await etcd.wait_for_voters()
+        etcd.kill_members("s3")
+        await put_value(store, "/key", b"acknowledged by s2 and s4")
 
 
 def test_credentials_rotate_one_member_at_a_time(etcd):
