@@ -326,9 +326,9 @@ class MemberSupervisor:
         status = await self._store.gateway.call(url, "maintenance/status", {}, StatusResponse, DEFAULT_TIMEOUT_S)
         if status.raft_applied_index < leader_status.raft_index:
             return
+        # With a stopped fourth voter, the quorum would be all three declared members.
+        await self._remove_undeclared_members()
         if status.is_learner:
-            # With a stopped fourth voter, the quorum would be all three declared members.
-            await self._remove_undeclared_members()
             await change_membership(self._store, "promote", {"ID": status.header.member_id})
             # A member syncs its commit index only with the next entry. Until then it would restart as a learner.
             await self._store.commit(Transaction({}))
