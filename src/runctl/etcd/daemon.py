@@ -75,6 +75,7 @@ class MemberSupervisor:
         self._adopt_members(context.spec.generation, list_member_servers(context.spec))
         self._spec_revision = 0
         self._skipped_servers: list[str] = []
+        self._running_nonces: dict[str, str] = {}
         self._failure_count = 0
         self._commit_index = 0
         self._next_connection_check_time = 0.0
@@ -103,7 +104,9 @@ class MemberSupervisor:
     def _get_report(self, connection: Connection, request: GetMemberReport) -> MemberReport:
         self._report.cluster_id = read_cluster_id(self._process.data_directory)
         self._report.has_leader = self._server.name in self._store.monitor.get_statuses()
-        if self._report.state is MemberState.VOTER and self._loop.time() >= self._next_connection_check_time:
+        # Only a rejoin needs the result. A cold start polls for reports, and the check could make them time out.
+        is_in_quorum = self._report.state is MemberState.VOTER and self._store.monitor.route
+        if is_in_quorum and self._loop.time() >= self._next_connection_check_time:
             self._check_peer_connections()
         return self._report
 
@@ -207,9 +210,10 @@ class MemberSupervisor:
         peer_urls = self._get_declared_peer_urls()
         if self._server.name not in peer_urls:
             return await self._wait_with_reason(NOT_DECLARED_REASON)
-        running_nonces = [report.nonce for report in others if is_voting(report)]
+        # A newly started member restarts the election's timeout. A report that is merely late does not.
+        self._running_nonces |= {report.server: report.nonce for report in others if is_voting(report)}
         has_leader = any(report.has_leader for report in others)
-        is_stalled = self._measure_wait((running_nonces, has_leader)) > ELECTION_STALL_TIMEOUT_S
+        is_stalled = self._measure_wait((dict(self._running_nonces), has_leader)) > ELECTION_STALL_TIMEOUT_S
         is_stalled = is_stalled and await lacks_running_voters(
             self._store, [peer_urls[report.server] for report in others if is_voting(report)]
         )

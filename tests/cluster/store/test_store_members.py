@@ -8,10 +8,11 @@ from contextlib import closing
 import pytest
 
 from runctl.etcd.addresses import get_client_address, get_supervisor_address
+from runctl.etcd.daemon import ELECTION_STALL_TIMEOUT_S
 from runctl.etcd.format import FORMAT
 from runctl.etcd.gateway import StatusResponse
 from runctl.etcd.keys import SPEC
-from runctl.etcd.members import list_members
+from runctl.etcd.members import REPORT_TIMEOUT_S, list_members
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
@@ -209,14 +210,24 @@ def test_new_member_removes_a_stopped_undeclared_voter_before_it_votes(etcd):
         await put_value(store, "/key", b"acknowledged by s3 and s4")
 
 
-def test_declared_members_regain_a_quorum_that_counts_a_killed_undeclared_voter(start_etcd):
+@pytest.mark.parametrize("are_reports_late", [False, True])
+def test_declared_members_regain_a_quorum_that_counts_a_killed_undeclared_voter(start_etcd, are_reports_late):
     etcd = start_etcd(4)
+
+    async def delay_report_and_detect_leader(store):
+        etcd.get_supervisor("s4").suspend()
+        await asyncio.sleep(2 * REPORT_TIMEOUT_S)
+        etcd.get_supervisor("s4").resume()
+        await asyncio.sleep(ELECTION_STALL_TIMEOUT_S / 2)
+        return store.get_leader_server()
 
     @run_with_store(etcd)
     async def check_recovery(store):
         await apply_members(etcd, store, ["s2", "s3", "s4"])
         etcd.kill_members("s1", "s2")
         etcd.start_members("s2")
+        if are_reports_late:
+            await poll_until(lambda: delay_report_and_detect_leader(store))
         await etcd.wait_for_voters()
         etcd.kill_members("s3")
         await put_value(store, "/key", b"acknowledged by s2 and s4")
