@@ -29,12 +29,13 @@ PROBE_FILE = "sync-probe"
 
 @dataclass(frozen=True)
 class MemberSettings:
-    history_retention_s: int = 120
+    # etcd maps its database into memory, with up to twice this much history. A paged read must end within this time.
+    history_retention_s: int = 30
     quota_bytes: int = 8 * 2**30
     # A database is defragmented when more than this, and more than half of it, is unused.
     min_unused_bytes: int = 16 * 2**20
     receipt_retention_s: float = 3600.0
-    # Raft keeps this many entries in memory, and their log files on disk.
+    # Raft keeps up to this many entries in memory, and 5,000 more for followers that lag.
     snapshot_entry_count: int = 5000
 
 
@@ -96,6 +97,8 @@ class MemberProcess:
         environment = {"GOMAXPROCS": str(min(4, len(os.sched_getaffinity(0))))}
         # Before version 1.16, Go would leave freed memory resident.
         environment["GODEBUG"] = "madvdontneed=1"
+        # Most of the heap is Raft entries, which are cheap to scan. The default of 100 would double it.
+        environment["GOGC"] = "25"
         if platform.machine() == "aarch64":
             environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
         process = await asyncio.create_subprocess_exec(
