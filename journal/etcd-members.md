@@ -35,3 +35,14 @@ Nothing better exists, and the recovery of an older store takes over from there.
   whose supervisor still answers. It now requires every running member to answer, and one of their configurations to show the missing voter.
 - etcd's strict reconfiguration check refuses a learner while any voter is down, so it is off. Supervisors remove only
   members that are stopped, and `apply` checks changes of the roles.
+- CI lost a quorum for good while replacing two members in a row. Only the leader removed undeclared members, once a
+  second, so s4 voted while the stopped s1 still counted: four voters, and a quorum of all three declared ones. Suspending
+  the other supervisors reproduces it. The first fix removed such members before a promotion. A new test then failed in
+  the same way after a cold start, so every start now does it. If the member that fails in that state is still declared,
+  its restart restores the quorum after 5 s.
+- From reading: the removal read the configuration before the members, and so could remove a member that was declared
+  and added in between. It also took a member that its monitor had not yet discovered for stopped.
+- With six test workers on six busy cores, 5 of 132 tests timed out in a cold start. Each report scanned
+  `/proc/net/tcp` (0.1 s with 10,000 sockets), a waiting member asks ten times a second, and one report that took over 1 s
+  restarted the 5 s timeout of the election. The scan now runs only while there is a leader, and only a newly started
+  member or a change in having a leader restarts the timeout.

@@ -89,16 +89,17 @@ Finding 16 is fixed too. At b19a5b1, two responses that raced with a pause gave 
 for runs that lost nothing. The API read the run's record before the owners' progress, so the ticks of a pause that
 committed in between counted as `alert_late`. It now reads unsettled records again last (e8b81b7, `test_accounting.py`).
 
+Finding 17 is fixed too. Since 8483040, the etcd gateway discarded its caller's cancellation if the connection was lost
+before the task next ran. With a mock of the gRPC call, a cancelled `MemberMonitor.run` had not ended 4 s later. grpclib
+now cancels a call at most once, and the gateway undoes only that cancellation (7a89fb5, `test_gateway.py`). A task per
+call would avoid grpclib's private attribute, but add event loop iterations to every commit.
+
 ## Open
 
 14. `sim processes` has the extra kind `helper`, because it must list every OS process. `logs` takes a replica's name,
     as `get processes` lists it, and suggests that for a declared name. Both are kept.
 15. From reading only: ticks that are lost while a frozen API server holds an alert count as `alert_late`, not as the
     system's loss.
-17. Since 8483040, the etcd gateway also discards its caller's cancellation if the connection is lost before the task
-    next runs. With a mock of the gRPC call, a cancelled `MemberMonitor.run` kept probing and had not ended 4 s later.
-    From reading: `connect_store` then never exits, and `EtcdStore.call` can resend a request after it has returned,
-    which the receipts make safe. Not seen on a cluster. The probe and resend loops need their own exit conditions.
 
 Wrong guesses: that an etcd outage after a stop's commit would be reported as "nothing changed"; that removing a slot
 while a skipped range is `pending` would leave it so; and that readers and `get gaps` would disagree after the replicas
