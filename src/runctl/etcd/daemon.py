@@ -23,7 +23,14 @@ from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, d
 from runctl.etcd.gateway import GatewayError, Member, RangeResponse, StatusResponse
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
-from runctl.etcd.members import change_membership, fetch_member_reports, find_member, lacks_running_voters, list_members
+from runctl.etcd.members import (
+    change_membership,
+    fetch_member_reports,
+    find_member,
+    is_member_working,
+    lacks_running_voters,
+    list_members,
+)
 from runctl.etcd.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
 from runctl.etcd.process import MemberProcess, MemberSettings
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
@@ -68,6 +75,7 @@ class MemberSupervisor:
         self._adopt_members(context.spec.generation, list_member_servers(context.spec))
         self._spec_revision = 0
         self._skipped_servers: list[str] = []
+        self._running_nonces: dict[str, str] = {}
         self._failure_count = 0
         self._commit_index = 0
         self._next_connection_check_time = 0.0
@@ -96,7 +104,9 @@ class MemberSupervisor:
     def _get_report(self, connection: Connection, request: GetMemberReport) -> MemberReport:
         self._report.cluster_id = read_cluster_id(self._process.data_directory)
         self._report.has_leader = self._server.name in self._store.monitor.get_statuses()
-        if self._report.state is MemberState.VOTER and self._loop.time() >= self._next_connection_check_time:
+        # Only a rejoin needs the result. A cold start polls for reports, and the check could make them time out.
+        is_in_quorum = self._report.state is MemberState.VOTER and self._store.monitor.route
+        if is_in_quorum and self._loop.time() >= self._next_connection_check_time:
             self._check_peer_connections()
         return self._report
 
@@ -154,6 +164,17 @@ class MemberSupervisor:
             self._spec_revision = item.mod_revision
             self._adopt_members(spec.generation, list_member_servers(spec))
 
+    async def _remove_undeclared_members(self) -> None:
+        """A member is removed only once it has stopped, so a removal never reduces the working voters."""
+        members = await list_members(self._store)
+        # In the opposite order, a member that was declared and added between the two reads would be removed.
+        await self._read_declared_members()
+        declared_urls = set(self._get_declared_peer_urls().values())
+        for member in members:
+            if declared_urls.isdisjoint(member.peer_urls) and not await is_member_working(self._store, member):
+                logger.info("removing the member at %s, which the configuration does not declare", member.peer_urls)
+                await change_membership(self._store, "remove", {"ID": member.id})
+
     async def _join_as_learner(self) -> None:
         await self._read_declared_members()
         if self._server.name not in self._get_declared_peer_urls():
@@ -189,9 +210,10 @@ class MemberSupervisor:
         peer_urls = self._get_declared_peer_urls()
         if self._server.name not in peer_urls:
             return await self._wait_with_reason(NOT_DECLARED_REASON)
-        running_nonces = [report.nonce for report in others if is_voting(report)]
+        # A newly started member restarts the election's timeout. A report that is merely late does not.
+        self._running_nonces |= {report.server: report.nonce for report in others if is_voting(report)}
         has_leader = any(report.has_leader for report in others)
-        is_stalled = self._measure_wait((running_nonces, has_leader)) > ELECTION_STALL_TIMEOUT_S
+        is_stalled = self._measure_wait((dict(self._running_nonces), has_leader)) > ELECTION_STALL_TIMEOUT_S
         is_stalled = is_stalled and await lacks_running_voters(
             self._store, [peer_urls[report.server] for report in others if is_voting(report)]
         )
@@ -266,7 +288,9 @@ class MemberSupervisor:
                 elif status := self._store.monitor.get_statuses().get(self._server.name):
                     self._commit_index = status.raft_index
                     await self._read_declared_members()
-                    await self._maintenance.run_once(self._report.member_servers)
+                    await self._maintenance.run_once(len(self._report.member_servers))
+                    if status.is_leader:
+                        await self._remove_undeclared_members()
             except STORE_ERRORS as error:
                 logger.debug("will retry: %s", error)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S if self._report.state is MemberState.VOTER else POLL_INTERVAL_S)
@@ -306,6 +330,8 @@ class MemberSupervisor:
         status = await self._store.gateway.call(url, "maintenance/status", {}, StatusResponse, DEFAULT_TIMEOUT_S)
         if status.raft_applied_index < leader_status.raft_index:
             return
+        # With a stopped fourth voter, the quorum would be all three declared members.
+        await self._remove_undeclared_members()
         if status.is_learner:
             await change_membership(self._store, "promote", {"ID": status.header.member_id})
             # A member syncs its commit index only with the next entry. Until then it would restart as a learner.
