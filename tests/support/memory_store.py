@@ -72,6 +72,9 @@ class MemoryStore:
     def list_voting_servers(self):
         return self.member_servers if self.is_available else []
 
+    async def count_voters(self):
+        return len(self.member_servers)
+
     def count_discontinuities(self):
         return self._rollback_count
 

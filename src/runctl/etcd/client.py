@@ -12,6 +12,7 @@ from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.gateway import (
     Gateway,
     GatewayError,
+    MembersResponse,
     RangeResponse,
     Response,
     ResponseT,
@@ -162,6 +163,10 @@ class EtcdStore:
 
     def list_voting_servers(self) -> list[str]:
         return sorted(server for server, status in self.monitor.get_statuses().items() if not status.is_learner)
+
+    async def count_voters(self) -> int:
+        response = await self.call("cluster/member/list", {}, MembersResponse)
+        return sum(not member.is_learner for member in response.members)
 
     def count_discontinuities(self) -> int:
         return self.monitor.discontinuity_count + (not self.monitor.is_continuous())

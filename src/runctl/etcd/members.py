@@ -65,17 +65,21 @@ async def fetch_member_reports(peers: PeerPool, servers: Iterable[ServerSpec]) -
     return [report for report in await asyncio.gather(*map(fetch_report, servers)) if report]
 
 
-def explain_unsafe_member_change(old: ClusterSpec, new: ClusterSpec, voting_servers: Collection[str]) -> str | None:
+def explain_unsafe_member_change(
+    old: ClusterSpec, new: ClusterSpec, voting_servers: Collection[str], voter_count: int
+) -> str | None:
     """Return why applying `new` would cost etcd its quorum, or None. Agents stop all removed members at once."""
     old_members, new_members = (
         {(server.name, get_peer_url(server)) for server in list_member_servers(spec)} for spec in (old, new)
     )
     removed = sorted(name for name, _ in old_members - new_members)
     remaining_count = sum(name in voting_servers for name, _ in old_members & new_members)
-    quorum = compute_quorum(len(old_members))
+    # A member that an earlier change removed counts toward the quorum until it has left etcd's membership.
+    member_count = max(len(old_members), voter_count)
+    quorum = compute_quorum(member_count)
     if not removed or remaining_count >= quorum:
         return None
     return (
         f"removing the etcd members on {', '.join(removed)} would leave {remaining_count} working members of "
-        f"{len(old_members)}, and etcd needs {quorum}; add the new members first, then remove one member at a time"
+        f"{member_count}, and etcd needs {quorum}; add the new members first, then remove one member at a time"
     )

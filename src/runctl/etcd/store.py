@@ -88,6 +88,9 @@ class Store(Protocol):
     def list_voting_servers(self) -> list[str]:
         """Return the servers whose etcd member answers, has a leader and is not a learner."""
 
+    async def count_voters(self) -> int:
+        """Return the number of voters in etcd's membership, including stopped and undeclared ones."""
+
     def count_discontinuities(self) -> int:
         """Return how often contact was lost, such that the store could have been replaced by an older one."""
 

@@ -224,6 +224,7 @@ def test_declared_members_regain_a_quorum_that_counts_a_killed_undeclared_voter(
     @run_with_store(etcd)
     async def check_recovery(store):
         await apply_members(etcd, store, ["s2", "s3", "s4"])
+        assert await store.count_voters() == 4
         etcd.kill_members("s1", "s2")
         etcd.start_members("s2")
         if are_reports_late:

@@ -78,17 +78,18 @@ def test_one_more_member_starts_after_a_stalled_election_but_never_beside_a_lead
 
 
 @pytest.mark.parametrize(
-    ("old", "new", "voting", "is_safe"),
+    ("old", "new", "voting", "voter_count", "is_safe"),
     [
-        ("abc", "abd", "abc", True),
-        ("abc", "ade", "abc", False),
-        ("abc", "abd", "ac", False),
-        ("abcde", "abc", "abc", True),
+        ("abc", "abd", "abc", 3, True),
+        ("abc", "abd", "abc", 4, False),
+        ("abc", "ade", "abc", 3, False),
+        ("abc", "abd", "ac", 3, False),
+        ("abcde", "abc", "abc", 5, True),
     ],
 )
-def test_member_change_must_leave_a_working_quorum(old, new, voting, is_safe):
+def test_member_change_must_leave_a_working_quorum(old, new, voting, voter_count, is_safe):
     def build_spec(names):
         servers = (ServerSpec(name=name, site="site", rack=name, host=name, roles=(NodeKind.ETCD,)) for name in names)
         return ClusterSpec(name="test", servers=tuple(servers))
 
-    assert (explain_unsafe_member_change(build_spec(old), build_spec(new), voting) is None) == is_safe
+    assert (explain_unsafe_member_change(build_spec(old), build_spec(new), voting, voter_count) is None) == is_safe

@@ -117,7 +117,8 @@ async def _plan_transition(
     added_keys = [SLOTS.build_key(slot) for slot in spec.slots_by_id if slot not in old_spec.slots_by_id]
     entries = (await context.store.get_keys(added_keys)).entries
     causes = list(list_unsafe_changes(old_spec, spec, [SLOTS.decode(value) for _, value, _ in entries if value]))
-    if cause := explain_unsafe_member_change(old_spec, spec, context.store.list_voting_servers()):
+    voter_count = await context.store.count_voters()
+    if cause := explain_unsafe_member_change(old_spec, spec, context.store.list_voting_servers(), voter_count):
         causes.append(cause)
     lost_nodes = directives.lost_nodes if directives else ()
     removed_nodes = [node for node in list_removed_data_nodes(old_spec, spec) if node.name not in lost_nodes]
