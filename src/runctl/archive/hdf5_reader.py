@@ -1,15 +1,19 @@
-"""Reads blocks from a file in the HDF5 layout of docs/archive.md."""
+"""Reads blocks from a file in the HDF5 layout of docs/archive.md.
+
+A log is opened through h5py's low-level API. The high-level one builds wrappers and datatypes on every call, which takes
+longer than reading a short log.
+"""
 
 import os
-from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import h5py
 import numpy as np
 from crc32c import crc32c
+from h5py import h5a, h5d, h5g, h5s
 
-from runctl.archive.hdf5_writer import FORMAT_VERSION
+from runctl.archive.hdf5_writer import FORMAT_VERSION, get_hdf5_type
 from runctl.archive.tables import FRAGMENT_DTYPE, GAP_DTYPE, Table, build_data_block
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.formats import check_format_version
@@ -25,19 +29,21 @@ class _OpenLog(NamedTuple):
     log: LogId
     fragments: Table
     gaps: list[Gap]
-    payload: h5py.Dataset
+    payload: h5d.DatasetID
 
 
-_get_memory_type = cache(h5py.h5t.py_create)
-
-
-def _read_table(group: h5py.Group, name: bytes, dtype: np.dtype[Any]) -> Table:
-    """Indexing a dataset would convert its compound type on every call, which takes longer than the read."""
-    dataset = h5py.h5d.open(group.id, name)
+def _read_table(group: h5g.GroupID, name: bytes, dtype: np.dtype[Any]) -> Table:
+    dataset = h5d.open(group, name)
     table = np.empty(dataset.shape, dtype)
     if len(table):
-        dataset.read(h5py.h5s.ALL, h5py.h5s.ALL, table, _get_memory_type(dtype))
+        dataset.read(h5s.ALL, h5s.ALL, table, get_hdf5_type(dtype))
     return table
+
+
+def _read_integer_attribute(group: h5g.GroupID, name: bytes) -> int:
+    scalar = np.zeros((), np.int64)
+    h5a.open(group, name).read(scalar, get_hdf5_type(scalar.dtype))
+    return int(scalar)
 
 
 class Hdf5Reader:
@@ -70,25 +76,25 @@ class Hdf5Reader:
         table["offset"] -= offset
         return build_data_block(slot, stream, table, self._read_payload(payload, offset, int(table["size"].sum())))
 
-    def _read_payload(self, payload: h5py.Dataset, offset: int, size: int) -> memoryview:
+    def _read_payload(self, payload: h5d.DatasetID, offset: int, size: int) -> memoryview:
         """h5py holds one lock for all files while it waits for the disk, so a contiguous dataset is read directly."""
-        dataset_offset = payload.id.get_offset()
-        if dataset_offset is None or offset + size > len(payload):
-            return memoryview(payload[offset : offset + size])
+        dataset_offset = payload.get_offset()
+        if dataset_offset is None or offset + size > payload.shape[0]:
+            return memoryview(h5py.Dataset(payload)[offset : offset + size])
         data = os.pread(self._file.id.get_vfd_handle(), size, dataset_offset + offset)
         if len(data) < size:
-            raise DamagedFileError(f"the file ends within {payload.name}")
+            raise DamagedFileError(f"the file ends within {h5py.Dataset(payload).name}")
         return memoryview(data)
 
     def _load_log(self, slot: SlotId, stream: Stream) -> _OpenLog:
         if self._open_log is None or self._open_log.log != (slot, stream):
-            group = self._file[f"slots/{slot}/{stream}"]
-            fragments, gap_table = (
-                _read_table(group, b"fragments", FRAGMENT_DTYPE),
-                _read_table(group, b"gaps", GAP_DTYPE),
-            )
-            if crc32c(gap_table.tobytes(), crc32c(fragments.tobytes())) != group.attrs["tables_crc32c"]:
-                raise DamagedFileError(f"the tables of {group.name} do not match tables_crc32c")
+            name = f"/slots/{slot}/{stream}"
+            group = h5g.open(self._file.id, name.encode())
+            fragments = _read_table(group, b"fragments", FRAGMENT_DTYPE)
+            gap_table = _read_table(group, b"gaps", GAP_DTYPE)
+            checksum = crc32c(gap_table.tobytes(), crc32c(fragments.tobytes()))
+            if checksum != _read_integer_attribute(group, b"tables_crc32c"):
+                raise DamagedFileError(f"the tables of {name} do not match tables_crc32c")
             gaps = [Gap(start, end, GapReason(reason.decode())) for start, end, reason in gap_table.tolist()]
-            self._open_log = _OpenLog((slot, stream), fragments, gaps, group["payload"])
+            self._open_log = _OpenLog((slot, stream), fragments, gaps, h5d.open(group, b"payload"))
         return self._open_log

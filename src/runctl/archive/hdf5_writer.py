@@ -1,12 +1,19 @@
-"""Writes blocks in the HDF5 layout of docs/archive.md, for both the archiver and `export`."""
+"""Writes blocks in the HDF5 layout of docs/archive.md, for both the archiver and `export`.
+
+The objects of each log are created through h5py's low-level API. The high-level one builds a datatype and property lists
+on every call, which takes longer than writing a short log.
+"""
 
 from collections.abc import Mapping
+from functools import cache
 from pathlib import Path
 from typing import Any
 
 import h5py
 import numpy as np
 from crc32c import crc32c
+from h5py import h5a, h5d, h5g, h5p, h5s, h5t
+from numpy.typing import NDArray
 
 from runctl.archive.tables import FRAGMENT_DTYPE, GAP_DTYPE, get_fragment_table
 from runctl.model.blocks import Block, LogId
@@ -19,6 +26,32 @@ FORMAT_VERSION = 1
 WRITING_SUFFIX = ".writing"
 _BUFFER_BYTES = 4 * 2**20
 _HDF5_CHUNK_BYTES = 256 * 2**10
+
+_SCALAR_SPACE = h5s.create(h5s.SCALAR)
+_LINK_PROPERTIES = h5p.create(h5p.LINK_CREATE)
+_LINK_PROPERTIES.set_create_intermediate_group(True)
+
+get_hdf5_type = cache(h5t.py_create)
+
+
+@cache
+def _get_creation_properties(property_class: h5p.PropClassID) -> h5p.PropID:
+    properties = h5p.create(property_class)
+    properties.set_obj_track_times(False)
+    return properties
+
+
+def _write_contiguous_dataset(group: h5py.Group, name: str, rows: NDArray[Any]) -> None:
+    hdf5_type, properties = get_hdf5_type(rows.dtype), _get_creation_properties(h5p.DATASET_CREATE)
+    dataset = h5d.create(group.id, name.encode(), hdf5_type, h5s.create_simple(rows.shape), properties)
+    if len(rows):
+        dataset.write(h5s.ALL, h5s.ALL, rows, hdf5_type)
+
+
+def _write_integer_attribute(group: h5py.Group, name: str, value: int) -> None:
+    scalar = np.array(value)
+    hdf5_type = get_hdf5_type(scalar.dtype)
+    h5a.create(group.id, name.encode(), hdf5_type, _SCALAR_SPACE).write(scalar, hdf5_type)
 
 
 class Hdf5Writer:
@@ -35,7 +68,8 @@ class Hdf5Writer:
         """Raise ValueError unless `block` starts where its log's previous block ended."""
         log = (block.slot, block.stream)
         if log not in self._logs:
-            group = self._slots_group.create_group(f"{block.slot}/{block.stream}")
+            name, properties = f"{block.slot}/{block.stream}".encode(), _get_creation_properties(h5p.GROUP_CREATE)
+            group = h5py.Group(h5g.create(self._slots_group.id, name, _LINK_PROPERTIES, properties))
             self._logs[log] = _LogWriter(group, block.start_tick)
         self._logs[log].append_block(block)
 
@@ -81,9 +115,10 @@ class _LogWriter:
         self._fragments.flush_buffers(is_final=True)
         self._payload.flush_buffers(is_final=True)
         gaps = np.array([(gap.start_tick, gap.end_tick, gap.reason.value) for gap in merge_gaps(self._gaps)], GAP_DTYPE)
-        self._group.create_dataset("gaps", data=gaps)
-        checksum = crc32c(gaps.tobytes(), self._table_checksum)
-        self._group.attrs.update(start_tick=self._start_tick, end_tick=self._end_tick, tables_crc32c=checksum)
+        _write_contiguous_dataset(self._group, "gaps", gaps)
+        _write_integer_attribute(self._group, "start_tick", self._start_tick)
+        _write_integer_attribute(self._group, "end_tick", self._end_tick)
+        _write_integer_attribute(self._group, "tables_crc32c", crc32c(gaps.tobytes(), self._table_checksum))
 
 
 class _DatasetWriter:
@@ -106,9 +141,11 @@ class _DatasetWriter:
     def flush_buffers(self, *, is_final: bool) -> None:
         rows = np.frombuffer(b"".join(self._buffers), self._dtype)
         self._buffers, self._buffered_bytes = [], 0
-        if self._dataset is None:
-            layout = {} if is_final else {"maxshape": (None,), "chunks": (_HDF5_CHUNK_BYTES // self._dtype.itemsize,)}
-            self._dataset = self._group.create_dataset(self._name, data=rows, **layout)
+        if self._dataset is None and is_final:
+            _write_contiguous_dataset(self._group, self._name, rows)
+        elif self._dataset is None:
+            chunk_shape = (_HDF5_CHUNK_BYTES // self._dtype.itemsize,)
+            self._dataset = self._group.create_dataset(self._name, data=rows, maxshape=(None,), chunks=chunk_shape)
         elif len(rows):
             self._dataset.resize((len(self._dataset) + len(rows),))
             self._dataset[-len(rows) :] = rows
