@@ -5,6 +5,7 @@ longer than reading a short log.
 """
 
 import os
+import threading
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -20,6 +21,9 @@ from runctl.model.formats import check_format_version
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.identifiers import SlotId, Stream
 
+# h5py locks each call, so two threads that open logs would switch at almost every one. This lock covers the sequence.
+_OPEN_LOG_LOCK = threading.Lock()
+
 
 class DamagedFileError(Exception):
     pass
@@ -30,6 +34,9 @@ class _OpenLog(NamedTuple):
     fragments: Table
     gaps: list[Gap]
     payload: h5d.DatasetID
+    # The offset in the file, or None if `payload` is chunked or empty.
+    payload_offset: int | None
+    payload_size: int
 
 
 def _read_table(group: h5g.GroupID, name: bytes, dtype: np.dtype[Any]) -> Table:
@@ -49,6 +56,7 @@ def _read_integer_attribute(group: h5g.GroupID, name: bytes) -> int:
 class Hdf5Reader:
     def __init__(self, path: Path) -> None:
         self._file = h5py.File(path, "r", locking=False, rdcc_nbytes=0)
+        self._file_descriptor: int = self._file.id.get_vfd_handle()
         self._open_log: _OpenLog | None = None
         check_format_version(self._file.attrs["format_version"], FORMAT_VERSION, path)
 
@@ -61,8 +69,11 @@ class Hdf5Reader:
         The tables are checked against their checksum. The payload is not checked.
         """
         slot, stream, start_tick, end_tick = log_range
-        _, fragments, gaps, payload = self._load_log(slot, stream)
-        for gap in clip_gaps(gaps, start_tick, end_tick)[:1]:
+        if self._open_log is None or self._open_log.log != (slot, stream):
+            with _OPEN_LOG_LOCK:
+                self._open_log = self._load_log(slot, stream)
+        log, fragments = self._open_log, self._open_log.fragments
+        for gap in clip_gaps(log.gaps, start_tick, end_tick)[:1]:
             if gap.start_tick == start_tick:
                 return build_gap_block(slot, stream, gap)
             end_tick = gap.start_tick
@@ -74,27 +85,24 @@ class Hdf5Reader:
         table = fragments[first : first + row_count].copy()
         offset = int(table["offset"][0])
         table["offset"] -= offset
-        return build_data_block(slot, stream, table, self._read_payload(payload, offset, int(table["size"].sum())))
+        return build_data_block(slot, stream, table, self._read_payload(log, offset, int(table["size"].sum())))
 
-    def _read_payload(self, payload: h5d.DatasetID, offset: int, size: int) -> memoryview:
+    def _read_payload(self, log: _OpenLog, offset: int, size: int) -> memoryview:
         """h5py holds one lock for all files while it waits for the disk, so a contiguous dataset is read directly."""
-        dataset_offset = payload.get_offset()
-        if dataset_offset is None or offset + size > payload.shape[0]:
-            return memoryview(h5py.Dataset(payload)[offset : offset + size])
-        data = os.pread(self._file.id.get_vfd_handle(), size, dataset_offset + offset)
+        if log.payload_offset is None or offset + size > log.payload_size:
+            return memoryview(h5py.Dataset(log.payload)[offset : offset + size])
+        data = os.pread(self._file_descriptor, size, log.payload_offset + offset)
         if len(data) < size:
-            raise DamagedFileError(f"the file ends within {h5py.Dataset(payload).name}")
+            raise DamagedFileError(f"the file ends within {h5py.Dataset(log.payload).name}")
         return memoryview(data)
 
     def _load_log(self, slot: SlotId, stream: Stream) -> _OpenLog:
-        if self._open_log is None or self._open_log.log != (slot, stream):
-            name = f"/slots/{slot}/{stream}"
-            group = h5g.open(self._file.id, name.encode())
-            fragments = _read_table(group, b"fragments", FRAGMENT_DTYPE)
-            gap_table = _read_table(group, b"gaps", GAP_DTYPE)
-            checksum = crc32c(gap_table.tobytes(), crc32c(fragments.tobytes()))
-            if checksum != _read_integer_attribute(group, b"tables_crc32c"):
-                raise DamagedFileError(f"the tables of {name} do not match tables_crc32c")
-            gaps = [Gap(start, end, GapReason(reason.decode())) for start, end, reason in gap_table.tolist()]
-            self._open_log = _OpenLog((slot, stream), fragments, gaps, h5d.open(group, b"payload"))
-        return self._open_log
+        name = f"/slots/{slot}/{stream}"
+        group = h5g.open(self._file.id, name.encode())
+        fragments = _read_table(group, b"fragments", FRAGMENT_DTYPE)
+        gap_table = _read_table(group, b"gaps", GAP_DTYPE)
+        if crc32c(gap_table.tobytes(), crc32c(fragments.tobytes())) != _read_integer_attribute(group, b"tables_crc32c"):
+            raise DamagedFileError(f"the tables of {name} do not match tables_crc32c")
+        gaps = [Gap(start, end, GapReason(reason.decode())) for start, end, reason in gap_table.tolist()]
+        payload = h5d.open(group, b"payload")
+        return _OpenLog((slot, stream), fragments, gaps, payload, payload.get_offset(), payload.shape[0])
