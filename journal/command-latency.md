@@ -132,7 +132,7 @@ three samples in order, in milliseconds.
 
 ## What is still slow
 
-None of these was profiled in these runs.
+None of these was profiled in these runs. The last two sections return to `verify` and `export`.
 
 - **`verify` and `export` on `large`** take about 30 s for a 5 s run. `verify` takes 5.5 ms per slot on `lab` and 4.7 ms on
   `large`, and `export` 7.4 ms and 5.4 ms, so both grow about linearly with the slots.
@@ -172,3 +172,59 @@ These are three calls of `verify` on an archived 5 s run on `lab`, each change o
 | Read alternate slots from alternate copies | 1.73, 1.61, 1.57 | No. An export would no longer read one whole copy, and so would miss half of that copy's damage. |
 
 `large` was not timed again.
+
+## The cost per log, profiled
+
+The shape of `large` was reproduced on 14 servers: `Profile(name="wide", rack_sizes=(3,) * 4, surface_server_count=2,
+slot_capacity=250, slot_count=2250, module_count=3, archiver_count=2, run_bytes_per_s=1.9e6)`. A 5 s run is one archive
+file of 35 MB. Each version had its own cluster, and the commands alternated between the clusters, on a shared 32-core
+machine at load averages of 48 to 99. `large` itself was not timed again.
+
+py-spy showed three costs:
+
+1. **h5py's high-level API** builds wrappers, datatypes and property lists for each object. The reader and the writer now
+   use the low-level API. Rewriting 750 logs gave a byte-identical file.
+2. **Thread switches in the archiver.** The first guess, that h5py's own work was the limit, was wrong: a log takes 0.45 ms
+   to read in one thread, but took 3 ms in the archiver, with 32 context switches. The two reader threads exchanged h5py's
+   lock and the GIL at almost every call. One lock now covers the opening of a log.
+3. **One HTTPS request per log** in `export`. `GET /short-logs` now returns 64 logs at a time. It omits what is long, pending
+   or unreadable, and the client reads that as before. Logs with a masked gap, as in a paused run, are not batched.
+
+Change 1 alone, in one thread, in CPU milliseconds per log:
+
+| | Before | After |
+|---|---|---|
+| Read | 0.45, 0.47, 0.45 | 0.34, 0.27, 0.33 |
+| Write | 0.97, 0.94, 1.03 | 0.36, 0.27, 0.40 |
+
+In the cluster its gain alone was within the noise: `verify` took 7.0 and 7.5 s against 7.7 s. In seconds:
+
+| | Before | Changes 1 and 2 | All three |
+|---|---|---|---|
+| `verify`, wall | 11.9, 11.3, 10.5 | 8.4, 5.9, 6.9 | 8.5, 6.1, 6.8 |
+| archiver CPU | 8.3, 9.3, 8.8 | 6.0, 4.9, 5.3 | 6.6, 5.1, 5.4 |
+| API CPU | 4.3, 4.1, 3.8 | 3.5, 2.6, 3.0 | 3.8, 2.7, 2.9 |
+| `export`, wall | 12.7, 9.8, 11.2 | 11.3, 7.4, 9.8 | 9.1, 7.5, 8.1 |
+| archiver CPU | 6.3, 6.3, 6.8 | 5.5, 4.2, 5.0 | 6.4, 5.6, 5.7 |
+| API CPU | 7.9, 7.0, 7.7 | 8.1, 5.9, 7.1 | 3.1, 2.5, 2.7 |
+| client CPU | 22.3, 19.7, 21.6 | 20.9, 16.1, 18.9 | 7.8, 6.5, 6.9 |
+
+The daemons' CPU time includes their idle work. **The table may overstate the gain in wall time**: earlier, the same old
+cluster took 6.3 to 7.7 s for `verify` (archiver CPU 6.0 to 7.3 s), and 8.3 to 9.5 s for `export` (client CPU 17 to 21 s).
+The old and the new client exported equal records for all 2,250 logs. Exports of long logs were not timed again; each
+batch of them wastes one read of 1 MiB on the API server.
+
+### What is left
+
+One archiver limits both commands, at about 2.3 ms per log. One reader thread instead of two is faster here, at load
+averages near 30:
+
+| | Two threads | One thread |
+|---|---|---|
+| `verify`, wall | 6.3, 6.0, 5.6 | 5.9, 4.4, 4.4 |
+| archiver CPU | 5.3, 5.0, 4.7 | 4.4, 3.4, 3.3 |
+| `export`, wall | 7.6, 7.3, 6.2 | 5.6, 5.1, 4.5 |
+| archiver CPU | 5.9, 5.6, 4.9 | 3.6, 3.4, 3.2 |
+
+It is not applied: a wait for the disk would no longer overlap another read, and that cost was not measured. Not tried:
+one archiver request for many logs, and one catalogue query per file instead of per log.
