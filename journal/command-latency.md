@@ -187,8 +187,8 @@ py-spy showed three costs:
 2. **Thread switches in the archiver.** The first guess, that h5py's own work was the limit, was wrong: a log takes 0.45 ms
    to read in one thread, but took 3 ms in the archiver, with 32 context switches. The two reader threads exchanged h5py's
    lock and the GIL at almost every call. One lock now covers the opening of a log.
-3. **One HTTPS request per log** in `export`. `GET /short-logs` now returns 64 logs at a time. It omits what is long, pending
-   or unreadable, and the client reads that as before. Logs with a masked gap, as in a paused run, are not batched.
+3. **One HTTPS request per log** in `export`. Commit d9e5b47 reads 64 short logs per request. It is reverted: it needs
+   a second endpoint and read path, and its gain in wall time is within the noise while the archiver is the limit.
 
 Change 1 alone, in one thread, in CPU milliseconds per log:
 

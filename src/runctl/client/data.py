@@ -4,14 +4,14 @@ import logging
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from runctl.api.errors import NotFoundError, UnavailableError
+from runctl.api.errors import UnavailableError
 from runctl.api.schemas.data import DataSelection, ExportReport, LogPosition, ReadPlan, VerificationReport
 from runctl.client.base import ClientBase
 from runctl.model.blocks import Block, LogRange, SavedFragment, decode_blocks, iterate_records
 from runctl.model.gaps import Gap
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import MAX_TICK, TickRange
+from runctl.model.ticks import MAX_TICK
 
 logger = logging.getLogger(__name__)
 
@@ -36,16 +36,6 @@ class DataMethods(ClientBase):
         parameters = {"stream": stream.value, "start_tick": str(start_tick), "end_tick": str(end_tick)}
         return list(decode_blocks(self.get_bytes(f"/slots/{slot}/log", {**parameters, "wait_s": wait_s})))
 
-    def read_short_logs(self, slots: list[SlotId], stream: Stream, tick_range: TickRange) -> list[Block]:
-        """Return the whole `tick_range` of some of `slots`. The others need `read_log`."""
-        start_tick, end_tick = tick_range
-        parameters = {"slots": format_slots(slots), "stream": stream, "start_tick": start_tick, "end_tick": end_tick}
-        try:
-            return list(decode_blocks(self.get_bytes("/short-logs", parameters)))
-        except NotFoundError:
-            # An API server of an older version has no such route.
-            return []
-
     def verify_data(self, selection: DataSelection, on_progress: ProgressCallback | None = None) -> VerificationReport:
         """Have the API server read and check every stored byte of `selection`."""
         plan = self.plan_export(selection)
@@ -66,7 +56,7 @@ class DataMethods(ClientBase):
         """Write one HDF5 file per module in `output_directory`, which is created if needed."""
         from runctl.client.export import Export
 
-        export = Export(self.plan_export(selection), self.settings, self.read_log, on_progress, self.read_short_logs)
+        export = Export(self.plan_export(selection), self.settings, self.read_log, on_progress)
         return export.write_files(selection, Path(output_directory))
 
     def follow_slot(

@@ -14,7 +14,7 @@ from pathlib import Path
 from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.data import DataSelection, ExportReport, ReadPlan
 from runctl.archive.hdf5_writer import WRITING_SUFFIX
-from runctl.client.export_module import LogReader, ModuleExport, ShortLogsReader, WrittenBlock
+from runctl.client.export_module import LogReader, ModuleExport, WrittenBlock
 from runctl.client.export_workers import run_workers
 from runctl.client.settings import ClientSettings
 from runctl.model.health import format_slots
@@ -33,12 +33,10 @@ class Export:
         settings: ClientSettings,
         read_log: LogReader,
         on_progress: Callable[[float, int], None] | None,
-        read_short_logs: ShortLogsReader = lambda *_: [],
     ) -> None:
         self._plan = plan
         self._settings = settings
         self._read_log = read_log
-        self._read_short_logs = read_short_logs
         self._on_progress = on_progress
         self._lock = threading.Lock()
         self._total_ticks = (plan.stop_tick - plan.start_tick) * len(plan.logs)
@@ -81,8 +79,7 @@ class Export:
             run_workers(self._settings, self._plan, paths, self._record_block)
         else:
             for module, path in paths.items():
-                export = ModuleExport(self._plan, self._read_log, self._read_short_logs, self._record_block)
-                export.write_file(module, path)
+                ModuleExport(self._plan, self._read_log, self._record_block).write_file(module, path)
 
     def _record_block(self, block: WrittenBlock) -> None:
         with self._lock:

@@ -3,10 +3,10 @@
 import contextlib
 import json
 import threading
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import FIRST_EXCEPTION, Future, ThreadPoolExecutor, wait
+from collections.abc import Callable, Iterator
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.data import PlannedLog, ReadPlan
@@ -14,17 +14,13 @@ from runctl.archive.disk import sync_and_evict
 from runctl.archive.hdf5_writer import Hdf5Writer
 from runctl.model.blocks import Block, LogRange, build_gap_block, mark_requested
 from runctl.model.gaps import Gap
-from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import TickRange
 
 _THREAD_COUNT = 4
-_LOGS_PER_BATCH = 64
 # Writeback overlaps the transfer, instead of stalling the disk at the end of each file.
 _SYNC_INTERVAL_S = 0.1
 _TAKEOVER_WAIT_S = 10.0
 
 LogReader = Callable[[LogRange, float], list[Block]]
-ShortLogsReader = Callable[[list[SlotId], Stream, TickRange], list[Block]]
 
 
 class WrittenBlock(NamedTuple):
@@ -34,16 +30,9 @@ class WrittenBlock(NamedTuple):
 
 
 class ModuleExport:
-    def __init__(
-        self,
-        plan: ReadPlan,
-        read_log: LogReader,
-        read_short_logs: ShortLogsReader,
-        report_block: Callable[[WrittenBlock], None],
-    ) -> None:
+    def __init__(self, plan: ReadPlan, read_log: LogReader, report_block: Callable[[WrittenBlock], None]) -> None:
         self._plan = plan
         self._read_log = read_log
-        self._read_short_logs = read_short_logs
         self._report_block = report_block
         self._lock = threading.Lock()
         self._is_cancelled = False
@@ -61,36 +50,28 @@ class ModuleExport:
                 }
             )
             try:
-                logs = [log for log in plan.logs if log.module == module]
-                batches = [executor.submit(self._write_short_logs, writer, batch) for batch in _iterate_batches(logs)]
-                _sync_until_finished(path, batches)
-                remaining_logs = [log for log in logs if log.masked_gaps]
-                remaining_logs += [log for batch in batches for log in batch.result()]
-                block_iterators = map(self._iterate_blocks, remaining_logs)
-                futures = [executor.submit(self._write_blocks, writer, blocks) for blocks in block_iterators]
-                _sync_until_finished(path, futures)
+                futures = [executor.submit(self._write_log, writer, log) for log in plan.logs if log.module == module]
+                unfinished = set(futures)
+                while unfinished:
+                    finished, unfinished = wait(unfinished, _SYNC_INTERVAL_S, FIRST_EXCEPTION)
+                    for future in finished:
+                        future.result()
+                    sync_and_evict(path)
             except BaseException:
                 self._is_cancelled = True
                 executor.shutdown(cancel_futures=True)
                 raise
         sync_and_evict(path)
 
-    def _write_short_logs(self, writer: Hdf5Writer, logs: list[PlannedLog]) -> list[PlannedLog]:
-        """Write those of `logs` that one request returns, and return the others."""
-        tick_range = (self._plan.start_tick, self._plan.stop_tick)
-        blocks = self._read_short_logs([log.slot for log in logs], logs[0].stream, tick_range)
-        self._write_blocks(writer, map(mark_requested, blocks))
-        written_slots = {block.slot for block in blocks if block.end_tick == self._plan.stop_tick}
-        return [log for log in logs if log.slot not in written_slots]
-
-    def _write_blocks(self, writer: Hdf5Writer, blocks: Iterable[Block]) -> None:
-        for block in blocks:
+    def _write_log(self, writer: Hdf5Writer, log: PlannedLog) -> None:
+        plan = self._plan
+        for block in self._iterate_blocks(log):
             if self._is_cancelled:
                 return
             with self._lock:
                 writer.append_block(block)
-                if block.end_tick == self._plan.stop_tick:
-                    writer.finish_log(block.slot, block.stream)
+                if block.end_tick == plan.stop_tick:
+                    writer.finish_log(log.slot, log.stream)
                 is_loss = block.gap_reason is not None and block.gap_reason.is_loss
                 self._report_block(WrittenBlock(block.end_tick - block.start_tick, len(block.payload), is_loss))
 
@@ -110,20 +91,3 @@ class ModuleExport:
                 raise UnavailableError(f"the controller no longer reports {remaining} as saved; try again")
             yield from map(mark_requested, blocks)
             remaining = remaining._replace(start_tick=blocks[-1].end_tick)
-
-
-def _iterate_batches(logs: list[PlannedLog]) -> Iterator[list[PlannedLog]]:
-    """Yield the logs that have no masked gap, in batches of one stream."""
-    for stream in Stream:
-        members = [log for log in logs if log.stream == stream and not log.masked_gaps]
-        for index in range(0, len(members), _LOGS_PER_BATCH):
-            yield members[index : index + _LOGS_PER_BATCH]
-
-
-def _sync_until_finished(path: Path, futures: Iterable[Future[Any]]) -> None:
-    unfinished = set(futures)
-    while unfinished:
-        finished, unfinished = wait(unfinished, _SYNC_INTERVAL_S, FIRST_EXCEPTION)
-        for future in finished:
-            future.result()
-        sync_and_evict(path)

@@ -80,8 +80,7 @@ def send_message(message: WrittenBlock | Exception) -> None:
 def run_job() -> None:
     settings, plan, module, path = pickle.load(sys.stdin.buffer)
     try:
-        client = DataMethods(settings)
-        ModuleExport(plan, client.read_log, client.read_short_logs, send_message).write_file(module, path)
+        ModuleExport(plan, DataMethods(settings).read_log, send_message).write_file(module, path)
     except Exception as error:
         send_message(error)
         sys.exit(1)

@@ -9,11 +9,10 @@ import h5py
 import psutil
 import pytest
 
-from runctl.api.errors import BadInputError, NotFoundError
+from runctl.api.errors import NotFoundError
 from runctl.api.schemas.data import DataSelection
 from runctl.client import export, export_workers
-from runctl.model.blocks import LogRange, SavedFragment, iterate_records
-from runctl.model.identifiers import Stream
+from runctl.model.blocks import SavedFragment
 from runctl.model.ticks import to_seconds, to_ticks
 from tests.support.archive import assert_tiling, read_records
 from tests.support.cli import run_cli, run_cli_json
@@ -80,18 +79,6 @@ def test_worker_error_or_interrupt_leaves_no_file_or_process(cluster, paused_run
         export.Export(plan, client.settings, None, None).write_files(selection, tmp_path)
     assert list(tmp_path.iterdir()) == []
     assert not [child for child in psutil.Process().children() if export_workers.__name__ in child.cmdline()]
-
-
-def test_short_logs_match_single_reads_and_omit_unknown_slots(cluster, paused_run):
-    client, tick_range = cluster.client, (paused_run.start_tick, paused_run.start_tick + to_ticks(0.2))
-    actual = client.read_short_logs([0, 1, 999], Stream.REDUCED, tick_range)
-    expected = [block for slot in (0, 1) for block in client.read_log(LogRange(slot, Stream.REDUCED, *tick_range))]
-    actual_records, expected_records = (
-        [(block.slot, record) for block in blocks for record in iterate_records(block)] for blocks in (actual, expected)
-    )
-    assert actual_records == expected_records != []
-    with pytest.raises(BadInputError, match="257 slots"):
-        client.read_short_logs(list(range(257)), Stream.REDUCED, tick_range)
 
 
 def test_export_filters_by_module_slot_and_time(cluster, paused_run, tmp_path):

@@ -7,7 +7,7 @@ import pytest
 from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.schemas.data import DataSelection, PlannedLog, ReadPlan
 from runctl.client.export import Export
-from runctl.model.blocks import LogRange, build_gap_block
+from runctl.model.blocks import build_gap_block
 from runctl.model.gaps import Gap, GapReason
 from tests.support.archive import assert_tiling, build_block, read_records
 
@@ -19,12 +19,12 @@ def read_log(log_range, wait_s, max_size=100):
     return [build_block(start_tick, min(end_tick, start_tick + 20), slot, max_size=max_size)]
 
 
-def export_dump(output_directory, read_log=read_log, masked_gaps=(), stop_tick=100, on_progress=None, **options):
+def export_dump(output_directory, read_log=read_log, masked_gaps=(), stop_tick=100, on_progress=None):
     logs = [PlannedLog(slot=slot, module=f"m{slot // 2}", stream="raw", masked_gaps=masked_gaps) for slot in range(3)]
     plan = ReadPlan(
         kind="dump", number=4, record={"number": 4}, start_tick=0, stop_tick=stop_tick, is_final=True, logs=logs
     )
-    return Export(plan, None, read_log, on_progress, **options).write_files(DataSelection(dump=4), output_directory)
+    return Export(plan, None, read_log, on_progress).write_files(DataSelection(dump=4), output_directory)
 
 
 def test_masked_and_late_ranges_are_gaps_that_complete_the_tiling(tmp_path):
@@ -44,22 +44,6 @@ def test_masked_and_late_ranges_are_gaps_that_complete_the_tiling(tmp_path):
     with h5py.File(report.files[0]) as file:
         assert [file.attrs[name] for name in ("format_version", "start_tick", "stop_tick")] == [1, 0, 100]
         assert json.loads(file.attrs["dump"]) == {"number": 4}
-
-
-@pytest.mark.parametrize("masked_gaps", [[], [Gap(30, 40, GapReason.EXCLUDED)]])
-def test_batched_and_omitted_logs_export_the_same_records(tmp_path, masked_gaps):
-    def read_short_logs(slots, stream, tick_range):
-        ranges = [LogRange(slot, stream, tick, tick_range[1]) for slot in slots if slot != 1 for tick in (0, 20)]
-        return [block for log_range in ranges for block in read_log(log_range, 0)]
-
-    def read_omitted_log(log_range, wait_s):
-        assert masked_gaps or log_range.slot == 1
-        return read_log(log_range, wait_s)
-
-    expected = export_dump(tmp_path / "single", read_log, masked_gaps, 40)
-    actual = export_dump(tmp_path / "batched", read_omitted_log, masked_gaps, 40, read_short_logs=read_short_logs)
-    assert read_records(actual.files) == read_records(expected.files)
-    assert (actual.payload_bytes, actual.lost_ticks) == (expected.payload_bytes, 3 * 20)
 
 
 @pytest.mark.parametrize("error_type", [UnavailableError, KeyboardInterrupt])

@@ -5,7 +5,7 @@ at another API server.
 """
 
 import asyncio
-from typing import Annotated, Any
+from typing import Annotated
 
 from fastapi import APIRouter, Query, Response
 
@@ -14,9 +14,7 @@ from runctl.api.context import ApiContext, Context
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnavailableError
 from runctl.api.read_plans import build_read_plan
 from runctl.api.schemas.data import DataSelection, LogPosition, PlannedLog, ReadPlan, VerificationReport
-from runctl.api.targets import parse_slots_argument
 from runctl.archive.following import SavedTickWatcher
-from runctl.archive.short_logs import read_complete_logs
 from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError, SavedLog
 from runctl.archive.verification import LogVerification, verify_log
 from runctl.log.reader import UnreadableRangeError
@@ -29,9 +27,7 @@ router = APIRouter()
 
 _PAGE_BYTES = 4 * 2**20
 _VERIFIED_LOG_CONCURRENCY = 12
-_MAX_SHORT_LOG_COUNT = 256
 _BINARY_MEDIA_TYPE = "application/octet-stream"
-_BINARY_RESPONSES: dict[int | str, dict[str, Any]] = {200: {"content": {_BINARY_MEDIA_TYPE: {}}}}
 
 SelectionQuery = Annotated[DataSelection, Query()]
 _TICK_QUERY = Query(ge=0, le=MAX_TICK)
@@ -92,7 +88,7 @@ async def get_log_position(
     return LogPosition(stream=log_stream, tick=start_tick)
 
 
-@router.get("/slots/{slot}/log", response_class=Response, responses=_BINARY_RESPONSES)
+@router.get("/slots/{slot}/log", response_class=Response, responses={200: {"content": {_BINARY_MEDIA_TYPE: {}}}})
 async def read_log(
     context: Context,
     _: Viewer,
@@ -106,40 +102,14 @@ async def read_log(
 
     `start_tick` must be on the grid, or the end of a block that an earlier request returned.
     """
-    _check_end_tick(context, end_tick)
+    if end_tick != MAX_TICK and end_tick % context.spec.grid_ticks:
+        raise BadInputError(f"end_tick={end_tick} is not a multiple of grid_ticks={context.spec.grid_ticks}")
     log_range = LogRange(slot, Stream(stream), start_tick, end_tick)
     if wait_s and slot in context.spec.slots_by_id:
         log = await context.get_service(DataService).wait_for_data(log_range, wait_s)
     else:
         log = await _open_log(context, log_range)
     blocks = await _read_page(log, start_tick, min(end_tick, log.layout.find_readable_end(start_tick))) if log else []
-    return _build_blocks_response(blocks)
-
-
-@router.get("/short-logs", response_class=Response, responses=_BINARY_RESPONSES)
-async def read_short_logs(
-    context: Context,
-    _: Viewer,
-    slots: str,
-    start_tick: Annotated[Tick, _TICK_QUERY],
-    end_tick: Annotated[Tick, _TICK_QUERY],
-    stream: StreamName = "reduced",
-) -> Response:
-    """Return the whole range of several logs as blocks. Read each omitted log with `GET /slots/{slot}/log`."""
-    _check_end_tick(context, end_tick)
-    ranges = [LogRange(slot, Stream(stream), start_tick, end_tick) for slot in parse_slots_argument(slots)]
-    if not 1 <= len(ranges) <= _MAX_SHORT_LOG_COUNT:
-        raise BadInputError(f"slots lists {len(ranges)} slots; expected 1 to {_MAX_SHORT_LOG_COUNT}")
-    logs = await context.get_service(DataService).source.open_logs(ranges)
-    return _build_blocks_response(await read_complete_logs(list(logs.values()), start_tick, end_tick, _PAGE_BYTES))
-
-
-def _check_end_tick(context: ApiContext, end_tick: Tick) -> None:
-    if end_tick != MAX_TICK and end_tick % context.spec.grid_ticks:
-        raise BadInputError(f"end_tick={end_tick} is not a multiple of grid_ticks={context.spec.grid_ticks}")
-
-
-def _build_blocks_response(blocks: list[Block]) -> Response:
     return Response(b"".join(encode_blocks(blocks)), media_type=_BINARY_MEDIA_TYPE)
 
 
