@@ -41,7 +41,13 @@ MUTATIONS = {
         "P[12]:",
     ),
     "append_lands_after_the_fence": (
-        [(StorageService._build_fence_reply, "await synced", "AppendResult.SYNCED")],
+        [
+            (
+                StorageService._build_fence_reply,
+                "await admitted.wait()",
+                "synced = asyncio.sleep(0, AppendResult.SYNCED)",
+            )
+        ],
         [faults.slow_down_all_disks, faults.cut_owner_from_one_role],
         "P[12]:",
     ),

@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
-from runctl.log.replication import Replicator
+from runctl.log.replication import Replicator, SlowDiskCallback
 from runctl.model.chunks import Chunk, clip_chunk, is_chunk_intact
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Epoch
@@ -47,9 +47,13 @@ def decide_segment_end(answers: Sequence[SegmentEnd], replica_count: int) -> Seg
     return replace(longest, is_declared_lost=any(answer.is_declared_lost for answer in answers))
 
 
-async def recover_segment(replicator: Replicator, segment: Segment, epoch: Epoch) -> SegmentEnd:
+async def recover_segment(
+    replicator: Replicator, segment: Segment, epoch: Epoch, on_slow_disk: SlowDiskCallback
+) -> SegmentEnd:
     """Wait for as long as it takes."""
-    queries = [asyncio.create_task(_query_replica(replicator, segment, item, epoch)) for item in segment.replicas]
+    queries = [
+        asyncio.create_task(_query_replica(replicator, segment, item, epoch, on_slow_disk)) for item in segment.replicas
+    ]
     try:
         while True:
             answers = [query.result() for query in queries if query.done()]
@@ -61,10 +65,12 @@ async def recover_segment(replicator: Replicator, segment: Segment, epoch: Epoch
             query.cancel()
 
 
-async def _query_replica(replicator: Replicator, segment: Segment, replica: Replica, epoch: Epoch) -> SegmentEnd:
+async def _query_replica(
+    replicator: Replicator, segment: Segment, replica: Replica, epoch: Epoch, on_slow_disk: SlowDiskCallback
+) -> SegmentEnd:
     while True:
         try:
-            return await _fence_replica(replicator, segment, replica, epoch)
+            return await _fence_replica(replicator, segment, replica, epoch, on_slow_disk)
         except TransportError:
             node = replicator.selector.nodes.get(replica.node)
             if node and node.is_declared_lost:
@@ -72,8 +78,10 @@ async def _query_replica(replicator: Replicator, segment: Segment, replica: Repl
             await asyncio.sleep(RETRY_INTERVAL_S)
 
 
-async def _fence_replica(replicator: Replicator, segment: Segment, replica: Replica, epoch: Epoch) -> SegmentEnd:
-    boot_id, result = await replicator.fence_segment(replica.node, FenceEntry(segment.id, epoch))
+async def _fence_replica(
+    replicator: Replicator, segment: Segment, replica: Replica, epoch: Epoch, on_slow_disk: SlowDiskCallback
+) -> SegmentEnd:
+    boot_id, result = await replicator.fence_segment(replica.node, FenceEntry(segment.id, epoch), on_slow_disk)
     # In a chain that was rebuilt from storage, a segment can start after the first tick that its writer stored.
     tail = [part for chunk in result.tail if (part := clip_chunk(chunk, segment.start_tick, MAX_TICK))]
     answer = SegmentEnd(max(result.replicated_tick, segment.start_tick), tail, result.gaps)

@@ -11,12 +11,14 @@ from runctl.log.append_timeout import AppendTimeout
 from runctl.log.replicas import ReplicaSelector
 from runctl.log.writer import MAX_ENTRY_BYTES, SegmentWriter
 from runctl.model.identifiers import Address, Incarnation
-from runctl.model.segments import Replica
+from runctl.model.segments import Replica, SegmentId
+from runctl.model.ticks import Tick
 from runctl.model.timing import Timing
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.leases import StorageMap
 from runctl.protocol.storage import (
+    SLOW_COMMIT_S,
     Append,
     AppendEntry,
     AppendReply,
@@ -25,6 +27,7 @@ from runctl.protocol.storage import (
     FenceEntry,
     FenceReply,
     FenceResult,
+    GetSyncProgress,
     WriterStatus,
 )
 from runctl.transport.connection import Connection
@@ -36,6 +39,9 @@ CALL_TIMEOUT_S = 10.0
 # An append's timeout includes the time to transfer it, and the appends ahead of it, at this rate.
 MIN_TRANSFER_BYTES_PER_S = 10e6
 MAX_TRANSFER_TIME_S = 1.0
+
+# Receives a node whose slow disk delays a fence, and its `replicated_tick` of the segment.
+SlowDiskCallback = Callable[[Replica, Tick], None]
 
 
 class WriterObserver(Protocol):
@@ -49,6 +55,12 @@ class Delivery(NamedTuple):
     replica: Replica
     entry: AppendEntry
     byte_count: int
+
+
+class FenceBatch(NamedTuple):
+    request: Fence
+    callbacks: dict[SegmentId, SlowDiskCallback]
+    call: asyncio.Task[FenceReply | None]
 
 
 @dataclass(eq=False, slots=True)
@@ -66,7 +78,7 @@ class Replicator:
         self._loop = asyncio.get_running_loop()
         self._is_flush_scheduled = False
         self._dials: dict[str, asyncio.Task[None]] = {}
-        self._fence_batches: dict[str, tuple[Fence, asyncio.Task[FenceReply | None]]] = {}
+        self._fence_batches: dict[str, FenceBatch] = {}
         self._append_timeout = AppendTimeout()
         # The unanswered appends that have exceeded their first timeout.
         self._overdue_appends: dict[PendingAppend, None] = {}
@@ -107,24 +119,40 @@ class Replicator:
             raise UnreachableError(f"storage node {name} is not in the configuration")
         return await self._peers.call(self.selector.nodes[name].address, request, CALL_TIMEOUT_S)
 
-    async def fence_segment(self, name: str, entry: FenceEntry) -> tuple[Incarnation, FenceResult]:
+    async def fence_segment(
+        self, name: str, entry: FenceEntry, on_slow_disk: SlowDiskCallback
+    ) -> tuple[Incarnation, FenceResult]:
         """Return the node's boot ID and its answer. Concurrent fences of one node share a request."""
         if name not in self._fence_batches:
-            self._fence_batches[name] = (Fence([]), asyncio.create_task(self._send_fences(name)))
-        request, call = self._fence_batches[name]
+            self._fence_batches[name] = FenceBatch(Fence([]), {}, asyncio.create_task(self._send_fences(name)))
+        request, callbacks, call = self._fence_batches[name]
         index = len(request.entries)
         request.entries.append(entry)
+        callbacks[entry.segment_id] = on_slow_disk
         reply = await asyncio.shield(call)
         if reply is None:
             raise UnreachableError(f"storage node {name} did not answer a fence")
         return reply.boot_id, reply.results[index]
 
     async def _send_fences(self, name: str) -> FenceReply | None:
-        request, _ = self._fence_batches.pop(name)
+        batch = self._fence_batches.pop(name)
+        probe = asyncio.create_task(self._detect_slow_disk(name, batch.callbacks))
         try:
-            return await self.call_node(name, request)
+            return await self.call_node(name, batch.request)
         except TransportError:
             return None
+        finally:
+            probe.cancel()
+
+    async def _detect_slow_disk(self, name: str, callbacks: dict[SegmentId, SlowDiskCallback]) -> None:
+        await asyncio.sleep(self.get_timing().flush_interval_s / 2)
+        try:
+            progress = await self.call_node(name, GetSyncProgress(list(callbacks)))
+        except TransportError:
+            return
+        if progress.peak_latency_s > SLOW_COMMIT_S:
+            for callback, tick in zip(callbacks.values(), progress.replicated_ticks, strict=True):
+                callback(Replica(name, progress.boot_id), tick)
 
     def _get_connection(self, name: str) -> Connection | None:
         node = self.selector.nodes.get(name)

@@ -87,6 +87,8 @@ class SlotLog:
         # The durable gap records of each open segment, less the losses that the controller has indexed.
         self._gaps: dict[Stream, list[Gap]] = {stream: [] for stream in self._streams}
         self._recoveries: dict[SegmentId, asyncio.Task[SegmentEnd]] = {}
+        # For each segment in recovery, the `replicated_tick` of each replica whose slow disk delays the fence.
+        self._slow_replica_ticks: dict[SegmentId, dict[Replica, Tick]] = {}
         self._sequences = itertools.count()
         self._is_fenced = False
         # The controller has been unreachable, and nothing has become durable since.
@@ -160,11 +162,16 @@ class SlotLog:
         for segment in [
             item for chain in chains for item in (*chain.unlinked, chain.open_segment) if not item.is_sealed
         ]:
-            recovery = asyncio.create_task(recover_segment(self._replicator, segment, self.record.epoch))
+            on_slow_disk = partial(self._record_slow_replica, segment.id)
+            recovery = asyncio.create_task(recover_segment(self._replicator, segment, self.record.epoch, on_slow_disk))
             recovery.add_done_callback(self._replicator.changed.notify)
             self._recoveries[segment.id] = recovery
-        open_segments = [chain.open_segment for chain in chains]
-        await self._wait_until(lambda: self._are_recovered(open_segments), self._replicator.get_timing().seal_timeout_s)
+
+        def is_decided(segment: Segment) -> bool:
+            return self._are_recovered([segment]) or self._are_replicas_slow(segment)
+
+        seal_timeout_s = self._replicator.get_timing().seal_timeout_s
+        await self._wait_until(lambda: all(is_decided(chain.open_segment) for chain in chains), seal_timeout_s)
         while True:
             await self._wait_until(lambda: self._selector.selection)
             successions = {stream: self._succeed_earlier_owner(stream) for stream in self._streams}
@@ -177,13 +184,27 @@ class SlotLog:
     def _are_recovered(self, segments: Sequence[Segment]) -> bool:
         return all(segment.is_sealed or self._recoveries[segment.id].done() for segment in segments)
 
+    def _record_slow_replica(self, segment_id: SegmentId, replica: Replica, replicated_tick: Tick) -> None:
+        self._slow_replica_ticks.setdefault(segment_id, {})[replica] = replicated_tick
+        self._replicator.changed.notify()
+
+    def _are_replicas_slow(self, segment: Segment) -> bool:
+        """Return whether every replica works, has not restarted, and waits for its disk to sync the fence."""
+        slow_replicas = self._slow_replica_ticks.get(segment.id, {})
+        return set(segment.replicas) <= set(slow_replicas) and self._selector.are_usable(segment.replicas)
+
+    def _get_spool_tick(self, segment: Segment) -> Tick:
+        """A spool repeats the whole ring, less the ticks that all replicas of `segment` are known to hold."""
+        replicated_ticks = self._slow_replica_ticks[segment.id].values() if self._are_replicas_slow(segment) else ()
+        return max(segment.start_tick, self._source.get_oldest_tick(), *replicated_ticks)
+
     def _succeed_earlier_owner(self, stream: Stream) -> Succession:
         chain = self.record.chains.get(stream)
         if chain is None:
             return Succession([], self._create_writer(stream, MIN_TICK, []))
         old = chain.open_segment
         end = self._recoveries[old.id].result() if self._are_recovered([old]) else None
-        spool_tick = max(old.start_tick, self._source.get_oldest_tick())
+        spool_tick = self._get_spool_tick(old)
         # Only the linking of a spool records a hole as `storage_lost`.
         if end is None or (end.is_declared_lost and end.end_tick < spool_tick):
             return Succession([*chain.unlinked, old], self._create_writer(stream, spool_tick, []))

@@ -16,6 +16,9 @@ from runctl.model.segments import SegmentId
 from runctl.model.ticks import Tick, TickRange
 from runctl.protocol.base import Message, Request
 
+# If a recent commit of each replica took longer, a takeover overlaps its syncs (journal/slow-disks.md).
+SLOW_COMMIT_S = 0.5
+
 
 class Priority(IntEnum):
     """A node that is short of space refuses the lower priorities first (S8)."""
@@ -97,6 +100,20 @@ class FenceReply(Message):
 
 class Fence(Request[FenceReply]):
     entries: list[FenceEntry]
+
+
+class SyncProgress(Message):
+    boot_id: Incarnation
+    # The longest duration of the node's latest commits.
+    peak_latency_s: float
+    # The highest synced `replicated_tick` of each requested segment, or 0 if it is unknown.
+    replicated_ticks: list[Tick]
+
+
+class GetSyncProgress(Request[SyncProgress]):
+    """Follows a fence whose reply is late. The answer needs no disk access, and proves no segment's end."""
+
+    segment_ids: list[SegmentId]
 
 
 class Presence(StrEnum):

@@ -9,7 +9,15 @@ from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.membership import StorageReport
-from runctl.protocol.storage import Append, CopySegment, Fence, GetInventory, GetStorageSettings, ReadSegment
+from runctl.protocol.storage import (
+    Append,
+    CopySegment,
+    Fence,
+    GetInventory,
+    GetStorageSettings,
+    GetSyncProgress,
+    ReadSegment,
+)
 from runctl.storage.copier import SegmentCopier
 from runctl.storage.disk import Disk
 from runctl.storage.file_disk import FileDisk
@@ -68,6 +76,7 @@ class StorageDaemon:
         router, service = Router(), self.service
         router.add(Append, lambda _, request: service.append_entries(request))
         router.add(Fence, lambda _, request: service.fence_segments(request))
+        router.add(GetSyncProgress, lambda _, request: service.get_sync_progress(request))
         router.add(ReadSegment, lambda _, request: service.read_segment(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
         router.add(CopySegment, lambda _, request: copier.copy_segment(request))

@@ -8,7 +8,7 @@ from statistics import median_low
 from typing import Any, NamedTuple, TypeVar
 
 from runctl.node.signals import Signal
-from runctl.protocol.storage import AppendResult
+from runctl.protocol.storage import SLOW_COMMIT_S, AppendResult
 from runctl.storage.admission import Batch
 from runctl.storage.disk import DiskFailedError, NoSpaceError
 from runctl.storage.log_files import LogFiles
@@ -33,6 +33,7 @@ LATENCY_SAMPLE_COUNT = 5
 class PendingWrite(NamedTuple):
     admit: Callable[[Batch], Any]
     payload_bytes: int
+    is_fence: bool
     future: asyncio.Future[Any]
 
 
@@ -57,14 +58,19 @@ class GroupCommitter:
         self.on_commit: Callable[[], None] = lambda: None
 
     def submit_write(
-        self, admit: Callable[[Batch], ResultT], payload_bytes: int = 0, is_metadata: bool = False
+        self,
+        admit: Callable[[Batch], ResultT],
+        payload_bytes: int = 0,
+        is_metadata: bool = False,
+        is_fence: bool = False,
     ) -> asyncio.Future[ResultT]:
         """Resolve to the result of `admit` once its batch is synced. After a failed write, `admit` is called again."""
         if self._queued_bytes + payload_bytes > MAX_QUEUED_BYTES:
             raise RefusedError(f"queued_bytes={self._queued_bytes} are waiting for the disk", OVERLOADED)
         self._queued_bytes += payload_bytes
         future: asyncio.Future[ResultT] = self._loop.create_future()
-        (self._metadata_writes if is_metadata else self._data_writes).append(PendingWrite(admit, payload_bytes, future))
+        queue = self._metadata_writes if is_metadata else self._data_writes
+        queue.append(PendingWrite(admit, payload_bytes, is_fence, future))
         self._has_work.set()
         if is_metadata or self._queued_bytes >= MAX_DEFERRED_BYTES:
             self._deferral_interrupted.notify()
@@ -81,17 +87,26 @@ class GroupCommitter:
 
     def get_sync_latency(self) -> float:
         """Return the median duration of the latest commits, or the age of the one in progress if it is stuck."""
+        pending_s = self._get_pending_duration()
+        return pending_s if pending_s > STUCK_COMMIT_S else median_low(self._list_durations() or [0.0])
+
+    def get_peak_latency(self) -> float:
+        """Return the longest duration of the latest commits and the one in progress."""
+        return max([self._get_pending_duration(), *self._list_durations()])
+
+    def _list_durations(self) -> list[float]:
         now = self._loop.time()
-        durations = [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
-        pending_s = 0.0 if self._write_start_time is None else now - self._write_start_time
-        return pending_s if pending_s > STUCK_COMMIT_S else median_low(durations or [0.0])
+        return [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
+
+    def _get_pending_duration(self) -> float:
+        return 0.0 if self._write_start_time is None else self._loop.time() - self._write_start_time
 
     async def run(self) -> None:
         while True:
             await self._has_work.wait()
             self._has_work.clear()
-            # Fences and checkpoints overtake appends that are not admitted yet. Their commit has no chunk data, so it
-            # is quick, and a damaged chunk cannot make it look torn.
+            # Fences and checkpoints overtake appends that are not admitted yet. A commit of their own has no chunk
+            # data, so it is quick, and a damaged chunk cannot make it look torn.
             while queue := self._metadata_writes or self._data_writes:
                 if queue is self._data_writes and self.commit_interval_s:
                     delay_s = self._next_commit_time - self._loop.time()
@@ -99,7 +114,11 @@ class GroupCommitter:
                         await self._deferral_interrupted.wait(delay_s)
                         continue
                     self._next_commit_time = self._loop.time() + self.commit_interval_s
-                writes = []
+                writes: list[PendingWrite] = []
+                if queue is self._metadata_writes and self._should_share_commit():
+                    writes += queue
+                    queue.clear()
+                    queue = self._data_writes
                 payload_bytes = 0
                 while queue and payload_bytes < MAX_COMMIT_BYTES:
                     writes.append(queue.popleft())
@@ -110,6 +129,10 @@ class GroupCommitter:
                 for write, result in zip(writes, results, strict=True):
                     if not write.future.done():
                         write.future.set_result(result)
+
+    def _should_share_commit(self) -> bool:
+        """On a slow disk, a separate commit for fences would delay every append, the new owner's included."""
+        return all(write.is_fence for write in self._metadata_writes) and self.get_peak_latency() > SLOW_COMMIT_S
 
     async def _commit_writes(self, writes: list[PendingWrite]) -> list[Any]:
         no_space_count = 0

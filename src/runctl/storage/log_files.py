@@ -21,6 +21,7 @@ from runctl.storage.log_format import (
     SegmentRecord,
     build_file_name,
     encode_commit,
+    find_torn_fences,
     parse_file_number,
     parse_log,
 )
@@ -105,6 +106,8 @@ class LogFiles:
                 index_commit(item, file, index)
             elif not item.is_final:
                 logger.error("log file=%s has %d unreadable bytes at offset=%d", name, item.size, item.offset)
+            elif fences := find_torn_fences(file_number, data, item.offset):
+                index_commit(fences, file, index)
             if item_index % 64 == 0:
                 await asyncio.sleep(0)
         return file

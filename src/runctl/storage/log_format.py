@@ -8,6 +8,7 @@ held. A descriptor names its own file and offset, so the parser finds the next c
 
 import struct
 from collections.abc import Iterator, Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 from crc32c import crc32c
@@ -144,6 +145,16 @@ def parse_log(file_number: int, data: memoryview) -> Iterator[Commit | Unreadabl
         commit = following
     if position < len(data):
         yield UnreadableRegion(position, len(data) - position, is_final=True)
+
+
+def find_torn_fences(file_number: int, data: memoryview, offset: int) -> Commit | None:
+    """Return the commit that looks torn at `offset`, with only its leading fences, or None if it has none.
+
+    It may be a synced commit with a damaged chunk. Keeping a fence is safe even if it was never answered.
+    """
+    commit = find_commit(file_number, data, offset)
+    fences = list(takewhile(lambda record: isinstance(record, EpochRecord), commit.records if commit else ()))
+    return commit._replace(records=fences) if commit and fences else None
 
 
 def find_commit(file_number: int, data: memoryview, min_offset: int) -> Commit | None:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Iterable
 
 from runctl.model.identifiers import Epoch, Incarnation
+from runctl.model.ticks import MIN_TICK
 from runctl.model.timing import STALL_TOLERANCE_S
 from runctl.node.pacing import FailoverPacer
 from runctl.protocol.storage import (
@@ -15,10 +16,12 @@ from runctl.protocol.storage import (
     FenceReply,
     FenceResult,
     GetInventory,
+    GetSyncProgress,
     Inventory,
     Presence,
     ReadSegment,
     SegmentData,
+    SyncProgress,
     Trim,
     WriterStatus,
 )
@@ -100,12 +103,21 @@ class StorageService:
 
     def fence_segments(self, request: Fence) -> Awaitable[FenceReply]:
         self.pacer.record_failover()
-        synced = self.committer.submit_write(lambda batch: batch.admit_fences(request.entries), is_metadata=True)
-        return self._build_fence_reply(request, synced)
+        admitted = asyncio.Event()
 
-    async def _build_fence_reply(self, request: Fence, synced: Awaitable[AppendResult]) -> FenceReply:
+        def admit_fences(batch: Batch) -> AppendResult:
+            admitted.set()
+            return batch.admit_fences(request.entries)
+
+        synced = self.committer.submit_write(admit_fences, is_metadata=True, is_fence=True)
+        return self._build_fence_reply(request, admitted, synced)
+
+    async def _build_fence_reply(
+        self, request: Fence, admitted: asyncio.Event, synced: Awaitable[AppendResult]
+    ) -> FenceReply:
         max_bytes = MAX_READ_BYTES // max(1, len(request.entries))
-        # The tails are read during the sync, and again afterwards if an append has changed them meanwhile.
+        # The commit in progress can extend the tails, so they are read during the fence's own sync.
+        await admitted.wait()
         early_results = await asyncio.gather(*(self._build_fence_result(entry, max_bytes) for entry in request.entries))
         outcome = await synced
         if outcome is not AppendResult.SYNCED:
@@ -141,6 +153,11 @@ class StorageService:
         else:
             result.tail = await read_chunks(self.log, tail, bypass_cache=True)
         return result
+
+    def get_sync_progress(self, request: GetSyncProgress) -> SyncProgress:
+        segments = map(self.log.index.segments.get, request.segment_ids)
+        ticks = [segment.replicated_tick if segment else MIN_TICK for segment in segments]
+        return SyncProgress(self.boot_id, self.committer.get_peak_latency(), ticks)
 
     async def read_segment(self, request: ReadSegment) -> SegmentData:
         if chunks := await read_chunks(self.log, request):

@@ -61,12 +61,12 @@ def test_damaged_data_is_not_hidden_under_a_newer_gap():
 
 
 def test_takeover_ignores_the_tail_before_the_start_of_a_rebuilt_segment():
-    async def fence_segment(node, entry):
+    async def fence_segment(node, entry, on_slow_disk):
         tail = [build_gap_chunk(Gap(0, 10, GapReason.RING_OVERRUN))]
         return 1, FenceResult(epoch=entry.epoch, end_tick=10, replicated_tick=0, tail=tail)
 
     segment = Segment(SegmentId(0, Stream.RAW, 1, 0), (Replica("a", 0),), start_tick=6)
-    end = asyncio.run(recover_segment(SimpleNamespace(fence_segment=fence_segment), segment, 2))
+    end = asyncio.run(recover_segment(SimpleNamespace(fence_segment=fence_segment), segment, 2, lambda *_: None))
     assert (end.replicated_tick, end.tail) == (6, [build_gap_chunk(Gap(6, 10, GapReason.RING_OVERRUN))])
 
 

@@ -12,7 +12,14 @@ from runctl.protocol.storage import Append, AppendResult, Presence, WriterStatus
 from runctl.storage import group_commit
 from runctl.transport.errors import RefusedError
 from tests.support.memory_disk import MemoryDisk
-from tests.support.storage_node import SEGMENT_ID, build_chunk, build_fragments, run_in_loop, start_storage
+from tests.support.storage_node import (
+    SEGMENT_ID,
+    build_chunk,
+    build_fragments,
+    corrupt_fragment,
+    run_in_loop,
+    start_storage,
+)
 
 
 class BlockingDisk(MemoryDisk):
@@ -204,3 +211,23 @@ async def test_append_of_a_newer_epoch_fences_a_node_that_missed_the_fence():
     node = await start_storage(MemoryDisk())
     assert await node.append_chunks(build_chunk(0, 2), segment_id=replace(SEGMENT_ID, epoch=2)) is AppendResult.SYNCED
     assert await node.append_chunks(build_chunk(0, 2)) is AppendResult.STALE_EPOCH
+
+
+@pytest.mark.parametrize(("slow_commit_s", "sync_count"), [(-1.0, 1), (60.0, 2)])
+@run_in_loop
+async def test_fence_shares_a_sync_only_on_a_slow_disk_and_survives_damage(monkeypatch, slow_commit_s, sync_count):
+    monkeypatch.setattr(group_commit, "SLOW_COMMIT_S", slow_commit_s)
+    node = await start_storage()
+    *results, fence = await asyncio.gather(
+        node.append_chunks(build_chunk(0, 1)),
+        node.append_chunks(build_chunk(0, 1), segment_id=replace(SEGMENT_ID, slot=8)),
+        node.fence_segment(epoch=2),
+    )
+    assert (results, fence.end_tick) == ([AppendResult.STALE_EPOCH, AppendResult.SYNCED], 0)
+    assert node.disk.sync_count == sync_count
+    corrupt_fragment(node.disk, 0)
+    # The first start scans the log file, and the second reads its index file.
+    for _ in range(2):
+        await node.restart()
+        assert await node.append_chunks(build_chunk(0, 1)) is AppendResult.STALE_EPOCH
+        await node.service.maintain_files()
