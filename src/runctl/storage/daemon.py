@@ -10,6 +10,7 @@ from runctl.node.memory import retain_freed_memory
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.membership import StorageReport
 from runctl.protocol.storage import (
+    SLOW_COMMIT_S,
     Append,
     CopySegment,
     Fence,
@@ -57,7 +58,7 @@ class StorageDaemon:
         self.service.committer.commit_interval_s = derive_commit_interval(context.spec)
         self.service.writer_timeout_s = derive_timing(context.spec).append_timeout_s
         self.service.committer.on_commit = self._report_state_change
-        self._reported_state = (space.min_priority, False)
+        self._reported_state = (space.min_priority, False, False)
         self._write_bytes_per_s = 0.0
 
     async def run(self) -> None:
@@ -106,7 +107,9 @@ class StorageDaemon:
         )
 
     def _report_state_change(self) -> None:
-        state = (self.service.log.space.min_priority, self.service.committer.is_disk_failed)
+        committer = self.service.committer
+        is_slow = committer.get_sync_latency() > SLOW_COMMIT_S
+        state = (self.service.log.space.min_priority, committer.is_disk_failed, is_slow)
         if state != self._reported_state:
             self._reported_state = state
             self._link.broadcast(self.build_report())

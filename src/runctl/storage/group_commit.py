@@ -88,7 +88,13 @@ class GroupCommitter:
     def get_sync_latency(self) -> float:
         """Return the median duration of the latest commits, or the age of the one in progress if it is stuck."""
         pending_s = self._get_pending_duration()
-        return pending_s if pending_s > STUCK_COMMIT_S else median_low(self._list_durations() or [0.0])
+        if pending_s > STUCK_COMMIT_S:
+            return pending_s
+        # The median takes three commits to rise, by when owners are evicted for lag. So a slow commit counts at once,
+        # until the next one ends or its own duration has passed again.
+        end_time, last_s = self._latencies[-1] if self._latencies else (0.0, 0.0)
+        is_last_slow = last_s > max(SLOW_COMMIT_S, self._loop.time() - end_time)
+        return max(median_low(self._list_durations() or [0.0]), last_s if is_last_slow else 0.0)
 
     def get_peak_latency(self) -> float:
         """Return the longest duration of the latest commits and the one in progress."""
