@@ -170,8 +170,10 @@ class SlotLog:
         def is_decided(segment: Segment) -> bool:
             return self._are_recovered([segment]) or self._are_replicas_slow(segment)
 
-        seal_timeout_s = self._replicator.get_timing().seal_timeout_s
-        await self._wait_until(lambda: all(is_decided(chain.open_segment) for chain in chains), seal_timeout_s)
+        open_segments = [chain.open_segment for chain in chains]
+        loop, seal_timeout_s = asyncio.get_running_loop(), self._replicator.get_timing().seal_timeout_s
+        seal_deadline = loop.time() + seal_timeout_s
+        await self._wait_until(lambda: all(map(is_decided, open_segments)), seal_timeout_s)
         while True:
             await self._wait_until(lambda: self._selector.selection)
             successions = {stream: self._succeed_earlier_owner(stream) for stream in self._streams}
@@ -179,6 +181,13 @@ class SlotLog:
             self._install_writers(successions)
             if await self._wait_for_replication(tail_ends):
                 break
+
+        def has_progress() -> bool:
+            is_synced = any(writer.replicated_tick > end_tick for writer, end_tick in tail_ends.items())
+            return is_synced or self._are_recovered(open_segments)
+
+        # Listing an empty spool early makes nothing durable, and gives the next owner one more segment to recover.
+        await self._wait_until(has_progress, max(0.0, seal_deadline - loop.time()))
         await self._commit_successions(successions)
 
     def _are_recovered(self, segments: Sequence[Segment]) -> bool:
