@@ -26,6 +26,9 @@ from runctl.protocol.storage import Priority
 
 logger = logging.getLogger(__name__)
 
+# The time within which the replies to one commit of a storage node arrive.
+REPLY_BURST_S = 0.01
+
 
 class LeaseLostError(Exception):
     pass
@@ -264,6 +267,9 @@ class SlotLog:
 
     async def _change_segments(self) -> None:
         linked = await self._write_bridges()
+        if linked:
+            # A bridge's commit also syncs later appends to the spool. Sealing would discard their replies.
+            await asyncio.sleep(REPLY_BURST_S)
         if self._selector.selection:
             self._is_rebalance_requested = False
             self.unsuccessful_change_count += any(writer.queue for writer in self.writers.values())
