@@ -1,6 +1,7 @@
 """Scripted combinations of faults that the design tolerates. Each must lose nothing."""
 
 import asyncio
+from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -8,27 +9,54 @@ import pytest
 from runctl.etcd.keys import EVENTS, SLOTS, TERM
 from runctl.model.identifiers import Stream
 from runctl.model.timing import derive_timing
-from runctl.sim.promises import RESUME_BOUND_S
-from tests.simulation import commands, scenario
+from tests.simulation import scenario
 
 
-def count_automatic_grants(world, slot):
-    """The scenario's operators move slots too."""
+@contextmanager
+def record_owners(world, slot):
+    """Yield a dictionary of the owner of `slot` by epoch, from the present epoch on."""
+    record, apply_transaction = world.read_slot_record(slot), world.store.apply_transaction
+    owners = {record.epoch: record.owner}
+
+    def apply_and_record(transaction):
+        result, record = apply_transaction(transaction), world.read_slot_record(slot)
+        owners[record.epoch] = record.owner
+        return result
+
+    with patch.object(world.store, "apply_transaction", apply_and_record):
+        yield owners
+
+
+def list_operator_epochs(world, slot):
+    """Return the epochs of `slot` that were granted for the scenario's operators."""
     moves = [
         event for event in world.read_table(EVENTS).values() if event.kind == "slots_moved" and slot in event.slots
     ]
-    return world.read_slot_record(slot).epoch - sum(event.actor == "operator" for event in moves)
+    assert len(moves) == world.read_slot_record(slot).epoch
+    return [epoch for epoch, event in enumerate(moves, start=1) if event.actor == "operator"]
+
+
+def derive_detection_limit(world):
+    return derive_timing(world.spec).failure_timeout_s * 2.2
 
 
 async def kill_owner_while_all_disks_are_slow(world, operator):
     """Commits take 1 s on average. Changing replicas or owners gains nothing, and discards the work in progress."""
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 1.0))
     await asyncio.sleep(2)
-    grant_count = count_automatic_grants(world, 1)
-    world.kill_node(world.read_slot_record(1).owner.node)
-    await asyncio.sleep(12)
-    # An operator's move can take the place of the one automatic grant.
-    assert count_automatic_grants(world, 1) <= grant_count + 1
+    record, detection_s = world.read_slot_record(1), derive_detection_limit(world)
+    with record_owners(world, 1) as owners:
+        world.kill_node(record.owner.node)
+        await asyncio.sleep(detection_s)
+        # Otherwise a later move by an operator could hide a missing grant.
+        assert record.epoch + 1 in owners
+        await asyncio.sleep(12 - detection_s)
+    # Until the death is detected, an operator can move the slot away from the dead owner, and back to it.
+    required_epochs = {epoch + 1 for epoch, owner in owners.items() if owner == record.owner}
+    operator_epochs = set(list_operator_epochs(world, 1))
+    automatic_epochs = set(owners) - {record.epoch} - operator_epochs
+    assert automatic_epochs == required_epochs - operator_epochs
+    assert all(owners[epoch] != record.owner for epoch in automatic_epochs)
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.004))
 
 
@@ -68,21 +96,16 @@ async def kill_replica_while_store_reads_are_slow(world, operator):
 
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize(
-    ("play_script", "max_age_s"),
+    "play_script",
     [
-        # The commits that a takeover must wait for take 6 s on average (journal/slow-disks.md).
-        (kill_owner_while_all_disks_are_slow, RESUME_BOUND_S),
-        (kill_owner_while_store_commits_are_slow, scenario.MAX_TOLERATED_AGE_S),
-        (kill_replica_while_store_reads_are_slow, scenario.MAX_TOLERATED_AGE_S),
+        kill_owner_while_all_disks_are_slow,
+        kill_owner_while_store_commits_are_slow,
+        kill_replica_while_store_reads_are_slow,
     ],
 )
-def test_compound_fault_loses_nothing(play_script, max_age_s, seed, monkeypatch):
-    # An alert with an earlier trigger has less ring headroom than these faults take.
-    monkeypatch.setattr(commands, "MAX_TRIGGER_AGE_S", 0.0)
-    replacement = patch.multiple(
-        scenario,
-        inject_single_faults=lambda world, operator, _: play_script(world, operator),
-        MAX_TOLERATED_AGE_S=max_age_s,
+def test_compound_fault_loses_nothing(play_script, seed):
+    replacement = patch.object(
+        scenario, "inject_single_faults", lambda world, operator, _: play_script(world, operator)
     )
     result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start)
     assert not result.failure, result.failure
@@ -100,12 +123,31 @@ async def detect_dead_owner_while_all_disks_are_slow(world, operator):
     with patch.dict(world.disk_latencies_s, dict.fromkeys(world.disks, 0.4)):
         await asyncio.sleep(3)
         world.kill_node(world.read_slot_record(1).owner.node)
-        await asyncio.sleep(derive_timing(world.spec).failure_timeout_s * 2.2)
+        await asyncio.sleep(derive_detection_limit(world))
         assert world.read_slot_record(1).epoch == 2
         await asyncio.sleep(4)
 
 
+async def kill_owner_while_every_commit_takes_one_second(world, operator):
+    """The oldest fragment waits for two commits of each owner, so the fence must not add a commit of its own."""
+    await asyncio.sleep(world.spec.ring_depth_s)
+    with ExitStack() as stack:
+        for disk in world.disks.values():
+            stack.enter_context(patch.object(disk, "get_latency", lambda: 0.5))
+        await asyncio.sleep(world.random.uniform(5, 6))
+        world.kill_node(world.read_slot_record(1).owner.node)
+        await asyncio.sleep(derive_detection_limit(world) + derive_timing(world.spec).seal_timeout_s)
+        chain = world.read_slot_record(1).chains[Stream.REDUCED]
+        # The spool omits the ticks that are known to be replicated.
+        assert chain.unlinked and chain.open_segment.start_tick > world.get_oldest_tick()
+        await asyncio.sleep(8)
+    assert [world.read_slot_record(slot).epoch for slot in range(3)] == [1, 2, 1]
+
+
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("play_script", [slow_down_all_disks, detect_dead_owner_while_all_disks_are_slow])
+@pytest.mark.parametrize(
+    "play_script",
+    [slow_down_all_disks, detect_dead_owner_while_all_disks_are_slow, kill_owner_while_every_commit_takes_one_second],
+)
 def test_slow_disks_cost_only_their_latency(play_script, seed):
     scenario.run_script(play_script, seed)
