@@ -41,6 +41,8 @@ def build_file(name, start_tick, end_tick):
 
 
 FILE = build_file("first.hdf5", 0, 100)
+# The event loop references tasks weakly, so the task of a discarded Surface would be garbage-collected while pending.
+MIRROR_TASKS = set()
 
 
 class Surface:
@@ -64,7 +66,9 @@ class Surface:
             is_store_reachable=True,
             clock=SimpleNamespace(get_present_tick=lambda: 2**62),
         )
-        self.mirror_task = asyncio.create_task(mirror.run())
+        mirror_task = asyncio.create_task(mirror.run())
+        MIRROR_TASKS.add(mirror_task)
+        mirror_task.add_done_callback(MIRROR_TASKS.remove)
         self.catalogue = Catalogue(self.context)
         pool = ArchiverPool(self.context, self.catalogue.unsettled_names)
         for member in self.context.membership.list_members(NodeKind.ARCHIVER):
