@@ -1,6 +1,7 @@
 import asyncio
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
@@ -9,6 +10,7 @@ from runctl.controller.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
 from runctl.controller.archive.health import ArchiveHealth
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.requests import CatalogueService
+from runctl.controller.archive.tasks import TaskAssigner
 from runctl.controller.servers.membership import Membership
 from runctl.etcd.keys import ARCHIVE_LOSSES, LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
@@ -74,11 +76,12 @@ class Surface:
         for member in self.context.membership.list_members(NodeKind.ARCHIVER):
             now = asyncio.get_running_loop().time()
             pool.views[member.node.name] = ArchiverView(
-                member, now, report=SimpleNamespace(free_bytes=1, capacity_bytes=1), is_current=True
+                member, now, report=SimpleNamespace(free_bytes=1, capacity_bytes=1, error=""), is_current=True
             )
         self.views = list(pool.views.values())
         self.reconciler = CopyReconciler(self.context, self.catalogue, pool)
         self.losses = ArchiveLossRecorder(self.context, self.catalogue, pool, self.reconciler)
+        self.assigner = TaskAssigner(pool, term=1)
         self.health = ArchiveHealth(self.context, pool, self.reconciler)
         CatalogueService(self.context, self.catalogue, SpanHistory(self.context), pool, self.reconciler, self.losses)
 
@@ -289,3 +292,17 @@ async def test_new_controller_keeps_the_archive_alarms_until_its_first_pass():
     assert list_conditions() == conditions
     surface.health.set_backlog(0, 0)
     assert list_conditions() == []
+
+
+@pytest.mark.parametrize(("is_repair_first", "expected_name"), [(True, FILE.name), (False, "untrimmed.hdf5")])
+@pytest.mark.parametrize("dump_numbers", [(), (1,)])
+@run_in_loop
+async def test_file_at_risk_is_copied_first_or_last(is_repair_first, expected_name, dump_numbers):
+    surface = await create_surface_with_trimmed_file()
+    surface.views[2].is_draining = True
+    await surface.report_copies(FILE, CopyState.PUBLISHED, None)
+    untrimmed_file = replace(build_file("untrimmed.hdf5", 100, 200), dump_numbers=dump_numbers)
+    await surface.report_copies(untrimmed_file, CopyState.PUBLISHED)
+    surface.assigner.is_repair_first = is_repair_first
+    surface.assigner.assign_tasks(surface.reconciler.underreplicated_files, surface.reconciler.at_risk_files, 1)
+    assert surface.views[1].task.name == expected_name

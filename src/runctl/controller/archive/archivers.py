@@ -75,6 +75,8 @@ class ArchiverPool:
         self.changed = Signal()
         # The limit for all archivers together.
         self.max_bytes_per_s = 1e6
+        # The limit of an archiver that runs a CopyTask is at least this.
+        self.min_copy_bytes_per_s = 0.0
 
     def list_holders(self, file: ArchiveFile) -> list[ArchiverView]:
         """Return the archivers, current or not, whose last inventory has an intact copy of `file`."""
@@ -148,9 +150,10 @@ class ArchiverPool:
 
     def _build_poll(self, view: ArchiverView, session: str) -> PollArchiver:
         busy_count = sum(other.task is not None for other in self.views.values())
+        min_bytes_per_s = self.min_copy_bytes_per_s if isinstance(view.task, CopyTask) else 0.0
         return PollArchiver(
             session=session,
-            max_bytes_per_s=self.max_bytes_per_s / max(1, busy_count),
+            max_bytes_per_s=max(min_bytes_per_s, self.max_bytes_per_s / max(1, busy_count)),
             disk_capacity_bytes=view.member.node.server.disk_capacity_bytes,
             task_wait_s=0.0 if view.publish_names else _POLL_INTERVAL_S,
             task=None if view.is_task_sent else view.task,

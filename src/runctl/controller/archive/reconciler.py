@@ -19,6 +19,7 @@ from runctl.controller.archive.requests import CatalogueService
 from runctl.controller.archive.tasks import TaskAssigner
 from runctl.controller.backfill import list_pending_ranges, list_unindexed_gaps, persist_skipped
 from runctl.controller.context import ActiveContext
+from runctl.controller.segments.storage_health import classify_disk
 from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
@@ -27,6 +28,7 @@ from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
 from runctl.node.pacing import FailoverPacer
 from runctl.protocol.archive import WriteTask
+from runctl.protocol.maintenance import DiskState
 from runctl.protocol.membership import StorageReport
 
 # A new controller first deals with the failure that made it active.
@@ -44,6 +46,9 @@ _MIN_FILE_BYTES = 2**18
 # The archivers' joint write rate per copy, as a multiple of the capture rate and at least.
 _RATE_FACTOR, _MIN_BYTES_PER_S = 1.5, 50e6
 _DUMP_RATE_FACTOR, _DUMP_MIN_BYTES_PER_S = 0.05, 5e6
+# Each archiver's copy rate while files are at risk. A copy uses neither the storage nodes nor the surface link.
+_REPAIR_BYTES_PER_S = 500e6
+_LOW_SPACE_STATES = (DiskState.FILLING, DiskState.RESERVE, DiskState.FULL)
 
 
 class ArchiveReconciler:
@@ -86,7 +91,11 @@ class ArchiveReconciler:
                         await self._commit_trims(await self._plan_files())
                         self._forget_trimmed_files()
                         self._pool.max_bytes_per_s = self._compute_rate_limit()
-                    self._assigner.assign_tasks(self._copies.underreplicated_files, self._compute_file_bytes())
+                        self._assigner.is_repair_first = not self._is_underground_filling()
+                    self._pool.min_copy_bytes_per_s = self._compute_repair_rate()
+                    self._assigner.assign_tasks(
+                        self._copies.underreplicated_files, self._copies.at_risk_files, self._compute_file_bytes()
+                    )
 
     async def _plan_files(self) -> dict[LogId, Tick]:
         """Plan the next files, and return the logs' new trimmed ticks."""
@@ -190,6 +199,14 @@ class ArchiveReconciler:
         """Archiving yields to a dump, unless the dump needs the space that archiving frees."""
         has_room = all(report.free_bytes > 2 * report.dump_reserve_bytes for report in self._list_storage_reports())
         return self._history.is_dump_capturing() and has_room
+
+    def _is_underground_filling(self) -> bool:
+        members = self._context.membership.list_members(NodeKind.STORAGE)
+        return any(classify_disk(self._context, member) in _LOW_SPACE_STATES for member in members)
+
+    def _compute_repair_rate(self) -> float:
+        is_limited = self._context.spec.archive.max_bytes_per_s or self._history.is_dump_capturing()
+        return _REPAIR_BYTES_PER_S if self._copies.at_risk_files and not is_limited else 0.0
 
     def _compute_rate_limit(self) -> float:
         context = self._context

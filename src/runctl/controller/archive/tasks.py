@@ -1,4 +1,8 @@
-"""Gives idle archivers their next task. Dumps come first, and a missing copy comes before a new file."""
+"""Gives idle archivers their next task.
+
+Files at risk come first, because all other data still has its copies underground. Then dumps come before runs, and a
+missing copy before a new file.
+"""
 
 import asyncio
 import itertools
@@ -25,14 +29,19 @@ class TaskAssigner:
         # Work that is offered again soon after its assignment has failed, and must not displace the rest.
         self._retry_times: dict[Hashable, float] = {}
         self.planned_files: list[PlannedFile] = []
+        # If False, files at risk come last: repairing them frees no underground space, and can take hours.
+        self.is_repair_first = True
 
-    def assign_tasks(self, underreplicated_files: list[ArchiveFile], file_bytes: float) -> None:
+    def assign_tasks(
+        self, underreplicated_files: list[ArchiveFile], at_risk_files: list[ArchiveFile], file_bytes: float
+    ) -> None:
         now = asyncio.get_running_loop().time()
         self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
         idle = [view for view in self._pool.views.values() if view.is_current and not (view.task or view.is_draining)]
         idle.sort(key=lambda view: (view.has_failed_recently, -view.free_bytes, view.member.node.name))
         work: list[ArchiveFile | PlannedFile] = [*underreplicated_files, *self.planned_files] if idle else []
-        work.sort(key=lambda item: not (item.key if isinstance(item, PlannedFile) else item).dump_numbers)
+        at_risk_names = {file.name for file in at_risk_files}
+        work.sort(key=lambda item: self._compute_sort_key(item, at_risk_names))
         for item in work:
             key = (item.key.stream, item.extents) if isinstance(item, PlannedFile) else item.name
             if not idle:
@@ -46,6 +55,11 @@ class TaskAssigner:
             ):
                 idle.remove(view)
                 self._retry_times[key] = now + _RETRY_DELAY_S
+
+    def _compute_sort_key(self, item: ArchiveFile | PlannedFile, at_risk_names: set[str]) -> tuple[bool, bool]:
+        is_repair = isinstance(item, ArchiveFile) and item.name in at_risk_names
+        dump_numbers = (item.key if isinstance(item, PlannedFile) else item).dump_numbers
+        return is_repair != self.is_repair_first, not dump_numbers
 
     def _assign_write(self, planned: PlannedFile, idle: list[ArchiverView], file_bytes: float) -> ArchiverView | None:
         view = idle[0]
