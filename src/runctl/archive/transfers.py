@@ -23,10 +23,11 @@ from runctl.model.archive import ArchiveFile, build_extents, iterate_log_ranges
 from runctl.model.blocks import Block, LogRange
 from runctl.model.gaps import Gap, list_skipped_ranges, merge_gaps
 from runctl.model.ticks import TickRange, subtract_ranges
-from runctl.protocol.archive import CopyState, CopyTask, ReadArchiveFile, ScrubArchiveFile, WriteTask
+from runctl.protocol.archive import CopyState, CopyTask, FileBytes, ReadArchiveFile, ScrubArchiveFile, WriteTask
 
 # One large sync at the end of a file would stall every other sync on the same file system.
 _SYNC_INTERVAL_BYTES = 8 * 2**20
+_COPY_READ_BYTES = 4 * 2**20
 
 
 @dataclass
@@ -143,17 +144,31 @@ class Transfer:
         return digests
 
     async def _copy_file(self, task: CopyTask, path: Path) -> ArchiveFile:
-        peers = self._source.peers
-        with path.open("wb") as output:
-            for offset in range(0, task.file.size_bytes, READ_BYTES):
-                reply = await peers.call(task.source, ReadArchiveFile(task.name, offset, READ_BYTES), READ_TIMEOUT_S)
-                await asyncio.to_thread(output.write, reply.data.view)
-                await self._pace_writes(path, len(reply.data))
+        await self._download_file(task, path)
         await asyncio.to_thread(sync_and_evict, path)
         if await compute_sha256(path) != task.file.sha256:
-            await peers.call(task.source, ScrubArchiveFile(task.name), READ_TIMEOUT_S)
+            await self._source.peers.call(task.source, ScrubArchiveFile(task.name), READ_TIMEOUT_S)
             raise DamagedFileError(f"the copy of {task.name} from {task.source} does not match its SHA-256")
         return task.file
+
+    async def _download_file(self, task: CopyTask, path: Path) -> None:
+        """Write the source's bytes to `path`. The next read is in flight during each write and sync."""
+
+        def start_read(offset: int) -> asyncio.Task[FileBytes]:
+            request = ReadArchiveFile(task.name, offset, _COPY_READ_BYTES)
+            return asyncio.create_task(self._source.peers.call(task.source, request, READ_TIMEOUT_S))
+
+        pending_read = start_read(0)
+        try:
+            with path.open("wb") as output:
+                for offset in range(0, task.file.size_bytes, _COPY_READ_BYTES):
+                    reply = await pending_read
+                    if offset + _COPY_READ_BYTES < task.file.size_bytes:
+                        pending_read = start_read(offset + _COPY_READ_BYTES)
+                    await asyncio.to_thread(output.write, reply.data.view)
+                    await self._pace_writes(path, len(reply.data))
+        finally:
+            pending_read.cancel()
 
     async def _pace_writes(self, path: Path, byte_count: int) -> None:
         self._written_bytes += byte_count

@@ -60,6 +60,15 @@ async def serve_published_file(directory):
     return repository, FileServer(repository, Scrubber(repository))
 
 
+async def stage_from_server(repository, server, file):
+    async def call(address, request, timeout_s):
+        reply = server.dispatch_message(None, request)
+        return reply and await reply
+
+    transfer = transfers.Transfer(repository, SimpleNamespace(peers=SimpleNamespace(call=call)), RateLimiter(1e12))
+    await transfer.stage_file(CopyTask(file, None))
+
+
 def corrupt_payload(path):
     data = bytearray(path.read_bytes())
     data[data.index(build_block(0, 50).payload.view)] ^= 1
@@ -106,16 +115,19 @@ async def test_file_stays_within_max_bytes_and_the_free_space(tmp_path):
 async def test_damage_is_not_copied(tmp_path):
     source, server = await serve_published_file(tmp_path / "source")
     corrupt_payload(source.get_path(NAME))
-
-    async def call(address, request, timeout_s):
-        reply = server.dispatch_message(None, request)
-        return reply and await reply
-
     target = open_repository(tmp_path / "target")
-    transfer = transfers.Transfer(target, SimpleNamespace(peers=SimpleNamespace(call=call)), RateLimiter(1e12))
     with pytest.raises(DamagedFileError, match="SHA-256"):
-        await transfer.stage_file(CopyTask(source.copies[NAME].file, None))
+        await stage_from_server(target, server, source.copies[NAME].file)
     assert not target.copies
+
+
+@run_in_loop
+async def test_copy_of_many_reads_equals_its_source(tmp_path, monkeypatch):
+    monkeypatch.setattr(transfers, "_COPY_READ_BYTES", 1000)
+    source, server = await serve_published_file(tmp_path / "source")
+    target = open_repository(tmp_path / "target")
+    await stage_from_server(target, server, source.copies[NAME].file)
+    assert target.get_path(NAME, CopyState.STAGED).read_bytes() == source.get_path(NAME).read_bytes()
 
 
 @run_in_loop
