@@ -58,3 +58,21 @@ another task closes the same channel.
 
 At commit 8483040, one test failed and the rest passed or were skipped. The short chaos trial, on the slowest machine at a
 load average of 43, lost nothing but reached an unsaved age of 10.4 s, against its limit of 10 s.
+
+## TLS handshakes
+
+`tests/cluster` ran in ten shards on separate machines of 2 cores. Four of 359 tests failed, all on machines with about half
+the core speed of the fastest: the short chaos trial (it lost data), the racing clients, the interrupted client, and the etcd
+outage of 60 s. In the last, etcd elected no leader for 30 s after two members woke, although nothing was being captured.
+
+A paused member's accept queue fills with abandoned probes, 160 in 40 s, and it completes a key exchange for each. `perf` put
+68% of etcd's time after waking in generic big-number curve arithmetic. The host's OpenSSL configuration prefers P-384, for
+which Go 1.13 has no fast code. Under overload, each timed-out probe causes another such handshake.
+
+| Key exchange | etcd's CPU time per handshake (ms) | The client's (ms) |
+|---|---|---|
+| P-384 | 27.2, 26.9 | 5.6, 5.7 |
+| P-256 (chosen: the certificates' curve) | 3.8, 4.4 | 2.4, 2.7 |
+| X25519 | 4.1, 4.4 | 2.6, 2.5 |
+
+The first guess was `GOGC=25`. It did raise the CPU time after waking from 6.2 to 10.9 s, because that arithmetic allocates.

@@ -238,6 +238,8 @@ def _create_tls_context(credentials_directory: Path, protocol: str) -> ssl.SSLCo
     context = ssl.create_default_context(cafile=credentials_directory / CA_BUNDLE_FILE)
     context.load_cert_chain(credentials_directory / ETCD_IDENTITY_FILE)
     context.set_alpn_protocols([protocol])
+    # The certificates use this curve too. OpenSSL may prefer P-384, which costs etcd 3.4 seven times the CPU time.
+    context.set_ecdh_curve("prime256v1")
     return context
 
 
