@@ -1,7 +1,7 @@
 """Reads blocks from a file in the HDF5 layout of docs/archive.md.
 
-A log is opened through h5py's low-level API. The high-level one builds wrappers and datatypes on every call, which takes
-longer than reading a short log.
+A log is opened through h5py's low-level API. The high-level one builds wrappers and datatypes on every call, which
+takes longer than reading a short log.
 """
 
 import os

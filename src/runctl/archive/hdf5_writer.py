@@ -1,7 +1,7 @@
 """Writes blocks in the HDF5 layout of docs/archive.md, for both the archiver and `export`.
 
-The objects of each log are created through h5py's low-level API. The high-level one builds a datatype and property lists
-on every call, which takes longer than writing a short log.
+The objects of each log are created through h5py's low-level API. The high-level one builds a datatype and property
+lists on every call, which takes longer than writing a short log.
 """
 
 from collections.abc import Mapping
