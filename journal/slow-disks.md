@@ -100,6 +100,18 @@ on none of 100 now (worst 4.3 s).
   In each, an alert's transaction took 3.5 to 7.4 s with its retries. The simulation has no agents, so it lacks the direct path
   by which real alerts bypass etcd. One of those seeds also reaches an age of 5.08 s.
 
+### Independent check
+
+- **The direct alert path prevents those losses.** A temporary patch of `Operator.record_alert` sent every readout process a
+  `SetAlertWindows` with all windows so far, 0.25 s after each acceptance. Without it, seeds 13, 15, 30, 43, 45, 50, 51, 58, 93
+  and 97 of the first 100 lose data. With it, none of seeds 0 to 299 loses data or exceeds 5 s.
+- **Shared commits and early spools under random faults.** With every disk forced to report a peak latency of 1 s, and operations
+  of up to 80 ms, 325 scenarios linked 1,177 spools and broke no promise.
+- **One stall of all disks** for 0.6, 0.9 or 1.5 s costs about one segment change per slot, as it did before these changes
+  (20 seeds each). It causes no grant and no spool. An owner killed near the end of a 0.7 s stall causes no spool either.
+- **The fence has two waits now,** for its admission and for its sync, so each has a mutation. `append_lands_after_the_fence`
+  removes both, which is what it did before. `fence_is_answered_before_its_sync` removes only the second.
+
 ### Options not taken
 
 | Option | Result |

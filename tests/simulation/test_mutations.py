@@ -56,6 +56,11 @@ MUTATIONS = {
         [faults.roll_back_disk],
         "P[124]:",
     ),
+    "fence_is_answered_before_its_sync": (
+        [(StorageService._build_fence_reply, "await synced", "AppendResult.SYNCED")],
+        None,
+        "test_fence_is_answered_only_after_its_own_sync",
+    ),
     "node_forgets_its_fence": (
         [(Batch.admit_append, "entry.boot_id != boot_id", "False")],
         None,

@@ -74,6 +74,17 @@ async def test_fence_covers_the_admitted_append_and_rejects_the_queued_one():
 
 
 @run_in_loop
+async def test_fence_is_answered_only_after_its_own_sync():
+    node = await start_storage(BlockingDisk())
+    fence = asyncio.create_task(node.fence_segment(epoch=2))
+    await node.disk.sync_started.wait()
+    await run_ready_tasks()
+    assert not fence.done()
+    node.disk.sync_allowed.set()
+    assert (await fence).epoch == 2
+
+
+@run_in_loop
 async def test_fence_of_an_unknown_segment_covers_both_streams_and_survives_power_loss():
     node = await start_storage()
     assert (await node.fence_segment(epoch=3)).end_tick == 0
@@ -231,3 +242,29 @@ async def test_fence_shares_a_sync_only_on_a_slow_disk_and_survives_damage(monke
         await node.restart()
         assert await node.append_chunks(build_chunk(0, 1)) is AppendResult.STALE_EPOCH
         await node.service.maintain_files()
+
+
+@run_in_loop
+async def test_fence_in_a_shared_commit_uses_a_reserve_file_after_enospc(monkeypatch):
+    monkeypatch.setattr(group_commit, "SLOW_COMMIT_S", -1.0)
+    node = await start_storage()
+    await node.append_chunks(build_chunk(0, 1))
+    node.disk.total_bytes = node.disk.used_bytes
+    result, fence = await asyncio.gather(
+        node.append_chunks(build_chunk(0, 1), segment_id=replace(SEGMENT_ID, slot=8)), node.fence_segment(epoch=2)
+    )
+    assert (result, fence.end_tick) == (AppendResult.NO_SPACE, 1)
+    await node.restart()
+    assert await node.append_chunks(build_chunk(1, 2)) is AppendResult.STALE_EPOCH
+
+
+@run_in_loop
+async def test_fence_in_a_shared_commit_is_refused_after_a_failed_sync(monkeypatch):
+    monkeypatch.setattr(group_commit, "SLOW_COMMIT_S", -1.0)
+    node = await start_storage()
+    node.disk.is_sync_failing = True
+    append = node.append_chunks(build_chunk(0, 1), segment_id=replace(SEGMENT_ID, slot=8))
+    result, fence_error = await asyncio.gather(append, node.fence_segment(epoch=2), return_exceptions=True)
+    assert result is AppendResult.DISK_FAILED
+    assert isinstance(fence_error, RefusedError)
+    assert node.disk.sync_count == 1
