@@ -6,6 +6,7 @@ from itertools import pairwise
 
 from tests.promise_check.record import (
     LOSS_REASONS,
+    REPLICA_COUNT,
     TICKS_PER_SECOND,
     compute_clock_offset,
     iterate_logs,
@@ -113,6 +114,20 @@ def check_saved_ticks(record):
             ranges = known_losses[log["slot"], log["stream"], reason]
             if start_tick < end_tick and not any(start <= start_tick and end_tick <= end for start, end in ranges):
                 yield f"{label}: [{start_tick}, {end_tick}) was reported as saved, and now has reason={reason}"
+
+
+def check_archive_copies(record):
+    """Each file that was fully replicated before an archiver's wipe is so at the end, with the same SHA-256."""
+    for file in record.get("archive_files_before_wipe", []):
+        servers = {
+            copy["server"]
+            for final_file in record["final_archive_files"]
+            if (final_file["name"], final_file["sha256"]) == (file["name"], file["sha256"])
+            for copy in final_file["copies"]
+            if copy["is_reachable"]
+        }
+        if len(servers) < REPLICA_COUNT:
+            yield f"file={file['name']} with sha256={file['sha256']} has copies only on servers={sorted(servers)}"
 
 
 def check_interim_reports(record):

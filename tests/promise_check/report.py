@@ -10,6 +10,7 @@ CHECKS = {
         data_checks.check_gap_reports,
         data_checks.check_losses,
         data_checks.check_saved_ticks,
+        data_checks.check_archive_copies,
         data_checks.check_interim_reports,
         data_checks.check_followers,
     ],

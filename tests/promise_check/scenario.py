@@ -8,12 +8,13 @@ import shutil
 import signal
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 
 from tests.promise_check.data_formats import summarize_file
-from tests.promise_check.record import PRETRIGGER_S, TICKS_PER_SECOND
+from tests.promise_check.record import PRETRIGGER_S, REPLICA_COUNT, TICKS_PER_SECOND
 from tests.promise_check.recorder import RETRY_TIMEOUT_S, HttpClient, Recorder, ScenarioError
 from tests.promise_check.workload import Workload, request_running_state
 
@@ -24,6 +25,8 @@ FOLLOWER_COUNT = 6
 EXPORT_CONCURRENCY = min(9, len(os.sched_getaffinity(0)))
 # How far a second alert's trigger precedes the first one's. The ring leaves 3.5 s for both alerts and the failover.
 BACKFILL_S = 1.5
+# Above the 0.5 s at which a takeover starts a spool, and below the 1 s per commit that exceeds the design.
+SLOW_SYNC_DELAY_S = 0.6
 
 
 class Scenario:
@@ -91,6 +94,29 @@ class Scenario:
             with self._inject_fault(kind, f"process/storage-{self._choose_slot()['storage_servers'][0]}"):
                 pass
 
+    def kill_owner_while_all_disks_are_slow(self):
+        """The fault begins after a dump's look-back is saved, so the takeover has the whole ring depth."""
+        self._wait_until_raw_tick_is_saved(int(self._start_raw_capture(is_drill=False)["accepted_tick"]))
+        servers = [disk["server"] for disk in self._client.get_json("/storage") if disk["kind"] == "storage"]
+        targets = [f"process/storage-{server}" for server in servers]
+        with self._inject_fault("slow-disk", *targets, options=["--delay-s", str(SLOW_SYNC_DELAY_S)]):
+            time.sleep(SHORT_FAULT_S)
+            os.kill(self._choose_slot()["pid"], signal.SIGKILL)
+            self._record_fault("SIGKILL of an owner while all storage disks are slow")
+            time.sleep(LONG_FAULT_S)
+
+    def wipe_archiver_disk(self):
+        """Wipe the archiver that holds the most fully replicated files."""
+
+        def list_replicated_files():
+            return [file for file in self._list_archive_files() if len(file["copies"]) >= REPLICA_COUNT]
+
+        self._wait_until(f"archive file with {REPLICA_COUNT} copies", list_replicated_files)
+        files = self._record["archive_files_before_wipe"] = list_replicated_files()
+        ((server, _),) = Counter(copy["server"] for file in files for copy in file["copies"]).most_common(1)
+        with self._inject_fault("wipe-disk", f"process/archiver-{server}"):
+            pass
+
     def exhaust_capacity(self):
         self._stop_races()
         servers = select_capacity_targets(self._client.get_json("/servers"), len(self._record["slots"]))
@@ -132,6 +158,7 @@ class Scenario:
             for stream, path in [("reduced", "/runs"), ("raw", "/dumps")]
         }
         self._wait_until(f"followers at {stop_ticks}", lambda: self.workload.have_followers_reached(stop_ticks))
+        self._record["final_archive_files"] = self._list_archive_files()
 
     def export_windows(self, output_directory):
         def export_window(kind, window, config_path):
@@ -185,13 +212,20 @@ class Scenario:
             lambda: int(self._client.get_json("/status")["present_tick"] or 0) > alert_tick,
         )
         dump = self._send_alert(f"after-{idle_tick}", is_drill=is_drill)
-
-        def is_start_saved():
-            slots = self._client.get_json("/slots")
-            return all(int(slot["saved_ticks"]["raw"]) > int(dump["start_tick"]) for slot in slots)
-
-        self._wait_until(f"raw data of dump={dump['number']} on every slot", is_start_saved)
+        self._wait_until_raw_tick_is_saved(int(dump["start_tick"]))
         return dump
+
+    def _wait_until_raw_tick_is_saved(self, tick):
+        self._wait_until(
+            f"raw saved_tick>{tick} on every slot",
+            lambda: all(int(slot["saved_ticks"]["raw"]) > tick for slot in self._client.get_json("/slots")),
+        )
+
+    def _list_archive_files(self):
+        files = []
+        while page := self._client.get_json("/files", after=files[-1]["name"] if files else ""):
+            files += page
+        return files
 
     def _send_earlier_alert(self, dump):
         trigger_time = datetime.fromtimestamp(int(dump["accepted_tick"]) / TICKS_PER_SECOND - BACKFILL_S, UTC)
@@ -263,6 +297,8 @@ ALL_STEPS = (
     Scenario.fail_replica_disks,
     Scenario.fail_replica_rack_during_backfill,
     Scenario.kill_owner_and_leaders,
+    Scenario.wipe_archiver_disk,
+    Scenario.kill_owner_while_all_disks_are_slow,
     Scenario.exhaust_capacity,
     Scenario.cut_all_power,
 )

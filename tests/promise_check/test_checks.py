@@ -42,6 +42,10 @@ def build_window(number, state, stream, start_s, stop_s):
     return window | {key: str(tick) for key, tick in ticks.items()}
 
 
+def build_archive_file():
+    return {"name": "file", "sha256": "00", "copies": [{"server": server, "is_reachable": True} for server in "ab"]}
+
+
 def build_record(path="errors", value=()):
     """Return the valid record, with `value` at the dotted `path`. In `path`, a call is selected by its name."""
     alert = {"number": 1, "accepted_tick": 22 * SECOND, "start_tick": 17 * SECOND, "stop_tick": 30 * SECOND}
@@ -73,6 +77,8 @@ def build_record(path="errors", value=()):
         "faults": [{"name": "kill", "time": 14, "is_tolerated": True, "load_average": 1}],
         "checkpoints": [{"slots": build_slots(13), "gaps": []}],
         "capacity_shortages": [{"health": "degraded", "next": 409, "stop": 200, "start": 409}],
+        "archive_files_before_wipe": [build_archive_file()],
+        "final_archive_files": [build_archive_file()],
         "runs": [build_window(1, "stopped", "reduced", 10, 20), build_window(2, "stopped", "reduced", 20, 30)],
         "dumps": [build_window(1, "complete", "raw", 17, 30)],
     }
@@ -98,6 +104,10 @@ DEFECTS = [
     ("intended_gaps", f"{LOG}.gaps", [[11 * SECOND, 12 * SECOND, "paused"]]),
     ("losses", f"{LOG}.gaps", [[15 * SECOND, 16 * SECOND, "ring_overrun"]]),
     ("saved_ticks", f"{LOG}.gaps", [[13 * SECOND - 1, 16 * SECOND, "ring_overrun"]]),
+    ("archive_copies", "final_archive_files", []),
+    ("archive_copies", "final_archive_files.0.sha256", "01"),
+    ("archive_copies", "final_archive_files.0.copies.1.server", "a"),
+    ("archive_copies", "final_archive_files.0.copies.1.is_reachable", False),
     ("followers", "runs.0.files.0.logs.0.fragments.0.4", 98),
     ("followers", "runs.0.files.0.logs.0.fragments", []),
     ("followers", "calls.follow.response.1.start_tick", 10 * SECOND),
