@@ -14,19 +14,21 @@ the documented interface, and read the capture path and the history of the tests
 |---|---|
 | P1: stored once, or listed as a gap | Exported payloads have their checksum and their slot, stream and tick prefix. The files, `get gaps`, `lost_ticks`, the dump's state and `verify` agree. |
 | P1: saved means durable | Nothing reported as saved before a fault is lost later, a blackout included. Followers of both streams receive each log from tick 0 to the last window's end, and it equals the export. |
+| A lost archive copy is restored | Each file that had two copies before an archiver was wiped ends with two in the catalogue, and the same SHA-256. |
 | What was shown changes only from `pending` | No loss, gap or result that a dump's reports showed during the faults is withdrawn later. Runs' reports are not checked (finding 16). A loss's reason [can change](../docs/guarantees.md) from `alert_late` to `ring_overrun`; the check would reject that, but the scenario sends no late alert. |
 | A single fault costs no data | Every loss lies inside the capacity shortage or the blackout. |
 | P2 | One PID per slot and epoch. Epochs never decrease along a log. |
 | P3 | Eight racing operators' commands and reads have a linearization. A retry returns the first result. The registry has exactly the acknowledged runs, with unchanged boundaries. `next` leaves no dead time. |
 | P4 | Every slot's rows are in order and tile the run or dump. |
 | P5 | Every slot saves new data within 10 s of each fault. Without capacity: `degraded`, `next` and `start` refused, `stop` accepted. |
+| A takeover on slow disks | During a dump, every storage sync takes 0.6 s longer and an owner is killed. All other checks apply, and nothing may be lost. |
 | P6 | Alerts are accepted, deduplicated and covered in full. A stop waits for the dump. Boundaries and pauses are equal on all slots. |
 | An alert gets every tick that the rings hold | Once every slot has saved the start of a drill or dump, an alert with a trigger 1.5 s earlier is complete. Its fault is a kill of an owner and all leaders just before it, or a frozen owner or a replica's lost rack just after it. |
 
-Also promised, and left to the authors' tests: retention, lost archive files, cold-start order, store rollback and
-restore, backfill after a raw run or into a spool, format versions, rollouts, exclusions, several partitions, security,
-the console, metrics, installation and the speed targets. The tool cannot see whether a replica has synced, or whether a
-fragment that is empty everywhere was empty at the front-end.
+Also promised, and left to the authors' tests: retention, lost archive files, the order and rate of archive repair, etcd
+member changes, cold-start order, store rollback and restore, backfill after a raw run or into a spool, format versions,
+rollouts, exclusions, several partitions, security, the console, metrics, installation and the speed targets. The tool
+cannot see whether a replica has synced, or whether a fragment that is empty everywhere was empty at the front-end.
 
 ## Runs
 
@@ -45,6 +47,7 @@ now it lasts 15 s.
 | `lab`, 7a255d0 | Alone | Passed in 272 s: 13 faults, 7,918 calls, 214 run commands, 6 complete dumps, 8.0 million fragments, 13.2 GB. Each tolerated fault resumed within 3.2 s. |
 | `lab`, b19a5b1, seed 7 | Alone | Passed in 331 s: 13 faults, 7,454 calls, 201 run commands, 6 complete dumps, 7.7 million fragments, 13.3 GB. Each tolerated fault resumed within 1.9 s. Its record also showed finding 16. |
 | `lab`, 2c5e3ce, seed 11 | 18 to 23 | Passed in 273 s: 13 faults, 7,687 calls, 208 run commands, 6 complete dumps, 7.8 million fragments, 13.2 GB. Each tolerated fault resumed within 1.3 s. |
+| `lab`, 23bf614, seed 12 | 629, decaying to 48 after a benchmark | Passed in 297 s: 16 faults, 8,590 calls, 238 run commands, 7 complete dumps, 8.9 million fragments, 15.2 GB. Each tolerated fault resumed within 1.5 s, or 4.1 s with all disks slow. |
 
 A separate analysis of seed 7's record found no 5xx response, and no saved tick, epoch or term that decreased. Outside
 the blackout, no call took more than 2.3 s. The only loss was 71.1 slot-seconds of `no_capacity`, during the capacity
@@ -53,6 +56,13 @@ shortage. Status's `present_tick` decreased six times, by at most 0.16 s.
 Seed 11's record has no 5xx response either, and none of its 691 run descriptions and 877 dump descriptions has more
 `lost_ticks` than the final value. Outside the blackout, no call took more than 2.0 s. The only loss was 78.9
 slot-seconds of `no_capacity`.
+
+Seed 12's record has no 5xx response, and no interim `lost_ticks` above the final value. Outside the blackout, no call
+took more than 1.7 s. The only loss was 73.1 slot-seconds of `no_capacity`. It is the first run with two more steps:
+
+- With all 20 storage disks slow, the killed owner's six slots spooled and resumed within 3.8 s. Each took exactly one
+  new epoch, and no other slot took any. The record also showed findings 18 and 19.
+- The wiped archiver held 3 replicated files of 476 MB in total. Health was `at_risk` for about 2 s.
 
 The seeded simulation was also run with operators who cancel drills and exclude slots. One of 500 seeds failed: repair
 skipped a range that was indexed as lost, which the authors had fixed meanwhile. 500 new seeds passed at bdedcf7, and
@@ -79,9 +89,8 @@ skipped a range that was indexed as lost, which the authors had fixed meanwhile.
 11. A raw run's `storage_full` record blocked a later alert's look-back. A dump now also saves the run's ticks that the
     ring holds (f9b6b10, `test_backfill.py`).
 12. An owner that could send but not receive kept its slots for 2.5 to 3.2 s. It now suspends its heartbeats, and must
-    lose them within 1.5 s in the simulation (7463b5d, `test_rack_detection.py`). Seed 7 cut both directions and seed 11
-    the outbound one, so the check has not measured the fix. An owner that still hears a controller takes about 3 s, as
-    documented.
+    lose them within 1.5 s in the simulation (7463b5d, `test_rack_detection.py`). Seed 12 cut the inbound direction, and
+    every slot resumed within 1.3 s. An owner that still hears a controller takes about 3 s, as documented.
 13. The unsaved age that an overload excused had no upper limit. The limit is now halfway between the median age and the
     ring's depth (e2dfa4e, `test_eviction.py`).
 
@@ -100,6 +109,14 @@ call would avoid grpclib's private attribute, but add event loop iterations to e
     as `get processes` lists it, and suggests that for a declared name. Both are kept.
 15. From reading only: ticks that are lost while a frozen API server holds an alert count as `alert_late`, not as the
     system's loss.
+18. When every disk became slow at once, most slots changed replicas. About 2 s later, and before the kill, health was
+    `degraded` for 1 to 2 s because slots "cannot reach enough storage nodes", although all nodes were up. Nothing was
+    lost, but `degraded` refuses `start` and `next`.
+19. During an early spool on slow disks, status says that the previous segment's replicas "are down", and suggests
+    `declare-lost`. They are only slow, so that remedy is wrong. The message lasted under 3 s.
+20. Two compound-fault scripts pass on their five seeds, but not on all (`slow-disks.md`). With all disks slow, a fifth
+    of other seeds exceed 5 s. With slow store commits, a tenth lose data, because the simulation lacks the direct alert
+    path.
 
 Wrong guesses: that an etcd outage after a stop's commit would be reported as "nothing changed"; that removing a slot
 while a skipped range is `pending` would leave it so; and that readers and `get gaps` would disagree after the replicas
@@ -116,18 +133,19 @@ of a backfill were declared lost.
 | Audit's epoch order | Relaxed for a segment that holds only gaps and older fragments, which S6 requires. Sound. |
 | Racing clients | Fewer fault-free operations between faults; the faults and assertions are unchanged. |
 | Freed port, fault inside the dump, soak capacity, role of each route | Equivalent. |
-| All disks slow: 10 s with a kill | **Looser than the first 5 s, and accepted.** `slow-disks.md` shows that no safe takeover can meet 5 s. The system was fixed, two new scripts have the 5 s limit, and the oracle now times spooled fragments. Twenty seeds gave 4.2 to 8.2 s. |
-| All disks slow: at most one grant | As strict in effect: a missing grant breaks the age limit. All twenty seeds had exactly one. Alerts in the compound scripts have no trigger age, as before. |
+| All disks slow: age limit with a kill | It had been raised to 10 s, and is 5 s again, with the same seeds and a stricter oracle (ba62ca2). See finding 20. |
+| All disks slow: grants | Stricter than "at most one": the automatic grants must be exactly those that take the slot from the dead owner (ba62ca2). Alerts now have trigger ages. |
 | Oracle: `partial_nodes` | Stricter. The field may change, but every scenario must now end with exactly `replica_count` complete copies. |
 | Oracle: declared lost | Sound. It forgets saved ticks only when every replica of an open segment is declared lost, and the random faults declare one node at a time. |
-| Oracle and audit: backfill | Stricter: `alert_late` inside the ring's reach is now a violation. The backfill log's own losses no longer count, since no reader sees them. The audit dates a loss that ends where a capture starts by the present ring, which is weaker; the oracle still checks it when it is written. |
+| Oracle and audit: backfill | Stricter: `alert_late` inside the ring's reach is now a violation. The backfill log's own losses no longer count, since no reader sees them. The audit compares a loss that ends where a capture starts with the present ring, which is weaker, but since d8f5acc only if the backfill log recorded it. The oracle still checks it when it is written. |
 | Mutations | As strict. Four use a scripted race instead of random faults, with the same expected violation. |
-| Fault matrix boots a new cluster | It had lost the check that each server returns, which is restored. It no longer sees a probation end, and fewer cases run on a cluster that has had faults. |
+| Fault matrix boots a new cluster | It had lost the check that each server returns, which is restored. So is the wait for probations to end (d8f5acc). Fewer cases run on a cluster that has had faults. |
 | Retention's file order | As strict. The assertion is unchanged, and the wait ensures that the files are due. |
 | Chaos growth limits | Restored to 64 MiB, 32 files and minima. One connection per live peer and direction is exempt, which cannot hide an unbounded leak. |
+| Chaos repair wait | A fixed limit again (9f61126). Repair is faster since, but the trial of 1,300 faults that exceeded it has not been repeated (`archive-and-retention.md`). |
 | Store rollback, simulated | Restored to no loss, and stricter: every run and dump must survive a restart of the controllers. |
 | Store rollback on a cluster | Its ring had been raised to 15 s after a failure, and is 10 s again. It passed once with that, and can still fail on a loaded machine. `test_lookback_rollback.py` has the same 5 s bound in virtual time (3.0 s measured). |
 | Drained etcd leader | As strict. The member itself must not lead when `drain` returns; only the API's view may lag. |
-| Failover benchmark's 10 s dump | Accepted. The assertions are unchanged and need the fault inside the dump. It falls inside the look-back less often. |
+| Failover benchmark's dump | The test's dump had been raised to 10 s, and is 3 s again. The fault is timed from the alert, not from its reply (ea8b440). |
 | Late alert, interrupted stop | As strict. The first follows the new behaviour, and the second ensures its precondition. |
 | Benchmarks' status clients | They now connect first, and the benchmark's own heap is not collected. Fair, but a latency from before this change is not comparable. |
