@@ -160,13 +160,14 @@ measured in the first two. A sampling profiler ran inside the controllers. No tr
 | 7463b5d | 515705913 | 0.7 | 3.8 | 1.7 | passed |
 | 7463b5d | 2587012831 | 0.7 | 6.9 | 3.1 | no loss; **etcd grew 65 MiB** |
 | 27f3987 | 2800066612 | 0.6 | 5.3 | 0.9 | no loss; **etcd grew 76 MiB** |
+| a996ec1, without the profiler | 4078972089 | 0.9 | 4.7 | 3.7 | passed; etcd grew 40 MiB |
 
 - The first two losses came from a controller that its own queries saturated (`controller-load.md`, fixed in a081421).
 - The third came from a rack that could send but not receive (`rack-timeout.md`, fixed in 7463b5d).
 - The storage node was probably too busy with repair ever to return freed buffers. A busy process now does so every 12 s.
 - etcd keeps between 5,000 and 10,000 Raft entries in memory, and a trial writes about 4,000 large ones, so it is still
   filling when the trial ends. That is an inference, not a heap profile. Making Go return freed pages (`madvdontneed`, in
-  7463b5d) did not bring it under the limit of 64 MiB. The limit is unchanged, so such trials exit with 1.
+  7463b5d) did not bring it under the limit of 64 MiB. `etcd-memory.md` has the measured cause and the fix.
 
 ## Long trials on `small`
 
@@ -179,8 +180,9 @@ Each ran alone on an 8-core machine.
 | 3c0aa1e | 1 | 900 | Passed; 3.4 s |
 | a081421 | 3 | 1,300 | **No verdict**: a wiped archiver had not copied its files back within 65 s. The next row ran with that wait raised to 200 s. That loosened the check after a failure, so it is 65 s again. |
 | 27f3987 | 3 | 1,000 | Two passed; 5.3 and 5.0 s. **No verdict** for the third: its archivers filled, because a trial releases no files. |
+| a996ec1 | 2 | 1,000 | Both passed with the 65 s wait; 4.2 and 4.2 s. No daemon grew by more than 27 MiB or 10 open files. Seeds 771748717 and 3015888618. |
 
-Growth in the two passing trials of 17 minutes, in MiB: agents and readout processes 0, archivers up to 1, storage 2 and 5,
+Growth in the two passing trials of 27f3987, of 17 minutes each, in MiB: agents and readout processes 0, archivers up to 1, storage 2 and 5,
 the API 7 and 8, the controller 7 and 13, etcd 47 and 52. Open files grew by at most 4.
 
 The first trial's log also showed the archive's alarms clearing and returning at each change of controller, which discarded

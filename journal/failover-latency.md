@@ -82,10 +82,23 @@ The virtual CPUs waited for under 1% of their CPU time. No trial lost data or mo
 | `rack-loss` | .671 .568 1.031* .651 1.002* .656 .575 .577 .630 .622 .548 .638 .560 .576 .581 .908* .557 .588 .551 .927* |
 | `leader-rack-loss` | .854 .816 1.041 1.351* .771 1.432* |
 
+## Commit a996ec1
+
+The virtual CPUs waited for under 0.5% of their CPU time. No trial lost data or moved a healthy slot. These did not alternate
+with 8005f22, so the differences are not proven gains.
+
+| Benchmark | Seconds |
+|---|---|
+| `rack-loss` | .653 .607* .539 .606 .623 .563 .570 .896* .879* .551 .545 .829* .954* .548 .560 .561 .582 .571 .582 .563 |
+| `leader-rack-loss` | 1.301* 1.229* 1.402* 1.088* .931 .883 .881 .979 1.265* .784 .789 .724 .786 .706 .791 .775 .863 .775 .795 .710 |
+| `process-kill`, time to resume | .055 .045 .043 .047 .170* .054 .071 .465* .045 .061 .107 .062 .533* .060 .060 .074 .051 .048 .295* .055 |
+
 ## What stands in the way
 
 - **`rack-loss` in the look-back:** see the roofline. Only a faster disk, or one disk per server, shortens that window. The
-  benchmark's 5 s dump puts about a fifth of its faults there; a real dump would put under 1%.
+  benchmark's 5 s dump puts about a fifth of its faults there; a real dump would put under 1%. During a look-back the disk
+  wrote about 1.8 GB/s with 50 to 80 requests queued. Twenty raw writers of new files reached 1.8 and 2.2 GB/s, and preallocation
+  did not help. Overwriting old blocks reached 2.8 and 3.6 GB/s, but a new cluster has none.
 - **`leader-rack-loss`:** etcd's election takes 0.25 to 0.5 s, twice that after a split vote, and the controller's term and
   the takeover follow it in series. A shorter election timeout would not tolerate a 250 ms stall.
 - **`process-kill`:** the exit is reported after 10 to 16 ms, and four syncs follow in series, at 6 to 45 ms each on a disk

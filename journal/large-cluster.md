@@ -4,8 +4,8 @@
 
 `large` (1,080 servers, 6,000 slots, 8,227 OS processes) did not become healthy in 170 s on 32 cores. The controller's
 term changed every 2 s. The target of `runctl bench row-loss` is a peak unsaved age of 2 s, with the active controller
-under half a core. **Neither is met:** the worst of five trials of commit 1cdda48 are 4.34 s and 0.85 cores, and the
-medians 3.84 s and 0.52 cores. None of the five lost data or moved a healthy slot.
+under half a core. **Neither is met:** the worst of five trials of commit a996ec1 are 4.55 s and 0.61 cores, and the
+medians 3.37 s and 0.48 cores. None of the five lost data or moved a healthy slot.
 
 **The simulator gives the controllers their own cores on `large`.** Of 32 cores, the controllers' servers have 2, the
 other etcd and API servers 4, and all other servers and the front-ends 26. This stands in for a controller's own machine.
@@ -153,4 +153,46 @@ These trials were not profiled.
 **The first trial timed out:** about 75 slots had not acknowledged their windows when the run stopped, and at least one still
 had not 90 s later. It was not audited, so it may have lost data, and its logs were not kept. It was the first large cluster
 on a new virtual machine, whose first access to memory is slow. One attempt to reproduce it in the same way, at 8483040, passed
-with 3.75 s. The cause is not known.
+with 3.75 s.
+
+## Reproducing the timeout
+
+One trial each, with seed 1, while other jobs ran too. The first three are of 9f61126, and the last also has the bound on a mass
+failover that is described below.
+
+| CPU contention for about 25 s from the fault | Result |
+|---|---|
+| None, on a new virtual machine | 4.56 s, then 2.98 s in a second trial; no loss |
+| 24 cores, and 120 busy loops in one scheduling group | 5.34 s; no loss |
+| 20 cores, and 908 busy loops with a group each | **The same timeout, and loss.** The takeovers ended 32 s after the fault. |
+| Two busy loops on each core of the control plane, which left the active controller about a quarter of a core | **35 s, and loss.** The audit passed. |
+
+No slot was stuck. All 6,000 were capturing, with nothing pending. The takeover had come more than a ring's depth after the dump's
+end, so the dump's last ticks were gap records in a spool's bridge, which the save trace omits. The benchmark now reports
+such a loss instead of waiting, and keeps the logs after an error. **So the trial at 27f3987 probably lost data**, to a slow host.
+
+The controller needs about half a core for heartbeats and reports at this size. With less, each iteration of its event loop
+finds more messages than the previous one, and no grant or chain change was confirmed until the contention ended. In a profile of that
+state, socket writes took 24% of the samples, heartbeats 22%, progress reports 12% and alert reports 5%.
+
+| Option | Decision |
+|---|---|
+| Agents repeat a recorded alert every 12 s at this size, not every 2 s | Kept. It removes 450 requests a second. Smaller clusters are unchanged. |
+| A mass failover excuses an owner's lag for at most half of the ring | Kept. A review found that continual changes could otherwise protect a faulty owner indefinitely. It was not the cause. |
+| Owners report less often when replies are late | Not built. A missing report counts against an idle owner, so it would move healthy slots. |
+| The controller defers and merges routine messages | Not built. By the profile, receiving them is still about a third of the load, so it would at most triple the margin. |
+
+A starved control plane remains outside the design, and `docs/guarantees.md` says so.
+
+## At commit a996ec1
+
+Five trials, on a machine that ran nothing else. None lost data or moved a healthy slot. They did not alternate with the older
+commit, so the lower controller load is not a proven gain.
+
+| Trial | Peak unsaved age, s | Resume, s | Least headroom, s | Controller cores |
+|---|---|---|---|---|
+| 1 | 3.37 | 2.85 | 6.61 | 0.47 |
+| 2 | 3.31 | 2.75 | 6.67 | 0.50 |
+| 3, in the look-back | 3.74 | 3.21 | 3.30 | 0.61 |
+| 4 | 4.55 | 3.95 | 5.43 | 0.48 |
+| 5 | 3.21 | 2.63 | 6.77 | 0.45 |

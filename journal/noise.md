@@ -73,4 +73,7 @@ so an overloaded front-end gets no duplicates. Lengthening the eviction timeout 
 when a front-end is really unreachable. At 1.5% loss, pauses of over 1.1 s fell from six in 160 s to one in 145 s.
 
 With that change (8005f22), a trial of 609 s at 1% loss had 1,190 stalls and moved no slot. At the earlier rate, a trial that
-short has no event about one time in five, so it does not prove the fix. The 30-minute trial has not been repeated.
+short has no event about one time in five, so it does not prove the fix.
+
+A trial of 30 minutes at a996ec1 (seed 3961421949) had 3,573 stalls of at most 0.268 s, moved no slot and lost nothing. Its peak
+unsaved age was 2.2 s, and the controller changed once.

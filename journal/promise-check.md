@@ -113,7 +113,8 @@ call would avoid grpclib's private attribute, but add event loop iterations to e
     `degraded` for 1 to 2 s because slots "cannot reach enough storage nodes", although all nodes were up. Nothing was
     lost, but `degraded` refuses `start` and `next`.
 19. During an early spool on slow disks, status says that the previous segment's replicas "are down", and suggests
-    `declare-lost`. They are only slow, so that remedy is wrong. The message lasted under 3 s.
+    `declare-lost`. They are only slow, so that remedy is wrong. The message lasted under 3 s. **Fixed:** it says
+    "slow or down", and suggests `declare-lost` only for servers that are down.
 20. Two compound-fault scripts pass on their five seeds, but not on all (`slow-disks.md`). With all disks slow, a fifth
     of other seeds exceed 5 s. With slow store commits, a tenth lose data, because the simulation lacks the direct alert
     path.

@@ -114,3 +114,8 @@ the absence of a frequent regression.
 ## The last pass
 
 At commit 27f3987, none of seeds 0 to 100,019 failed. The mixtures were not repeated.
+
+## Commit a996ec1
+
+135,049 seeds passed, and none failed. Twenty machines each ran consecutive seeds from a multiple of 10,000, from 0 to 190,000,
+for about seven minutes. Each finished at least 5,693.

@@ -7,6 +7,11 @@
 The offline installation, and all five faults on 27 servers, passed at the first attempt. The guide did not say how the
 installer's own machine gets `runctl`; it does now. The systemd unit remains untested on these machines.
 
+Their peak ages were 0.58, 0.71, 0.60, 0.74 and 0.71 s. An installer who had not written the code repeated the guide and the
+faults on 24 servers at e3a0108, also at the first attempt. `doctor` failed until the front-ends had started, and the guide now
+says to start them first. The machines' hard limit of 20,000 open files was below the unit's. `storage_slow` cleared 4 s into
+the 20 s disk limit and recurred for 3 s afterwards; that was not investigated.
+
 ## Congestion collapse
 
 The first throughput trial offered 200 MB/s to each of 128 servers. That was a wrong guess about the network: a later test

@@ -76,3 +76,16 @@ which Go 1.13 has no fast code. Under overload, each timed-out probe causes anot
 | X25519 | 4.1, 4.4 | 2.6, 2.5 |
 
 The first guess was `GOGC=25`. It did raise the CPU time after waking from 6.2 to 10.9 s, because that arithmetic allocates.
+With P-256 it is 0.7 s.
+
+Those four tests passed in a second pass with P-256, on new machines, but three others failed. All 356 that could run there passed
+with two workers on 8 cores. So the suite as a whole is not reliable on 2 cores: a `small` cluster uses about 1.6 in a plain run.
+
+| Test | Failure |
+|---|---|
+| `leader-rack-loss` on `small` | The injection came 1.6 s late, just after the 3 s dump. Nothing was lost. |
+| A store that goes back three runs | Restarting three servers and recovering the store took 11 s, so the dump was incomplete. |
+| The soak | The archivers did not catch up after a link cut, and the run lost ticks while storage was full. |
+
+Repeated alone on 2 cores, the soak passed 0 of 4 times, and 3 of 5 without the archivers' lower CPU priority. That priority
+stays, because it protects capture on a shared server, and removing it does not make the test reliable.

@@ -32,8 +32,8 @@ SLOT_CONDITIONS = {
     ),
     CaptureState.SPOOLING: (
         Health.AT_RISK,
-        "are saving to a spool because the replicas of their previous segment are down",
-        "restore those storage servers, or `runctl declare-lost` them",
+        "are saving to a spool because the replicas of their previous segment are slow or down",
+        "see `runctl get storage`; restore the servers that are down, or `runctl declare-lost` them",
     ),
     CaptureState.RECOVERING: (
         Health.AT_RISK,
