@@ -159,6 +159,15 @@ class Scenario:
         }
         self._wait_until(f"followers at {stop_ticks}", lambda: self.workload.have_followers_reached(stop_ticks))
         self._record["final_archive_files"] = self._list_archive_files()
+        self._delete_unreplicated_files()
+
+    def _delete_unreplicated_files(self):
+        """Health is `healthy`, so their ticks must still be underground. The exports then have to prove that."""
+        files = [file for file in self._record["final_archive_files"] if len(file["copies"]) < REPLICA_COUNT]
+        for file in files:
+            for copy in file["copies"]:
+                os.unlink(copy["path"])
+        self._record["deleted_archive_files"] = [file["name"] for file in files]
 
     def export_windows(self, output_directory):
         def export_window(kind, window, config_path):
