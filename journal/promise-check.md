@@ -14,7 +14,7 @@ the documented interface, and read the capture path and the history of the tests
 |---|---|
 | P1: stored once, or listed as a gap | Exported payloads have their checksum and their slot, stream and tick prefix. The files, `get gaps`, `lost_ticks`, the dump's state and `verify` agree. |
 | P1: saved means durable | Nothing reported as saved before a fault is lost later, a blackout included. Followers of both streams receive each log from tick 0 to the last window's end, and it equals the export. |
-| A lost archive copy is restored | Each file that had two copies before an archiver was wiped ends with two in the catalogue, and the same SHA-256. Any file that has only one while health is `healthy` is deleted before the exports, which must still be complete. |
+| A lost archive copy is restored | Each file that had two copies before an archiver was wiped ends with two in the catalogue, and the same SHA-256. The check allows the time that the backlog needs at the archivers' rate limit. |
 | What was shown changes only from `pending` | No loss, gap or result that a dump's reports showed during the faults is withdrawn later. Runs' reports are not checked (finding 16). A loss's reason [can change](../docs/guarantees.md) from `alert_late` to `ring_overrun`; the check would reject that, but the scenario sends no late alert. |
 | A single fault costs no data | Every loss lies inside the capacity shortage or the blackout. |
 | P2 | One PID per slot and epoch. Epochs never decrease along a log. |
@@ -49,7 +49,7 @@ now it lasts 15 s.
 | `lab`, 2c5e3ce, seed 11 | 18 to 23 | Passed in 273 s: 13 faults, 7,687 calls, 208 run commands, 6 complete dumps, 7.8 million fragments, 13.2 GB. Each tolerated fault resumed within 1.3 s. |
 | `lab`, 23bf614, seed 12 | 629, decaying to 48 after a benchmark | Passed in 297 s: 16 faults, 8,590 calls, 238 run commands, 7 complete dumps, 8.9 million fragments, 15.2 GB. Each tolerated fault resumed within 1.5 s, or 4.1 s with all disks slow. |
 | `lab`, 9e4e964, seed 13 | 17 to 25 | **Failed:** one file had a single archive copy, 64 s after the wipe and 2 s after the blackout. The check was wrong. An earlier file of the stream never had two copies, so these ticks were still underground, and the copy waited behind the dumps by design. |
-| The same product code and seed, with that check replaced | Alone | Passed: 16 faults, 11,490 calls, 7 dumps, 16.0 GB. Four files with a single copy were deleted, and the exports were complete. |
+| The same product code and seed, with a first replacement (7fbb1f6) | Alone | Passed: 16 faults, 11,490 calls, 7 dumps, 16.0 GB. Four files with a single copy were deleted, and the exports were complete. A review agreed with the diagnosis but rejected this check, because it no longer required repair. |
 
 A separate analysis of seed 7's record found no 5xx response, and no saved tick, epoch or term that decreased. Outside
 the blackout, no call took more than 2.3 s. The only loss was 71.1 slot-seconds of `no_capacity`, during the capacity

@@ -117,10 +117,7 @@ def check_saved_ticks(record):
 
 
 def check_archive_copies(record):
-    """Each file that was fully replicated before an archiver's wipe is so at the end, with the same SHA-256.
-
-    Otherwise its remaining copy is deleted before the exports, so that they fail unless storage still has its ticks.
-    """
+    """Each file that was fully replicated before an archiver's wipe is so at the end, with the same SHA-256."""
     for file in record.get("archive_files_before_wipe", []):
         servers = {
             copy["server"]
@@ -129,7 +126,7 @@ def check_archive_copies(record):
             for copy in final_file["copies"]
             if copy["is_reachable"]
         }
-        if len(servers) < (1 if file["name"] in record["deleted_archive_files"] else REPLICA_COUNT):
+        if len(servers) < REPLICA_COUNT:
             yield f"file={file['name']} with sha256={file['sha256']} has copies only on servers={sorted(servers)}"
 
 

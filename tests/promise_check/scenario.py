@@ -13,6 +13,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 
+from tests.promise_check.data_checks import check_archive_copies
 from tests.promise_check.data_formats import summarize_file
 from tests.promise_check.record import PRETRIGGER_S, REPLICA_COUNT, TICKS_PER_SECOND
 from tests.promise_check.recorder import RETRY_TIMEOUT_S, HttpClient, Recorder, ScenarioError
@@ -27,6 +28,8 @@ EXPORT_CONCURRENCY = min(9, len(os.sched_getaffinity(0)))
 BACKFILL_S = 1.5
 # Above the 0.5 s at which a takeover starts a spool, and below the 1 s per commit that exceeds the design.
 SLOW_SYNC_DELAY_S = 0.6
+# `lab` captures about 16 GB, which the archivers then write at 50 MB/s.
+ARCHIVE_BACKLOG_TIMEOUT_S = 320
 
 
 class Scenario:
@@ -158,16 +161,15 @@ class Scenario:
             for stream, path in [("reduced", "/runs"), ("raw", "/dumps")]
         }
         self._wait_until(f"followers at {stop_ticks}", lambda: self.workload.have_followers_reached(stop_ticks))
-        self._record["final_archive_files"] = self._list_archive_files()
-        self._delete_unreplicated_files()
 
-    def _delete_unreplicated_files(self):
-        """Health is `healthy`, so their ticks must still be underground. The exports then have to prove that."""
-        files = [file for file in self._record["final_archive_files"] if len(file["copies"]) < REPLICA_COUNT]
-        for file in files:
-            for copy in file["copies"]:
-                os.unlink(copy["path"])
-        self._record["deleted_archive_files"] = [file["name"] for file in files]
+    def wait_for_archive_copies(self):
+        """A file whose ticks are still underground is copied only after the backlog of dumps."""
+
+        def are_copies_restored():
+            self._record["final_archive_files"] = self._list_archive_files()
+            return not any(check_archive_copies(self._record))
+
+        self._wait_until("restored archive copies", are_copies_restored, ARCHIVE_BACKLOG_TIMEOUT_S)
 
     def export_windows(self, output_directory):
         def export_window(kind, window, config_path):
@@ -201,12 +203,12 @@ class Scenario:
     def _wait_until_stopped(self):
         self._wait_until("state=stopped", lambda: self._client.get_json("/runs", limit=1)[0]["state"] == "stopped")
 
-    def _wait_until(self, description, predicate):
-        deadline = time.monotonic() + RETRY_TIMEOUT_S
+    def _wait_until(self, description, predicate, timeout_s=RETRY_TIMEOUT_S):
+        deadline = time.monotonic() + timeout_s
         while not predicate():
             if time.monotonic() > deadline:
                 reasons = self._client.get_json("/status")["reasons"]
-                raise ScenarioError(f"no {description} within {RETRY_TIMEOUT_S} s; reasons={reasons}")
+                raise ScenarioError(f"no {description} within {timeout_s} s; reasons={reasons}")
             time.sleep(0.1)
 
     def _send_alert(self, alert_id, **fields):
@@ -330,6 +332,7 @@ def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS):
             finally:
                 record["errors"] += scenario.workload.stop_clients()
             scenario.export_windows(directory / "exports")
+            scenario.wait_for_archive_copies()
     except ScenarioError as error:
         record["errors"].append(str(error))
     finally:

@@ -79,7 +79,6 @@ def build_record(path="errors", value=()):
         "capacity_shortages": [{"health": "degraded", "next": 409, "stop": 200, "start": 409}],
         "archive_files_before_wipe": [build_archive_file()],
         "final_archive_files": [build_archive_file()],
-        "deleted_archive_files": [],
         "runs": [build_window(1, "stopped", "reduced", 10, 20), build_window(2, "stopped", "reduced", 20, 30)],
         "dumps": [build_window(1, "complete", "raw", 17, 30)],
     }
