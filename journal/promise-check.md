@@ -50,6 +50,7 @@ now it lasts 15 s.
 | `lab`, 23bf614, seed 12 | 629, decaying to 48 after a benchmark | Passed in 297 s: 16 faults, 8,590 calls, 238 run commands, 7 complete dumps, 8.9 million fragments, 15.2 GB. Each tolerated fault resumed within 1.5 s, or 4.1 s with all disks slow. |
 | `lab`, 9e4e964, seed 13 | 17 to 25 | **Failed:** one file had a single archive copy, 64 s after the wipe and 2 s after the blackout. The check was wrong. An earlier file of the stream never had two copies, so these ticks were still underground, and the copy waited behind the dumps by design. |
 | The same product code and seed, with a first replacement (7fbb1f6) | Alone | Passed: 16 faults, 11,490 calls, 7 dumps, 16.0 GB. Four files with a single copy were deleted, and the exports were complete. A review agreed with the diagnosis but rejected this check, because it no longer required repair. |
+| The same, with the original assertion after a wait for the backlog, as that review advised | Other tests ran during the exports and the wait | Passed: 10,623 calls, 7 dumps, 16.6 GB. The review also advised asserting that a file with one copy is untrimmed; that is not checked. |
 
 A separate analysis of seed 7's record found no 5xx response, and no saved tick, epoch or term that decreased. Outside
 the blackout, no call took more than 2.3 s. The only loss was 71.1 slot-seconds of `no_capacity`, during the capacity
