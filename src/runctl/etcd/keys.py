@@ -12,9 +12,10 @@ from runctl.etcd.store import compute_prefix_end
 from runctl.model.archive import ArchiveLoss
 from runctl.model.directives import Directives
 from runctl.model.events import Event
+from runctl.model.extents import Extent
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Incarnation, SlotId, Stream
-from runctl.model.segments import Segment, SlotRecord
+from runctl.model.leases import SlotRecord
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick
 
@@ -59,22 +60,16 @@ TERM = Table(STATE_PREFIX + "term", TermRecord)
 SPEC = Table(STATE_PREFIX + "spec", ClusterSpec)
 DIRECTIVES = Table(STATE_PREFIX + "directives", Directives)
 # Keyed by slot.
-SLOTS = Table(LIVE_PREFIX + "slots/", SlotRecord)
-# Sealed segments and the loss index, both keyed by slot, stream and start tick.
-SEGMENTS = Table(LIVE_PREFIX + "segments/", Segment)
+SLOTS = Table(LIVE_PREFIX + "leases/", SlotRecord)
+# Committed extents and the loss index, both keyed by slot, stream and start tick.
+EXTENTS = Table(LIVE_PREFIX + "extents/", Extent)
 LOSSES = Table(LIVE_PREFIX + "losses/", Gap)
-# Keyed by slot and stream: `not_requested` records that are still needed, but that the slot's owner may not report.
-SKIPPED = Table(LIVE_PREFIX + "skipped/", list[Gap])
 # Keyed by the name of the archive file.
 ARCHIVE_LOSSES = Table(LIVE_PREFIX + "archive_losses/", ArchiveLoss)
-# Keyed by slot and stream: the tick before which the log is archived. It only rises, and never passes the saved tick.
+# Keyed by slot and stream: the tick before which the log is archived. It only rises, and never passes the final tick.
 TRIMS = Table(LIVE_PREFIX + "trims/", Tick)
 # Keyed by microseconds since the Unix epoch and a random suffix.
 EVENTS = Table(HISTORY_PREFIX + "events/", Event)
-
-
-def build_segment_key(segment: Segment) -> str:
-    return SEGMENTS.build_key(segment.id.slot, segment.id.stream, segment.start_tick)
 
 
 def build_event_key(event: Event) -> str:

@@ -14,9 +14,6 @@ Incarnation = NewType("Incarnation", int)
 class Stream(StrEnum):
     REDUCED = "reduced"
     RAW = "raw"
-    # An internal log, which no front-end produces and no user sees. Readers get its records instead of the
-    # `not_requested` records of the stream that dumps capture, because a later alert may have requested those ticks.
-    BACKFILL = "backfill"
 
     @property
     def code(self) -> int:
@@ -24,7 +21,7 @@ class Stream(StrEnum):
         return _STREAM_CODES[self]
 
 
-_STREAM_CODES = {Stream.REDUCED: 0, Stream.RAW: 1, Stream.BACKFILL: 2}
+_STREAM_CODES = {Stream.REDUCED: 0, Stream.RAW: 1}
 FRONTEND_STREAMS = (Stream.REDUCED, Stream.RAW)
 # The type of a stream in the configuration file, the HTTP API and the command line.
 StreamName = Literal["reduced", "raw"]

@@ -65,14 +65,6 @@ class SlotSpec(Struct, frozen=True, kw_only=True):
     def dump_stream(self) -> Stream:
         return self.resolve_stream(Stream.RAW)
 
-    @property
-    def log_streams(self) -> tuple[Stream, ...]:
-        return *self.streams, Stream.BACKFILL
-
-    def get_source_stream(self, log_stream: Stream) -> Stream:
-        """Return the front-end's stream whose fragments `log_stream` stores."""
-        return self.dump_stream if log_stream is Stream.BACKFILL else log_stream
-
     def resolve_stream(self, stream: Stream) -> Stream:
         """Return the stream that serves requests for `stream`: a front-end with one stream uses it for both."""
         return stream if stream in self.streams else self.streams[0]
@@ -164,7 +156,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def dump_reserve_bytes(self) -> int:
-        """Each storage node's share of two dumps at the declared rates (S8)."""
+        """Each storage node's share of two dumps at the declared rates."""
         dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
         return round(2 * dump_bytes * self.replica_count / max(1, len(self.list_nodes(NodeKind.STORAGE))))
 

@@ -1,87 +1,41 @@
-"""Messages between the active controller and the readout processes."""
+"""Messages between the active controller and the readout processes, and between the writers of a slot."""
 
 from enum import StrEnum
 
 from msgspec import Struct
 
+from runctl.model.extents import Extent
 from runctl.model.gaps import Gap
-from runctl.model.identifiers import Address, Epoch, Incarnation, SlotId, Stream
-from runctl.model.segments import Segment, SlotRecord
+from runctl.model.identifiers import Address, Epoch, SlotId, Stream
+from runctl.model.leases import Lease, Writer
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import Tick
+from runctl.model.ticks import Tick, TickRange
 from runctl.protocol.base import Done, Message, Request
-from runctl.protocol.storage import Priority
 
 
-class Lease(Struct):
+class AssignedSlot(Struct):
     spec: SlotSpec
-    record: SlotRecord
-    revision: int
+    # The newest valid lease of each of the slot's writers, the receiver included.
+    leases: list[Lease]
+    # The logs' final ticks. The writer appends nothing below them, even from memory.
+    first_ticks: dict[Stream, Tick]
+    # What the controller knows to be saved from there on.
+    saved_ranges: dict[Stream, list[TickRange]]
 
 
 class Assignment(Message):
-    """Every lease of one readout process. The process releases any slot that is not listed."""
+    """Every slot for which one readout process has a valid lease."""
 
-    leases: list[Lease]
+    slots: list[AssignedSlot]
+    # Of the writers and storage nodes that the leases name.
+    addresses: dict[str, Address]
     ring_depth_ticks: int
     grid_ticks: int
-    # The index of the process among all readout processes, which spreads writers over the storage nodes.
-    process_index: int
-
-
-class StorageNode(Struct, frozen=True, array_like=True, gc=False):
-    name: str
-    address: Address
-    rack: str
-    row: str | None
-    # None while the node is down or its disk has failed.
-    boot_id: Incarnation | None
-    min_priority: Priority = Priority.RUN
-    is_draining: bool = False
-    is_declared_lost: bool = False
-    is_slow: bool = False
-
-
-class StorageMap(Message):
-    nodes: list[StorageNode]
-    replica_count: int
-
-
-class RebalanceReplicas(Message):
-    """Asks a readout process to return to its preferred storage nodes, which it never does by itself."""
-
-
-class ChainChange(Struct):
-    """Replace a slot's record if it still has `revision` (S3), and store `sealed` and `losses` atomically with it."""
-
-    revision: int
-    record: SlotRecord
-    sealed: list[Segment]
-    losses: dict[Stream, list[Gap]]
-
-
-class RecordVersion(Struct):
-    record: SlotRecord
-    revision: int
-
-
-class ChangeChainsReply(Message):
-    # For each change, a version of the record other than the one that it compared, or None if the outcome is unknown.
-    versions: list[RecordVersion | None]
-
-
-class ChangeChains(Request[ChangeChainsReply]):
-    changes: list[ChainChange]
-
-
-class CheckStore(Request[Done]):
-    """Succeeds if etcd has a quorum. A writer asks before it abandons a segment that might still recover."""
 
 
 class CaptureState(StrEnum):
     CAPTURING = "capturing"
     RECOVERING = "recovering"
-    SPOOLING = "spooling"
     NO_CAPACITY = "no_capacity"
     FRONTEND_UNREACHABLE = "frontend_unreachable"
     STORAGE_UNREACHABLE = "storage_unreachable"
@@ -90,12 +44,16 @@ class CaptureState(StrEnum):
 
 
 class StreamProgress(Struct, array_like=True, gc=False):
+    """What a writer knows of one log from its first tick on, including what the other writers have told it."""
+
     stream: Stream
-    saved_tick: Tick
-    # Saved loss records that the controller has not confirmed as indexed.
+    extents: list[Extent]
+    # Requested ticks that can no longer be read, with the observed reason.
     losses: list[Gap]
-    # The most recent saved `not_requested` records.
-    skipped: list[Gap]
+    # The ticks that the writer holds in memory and has not saved yet.
+    queued: list[TickRange]
+    # The range that it is reading from the ring.
+    reading: TickRange | None
     bytes_per_s: float
 
 
@@ -103,17 +61,27 @@ class SlotProgress(Struct, array_like=True, gc=False):
     slot: SlotId
     epoch: Epoch
     state: CaptureState
-    # The peak since the previous report.
+    # The extremes since the previous report to the controller.
     unsaved_age_s: float
     ring_headroom_s: float
     streams: list[StreamProgress]
 
 
-class ReportProgress(Request[Done]):
-    """The reply confirms that every listed loss is in the loss index.
+class PeerReport(Message, array_like=True):
+    """From a writer that is saving to the other writers of those slots, after each flush."""
 
-    An owner that cannot reach the active controller sends it to a storage node, which relays it.
-    """
-
+    node: str
     slots: list[SlotProgress]
-    schedule_version: int = 0
+
+
+class ReportProgress(Request[Done]):
+    """A process whose reports the controller does not answer also sends them to its peers, which relay them."""
+
+    writer: Writer
+    # Increases with every report.
+    sequence: int
+    schedule_version: int
+    # The slots that the process is saving.
+    slots: list[SlotProgress]
+    # Its other leases: another writer is saving these slots.
+    idle_epochs: dict[SlotId, Epoch]

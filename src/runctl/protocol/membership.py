@@ -2,15 +2,15 @@
 
 from msgspec import Struct
 
+from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
 from runctl.model.identifiers import Address, Incarnation
 from runctl.model.run_memory import RunMemory
 from runctl.model.schedule import Schedule, Window
-from runctl.model.segments import SegmentId
 from runctl.model.ticks import Tick
 from runctl.model.timing import Timing
 from runctl.protocol.base import Done, Message, Request
-from runctl.protocol.storage import Priority, WriterStatus
+from runctl.protocol.storage import Priority
 
 # The code of the refusal with which a standby answers requests.
 NOT_ACTIVE = "not_active"
@@ -23,8 +23,8 @@ class HighWaterMarks(Struct, frozen=True):
     schedule_version: int = 0
     run_number: int = 0
     dump_number: int = 0
-    # A sum over all slot records that increases with every grant and segment change. Only controllers know it.
-    chain_version: int = 0
+    # The sum of the versions of all slot records. Only controllers know it.
+    slot_version: int = 0
     spec_generation: int = 0
 
 
@@ -64,8 +64,6 @@ class Heartbeat(Message, array_like=True):
     incarnation: Incarnation
     # Increases with every heartbeat, so that a delayed or replayed datagram proves nothing.
     sequence: int
-    # From a storage node: the writers that appended since its previous heartbeat.
-    writers: tuple[WriterStatus, ...] = ()
 
 
 class ControllerHeartbeat(Heartbeat):
@@ -100,7 +98,7 @@ class StorageReport(Message, kw_only=True):
     write_bytes_per_s: float = 0.0
     sync_latency_s: float = 0.0
     stale_write_count: int = 0
-    damaged_segments: list[SegmentId] = []
+    damaged_logs: list[LogId] = []
 
 
 class ScheduleUpdate(Message):

@@ -4,10 +4,10 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from runctl.model.extents import Extent
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition
 from runctl.model.identifiers import Address, Epoch, SlotId, Stream
-from runctl.model.segments import Segment
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 from runctl.protocol.base import Message, Request
 from runctl.protocol.leases import CaptureState
@@ -37,6 +37,8 @@ class SlotStatus(Struct, kw_only=True):
     server: str | None
     process: str | None
     pid: int | None
+    standby_server: str | None
+    move_count: int
     storage_servers: list[str]
     saved_ticks: dict[Stream, Tick]
     bytes_per_s: dict[Stream, float]
@@ -82,20 +84,20 @@ class GetServers(Request[ServerStatusList]):
 
 
 class LogLayout(Struct, kw_only=True):
-    """Where one stream's log is stored. Readers stop at `saved_tick`; later requested ticks are pending."""
+    """Where one log is stored. An untrimmed tick before `saved_tick` that no field lists is `not_requested`."""
 
     slot: SlotId
     stream: Stream
     # Ticks before this one have been archived and deleted from the storage nodes.
     trimmed_tick: Tick
+    # The end of the last extent or loss. Later requested ticks are pending.
     saved_tick: Tick
-    # The segments that overlap the requested range, in order. The open one is given with end_tick=saved_tick.
-    segments: list[Segment]
-    # The losses in the requested range.
+    # The committed and the reported extents that overlap the requested range: disjoint, in order, and with the epochs
+    # that readers show.
+    extents: list[Extent]
+    # The losses in the requested range. A `storage_lost` one can overlap an extent, and then applies.
     losses: list[Gap]
-    # The log whose records replace this one's `not_requested` records.
-    backfill: "LogLayout | None" = None
-    # The ranges before `saved_tick` that `backfill` has not saved yet. Readers stop at them too.
+    # The ranges before `saved_tick` that are neither saved nor decided as gaps.
     pending: list[TickRange] = []
 
     def find_readable_end(self, start_tick: Tick) -> Tick:
@@ -105,7 +107,7 @@ class LogLayout(Struct, kw_only=True):
 
 class LogLayoutList(Message):
     layouts: list[LogLayout]
-    # Both cover only the nodes that the segments of `layouts` list.
+    # Both cover only the nodes that the extents of `layouts` list.
     storage_addresses: dict[str, Address]
     unavailable_nodes: list[str]
 

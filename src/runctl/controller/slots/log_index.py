@@ -1,18 +1,22 @@
-"""Sealed segments and losses, grouped by the log that they belong to."""
+"""Committed extents and losses, grouped by the log that they belong to."""
 
-from typing import Generic
+from collections.abc import Iterable
+from typing import Generic, TypeVar
 
-from runctl.etcd.keys import LOSSES, ValueT, parse_log_key
+from runctl.etcd.keys import parse_log_key
 from runctl.etcd.mirror import TableView
 from runctl.etcd.store import ABSENT_REVISION, Transaction
+from runctl.model.extents import Extent
 from runctl.model.gaps import Gap, clip_gaps, merge_gaps, remove_overlaps, subtract_overruns
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges
 
+ValueT = TypeVar("ValueT", Extent, Gap)
+
 
 class LogIndex(Generic[ValueT]):
     def __init__(self, view: TableView[ValueT]) -> None:
-        self.view = view
+        self.view: TableView[ValueT] = view
         self._logs: dict[tuple[SlotId, Stream], dict[str, ValueT]] = {}
         view.listeners.append(self._update_entry)
         for key, value in view.values.items():
@@ -22,6 +26,15 @@ class LogIndex(Generic[ValueT]):
         """Return the log's values in tick order."""
         entries = self._logs.get((slot, stream))
         return [entries[key] for key in sorted(entries)] if entries else []
+
+    def build_replacement(self, slot: SlotId, stream: Stream, values: Iterable[ValueT]) -> Transaction:
+        """Return the transaction that makes `values` the log's values. It touches only the keys that differ."""
+        table, old = self.view.table, self._logs.get((slot, stream), {})
+        new = {table.build_key(slot, stream, value.start_tick): value for value in values}
+        puts = {key: table.encode(value) for key, value in new.items() if old.get(key) != value}
+        deletes = [key for key in old if key not in new]
+        compares = {key: self.view.revisions.get(key, ABSENT_REVISION) for key in [*puts, *deletes]}
+        return Transaction(compares, puts, deletes)
 
     def _update_entry(self, key: str, _old: ValueT | None, value: ValueT | None) -> None:
         entries = self._logs.setdefault(parse_log_key(self.view.table, key), {})
@@ -42,15 +55,10 @@ class LossIndex(LogIndex[Gap]):
 
     def build_insertion(self, slot: SlotId, stream: Stream, losses: list[Gap]) -> Transaction:
         """Return the transaction that adds the ticks of `losses`. It has no puts if all are indexed."""
-        indexed, merged = self.list_values(slot, stream), self.list_losses(slot, stream)
+        merged = self.list_losses(slot, stream)
         for loss in losses:
             merged = subtract_overruns(merged, [loss])
             covered = [(gap.start_tick, gap.end_tick) for gap in merged]
             new_ranges = subtract_ranges([(loss.start_tick, loss.end_tick)], covered)
             merged = merge_gaps([*merged, *(Gap(start, end, loss.reason) for start, end in new_ranges)])
-        old = {LOSSES.build_key(slot, stream, gap.start_tick): gap for gap in indexed}
-        new = {LOSSES.build_key(slot, stream, gap.start_tick): gap for gap in merged}
-        puts = {key: LOSSES.encode(gap) for key, gap in new.items() if old.get(key) != gap}
-        deletes = [key for key in old if key not in new]
-        compares = {key: self.view.revisions.get(key, ABSENT_REVISION) for key in [*puts, *deletes]}
-        return Transaction(compares, puts, deletes)
+        return self.build_replacement(slot, stream, merged)

@@ -1,0 +1,35 @@
+"""The state of the storage nodes, as placement and repair see it."""
+
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.nodesets import StorageNode
+from runctl.model.directives import Directives
+from runctl.model.identifiers import NodeKind
+from runctl.protocol.storage import Priority
+
+SLOW_DISK_FACTOR = 8
+
+
+def list_storage_nodes(membership: Membership, directives: Directives) -> list[StorageNode]:
+    # Only a disk that is much slower than the others is avoided, because nothing is gained when all are busy.
+    typical_latency_s = membership.compute_typical_sync_latency()
+    slow_latency_s = max(membership.timing.flush_interval_s, SLOW_DISK_FACTOR * typical_latency_s)
+    eviction_time = membership.clock.time - membership.timing.eviction_timeout_s
+    nodes = []
+    for member in membership.list_members(NodeKind.STORAGE):
+        node, report = member.node, member.storage_report
+        may_return = not (member.has_exited or (report and report.is_disk_failed)) and member.heard_time > eviction_time
+        nodes.append(
+            StorageNode(
+                node.name,
+                node.address,
+                node.server.rack,
+                node.server.row,
+                boot_id=member.incarnation if member.is_serving_storage else None,
+                min_priority=report.min_priority if report else Priority.RUN,
+                is_draining=node.server.name in directives.draining_servers,
+                is_declared_lost=node.name in directives.lost_nodes,
+                is_slow=report is not None and report.sync_latency_s > slow_latency_s,
+                silent_boot_id=member.incarnation if may_return and not member.is_serving_storage else None,
+            )
+        )
+    return nodes

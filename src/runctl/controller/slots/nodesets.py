@@ -1,0 +1,105 @@
+"""Which storage nodes a lease lists: pure functions of a snapshot.
+
+A nodeset has `replica_count` + 1 nodes in distinct racks that take dumps. If some of them have no space for runs, it
+also lists nodes that do. Run data thus converges on the last nodes with space, while dumps stay spread over all.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from msgspec import Struct
+
+from runctl.model.extents import Replica
+from runctl.model.identifiers import Address, Incarnation
+from runctl.protocol.storage import Priority
+
+
+class StorageNode(Struct, frozen=True, gc=False):
+    name: str
+    address: Address
+    rack: str
+    row: str | None
+    # None while the node is down or its disk has failed.
+    boot_id: Incarnation | None
+    min_priority: Priority = Priority.RUN
+    is_draining: bool = False
+    is_declared_lost: bool = False
+    is_slow: bool = False
+    # Its boot ID while it has been silent for less than the eviction timeout.
+    silent_boot_id: Incarnation | None = None
+
+    @property
+    def replica(self) -> Replica:
+        assert self.boot_id is not None
+        return Replica(self.name, self.boot_id, self.rack)
+
+
+class NodesetSelector:
+    def __init__(self, nodes: Iterable[StorageNode], replica_count: int) -> None:
+        self._nodes = {node.name: node for node in nodes if not node.is_declared_lost}
+        self._working_nodes = [node for node in self._nodes.values() if node.boot_id is not None]
+        self._replica_count = replica_count
+        self._ratings: dict[tuple[Replica, ...], tuple[int, ...]] = {}
+        self._best_rating = self._rate_nodeset(self.select_nodeset(Counter(), ""))
+
+    def list_working_nodes(self, nodeset: Iterable[Replica]) -> list[StorageNode]:
+        pairs = [(self._nodes.get(replica.node), replica) for replica in nodeset]
+        return [node for node, replica in pairs if node and node.boot_id is not None and node.replica == replica]
+
+    def can_improve(self, nodeset: tuple[Replica, ...]) -> bool:
+        return self._best_rating[0] == self._replica_count and self._rate_nodeset(nodeset) < self._best_rating
+
+    def select_nodeset(self, loads: Counter[str], writer_domain: str) -> tuple[Replica, ...]:
+        """Return the best nodeset, or none if too few racks work.
+
+        The first copyset avoids `writer_domain`, so that a standby that starts does not meet a dead node too.
+        """
+        chosen = self.extend_copyset([], self._replica_count + 1, Priority.DUMP, loads, writer_domain)
+        for_runs = [node for node in chosen if node.min_priority is Priority.RUN]
+        if len(for_runs) < len(chosen):
+            added = self.extend_copyset(for_runs, len(chosen), Priority.RUN, loads, writer_domain)
+            chosen += [node for node in added if node.min_priority is Priority.RUN and node not in chosen]
+        chosen = [node for index, node in enumerate(chosen) if index < self._replica_count or not node.is_draining]
+        return tuple(node.replica for node in chosen) if len(chosen) >= self._replica_count else ()
+
+    def extend_copyset(
+        self, nodes: Sequence[StorageNode], count: int, priority: Priority, loads: Counter[str], avoided_domain: str
+    ) -> list[StorageNode]:
+        """Return `nodes` and the best nodes of other racks, up to `count` in all."""
+        chosen = list(nodes)
+
+        def rank_node(node: StorageNode) -> tuple[float, ...]:
+            shares_row = node.row is not None and node.row in [other.row for other in chosen]
+            is_avoided = (node.row or node.rack) == avoided_domain
+            return node.is_draining, node.min_priority > priority, shares_row, node.is_slow, is_avoided, loads[node.name]
+
+        while len(chosen) < count:
+            racks = {node.rack for node in chosen}
+            best = min((node for node in self._working_nodes if node.rack not in racks), key=rank_node, default=None)
+            if best is None:
+                break
+            chosen.append(best)
+        return chosen
+
+    def _rate_nodeset(self, nodeset: tuple[Replica, ...]) -> tuple[int, ...]:
+        """Higher is better. A node that has just gone silent still counts, unless no copyset works without it."""
+        if nodeset not in self._ratings:
+            working = self.list_working_nodes(nodeset)
+            nodes = [self._nodes[replica.node] for replica in nodeset if replica.node in self._nodes]
+            boot_ids = {replica.boot_id for replica in nodeset}
+            staying = [
+                node for node in nodes if not node.is_draining and (node in working or node.silent_boot_id in boot_ids)
+            ]
+            domain_sets = [
+                {node.rack for node in staying},
+                {node.rack for node in staying if node.min_priority <= Priority.DUMP},
+                {node.rack for node in staying if node.min_priority is Priority.RUN},
+                {node.row or node.rack for node in staying},
+                {node.rack for node in staying if not node.is_slow},
+            ]
+            self._ratings[nodeset] = (
+                min(len({node.rack for node in working}), self._replica_count),
+                *(min(len(domains), self._replica_count + 1) for domains in domain_sets),
+                -sum(node.is_draining for node in nodes),
+            )
+        return self._ratings[nodeset]

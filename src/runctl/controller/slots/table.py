@@ -1,0 +1,113 @@
+"""The slots' records, extents and losses as etcd has them, and the only way to change them.
+
+Invariant: while a slot is not busy, this table shows all its keys at one revision. Every change compares and rewrites
+the slot's record, so a decision that was made from an outdated table is refused.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+
+from msgspec.structs import replace
+
+from runctl.controller.batching import BatchCommitter, merge_transactions
+from runctl.controller.slots.log_index import LogIndex, LossIndex
+from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TRIMS
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import Outcome, Transaction
+from runctl.model.extents import Extent
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.leases import LogState, SlotRecord
+from runctl.model.ticks import MIN_TICK, Tick
+from runctl.node.signals import Signal
+
+_EMPTY_LOG = LogState()
+
+
+class SlotTable:
+    def __init__(self, mirror: Mirror, batches: BatchCommitter) -> None:
+        self._mirror = mirror
+        self._batches = batches
+        self._view = mirror.get_view(SLOTS)
+        self._trims = mirror.get_view(TRIMS)
+        self._last_commits: dict[SlotId, asyncio.Future[Outcome]] = {}
+        self.records: dict[SlotId, SlotRecord] = {}
+        # The slots for which a readout node has a valid lease, in any role and any of its incarnations.
+        self.slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
+        self.extents = LogIndex(mirror.get_view(EXTENTS))
+        self.losses = LossIndex(mirror.get_view(LOSSES))
+        # Each is called with the old and the new record when a slot's valid leases change.
+        self.lease_listeners: list[Callable[[SlotRecord, SlotRecord], None]] = []
+        # The same, for any change.
+        self.record_listeners: list[Callable[[SlotRecord, SlotRecord], None]] = []
+        # The slots whose reported extents the log reconciler must commit now.
+        self.due_slots: set[SlotId] = set()
+        self.commit_requested = Signal()
+        self._view.listeners.append(self._index_record)
+        for key, record in self._view.values.items():
+            self._index_record(key, None, record)
+
+    def get_record(self, slot: SlotId) -> SlotRecord:
+        return self.records.get(slot) or SlotRecord(slot)
+
+    def get_log_state(self, slot: SlotId, stream: Stream) -> LogState:
+        return self.get_record(slot).logs.get(stream, _EMPTY_LOG)
+
+    def get_trimmed_tick(self, slot: SlotId, stream: Stream) -> Tick:
+        return self._trims.get(slot, stream) or MIN_TICK
+
+    def request_commit(self, slots: Iterable[SlotId]) -> None:
+        self.due_slots.update(slots)
+        self.commit_requested.notify()
+
+    def is_busy(self, slot: SlotId) -> bool:
+        """A refusal updates the compared keys ahead of the watch, which must then bring the slot's other keys."""
+        commit = self._last_commits.get(slot)
+        if commit is None or (commit.done() and not commit.cancelled() and commit.result() is Outcome.APPLIED):
+            return False
+        return not commit.done() or self._mirror.revision < self._view.get_revision(slot)
+
+    def commit_change(
+        self,
+        record: SlotRecord,
+        extents: Mapping[Stream, list[Extent]] = {},
+        losses: Mapping[Stream, list[Gap]] = {},
+        trimmed_ticks: Mapping[Stream, Tick] = {},
+    ) -> asyncio.Future[Outcome]:
+        """Replace the record and the given logs' `extents`, and add `losses`.
+
+        The slot must not be busy, and the arguments must derive from this iteration of the event loop.
+        """
+        slot, key = record.slot, SLOTS.build_key(record.slot)
+        compares = {key: self._view.get_revision(slot)}
+        puts = {key: SLOTS.encode(replace(record, version=record.version + 1))}
+        for stream, tick in trimmed_ticks.items():
+            compares[TRIMS.build_key(slot, stream)] = self._trims.get_revision(slot, stream)
+            puts[TRIMS.build_key(slot, stream)] = TRIMS.encode(tick)
+        parts = [Transaction(compares, puts)]
+        parts += [self.extents.build_replacement(slot, stream, values) for stream, values in extents.items()]
+        parts += [self.losses.build_insertion(slot, stream, gaps) for stream, gaps in losses.items() if gaps]
+        is_grant = record.last_epoch > self.get_record(slot).last_epoch
+        self._last_commits[slot] = self._batches.submit(merge_transactions(parts), is_urgent=is_grant)
+        return self._last_commits[slot]
+
+    def _index_record(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
+        if not (record := new or old):
+            return
+        slot = record.slot
+        if new:
+            self.records[slot] = new
+        else:
+            del self.records[slot]
+        old, new = old or SlotRecord(slot), new or SlotRecord(slot)
+        old_leases, new_leases = old.list_valid_leases(), new.list_valid_leases()
+        if old_leases != new_leases:
+            for writer in filter(None, (lease.writer for lease in old_leases)):
+                self.slots_by_node[writer.node].discard(slot)
+            for writer in filter(None, (lease.writer for lease in new_leases)):
+                self.slots_by_node[writer.node].add(slot)
+            for listener in self.lease_listeners:
+                listener(old, new)
+        for listener in self.record_listeners:
+            listener(old, new)

@@ -1,0 +1,77 @@
+"""Extents: where consecutive saved fragments of one log are stored."""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from runctl.model.identifiers import Epoch, Incarnation
+from runctl.model.ticks import Tick, TickRange, merge_ranges, subtract_ranges
+
+
+class Replica(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
+    """One boot of a storage node."""
+
+    node: str
+    boot_id: Incarnation
+    rack: str
+
+
+class Extent(Struct, frozen=True, array_like=True, order=True, gc=False):
+    """Each of `replicas` has synced the fragments in [start_tick, end_tick). An extent has no gaps."""
+
+    start_tick: Tick
+    end_tick: Tick
+    epoch: Epoch
+    replicas: tuple[Replica, ...]
+
+
+def count_racks(replicas: Iterable[Replica]) -> int:
+    return len({replica.rack for replica in replicas})
+
+
+def list_extent_ranges(extents: Iterable[Extent]) -> list[TickRange]:
+    return merge_ranges([(extent.start_tick, extent.end_tick) for extent in extents])
+
+
+def clip_extents(extents: Iterable[Extent], start_tick: Tick, end_tick: Tick) -> list[Extent]:
+    """Return the non-empty parts of `extents` inside [start_tick, end_tick)."""
+    return [
+        Extent(max(extent.start_tick, start_tick), min(extent.end_tick, end_tick), extent.epoch, extent.replicas)
+        for extent in extents
+        if max(extent.start_tick, start_tick) < min(extent.end_tick, end_tick)
+    ]
+
+
+def merge_extents(extents: Iterable[Extent]) -> list[Extent]:
+    """Sort `extents`, and join those that touch or overlap and have the same epoch and replicas."""
+    merged: list[Extent] = []
+    last_indexes: dict[tuple[Epoch, tuple[Replica, ...]], int] = {}
+    for extent in sorted(extents):
+        key = extent.epoch, extent.replicas
+        index = last_indexes.get(key)
+        if index is None or merged[index].end_tick < extent.start_tick:
+            last_indexes[key] = len(merged)
+            merged.append(extent)
+        elif merged[index].end_tick < extent.end_tick:
+            merged[index] = Extent(merged[index].start_tick, extent.end_tick, *key)
+    return merged
+
+
+def select_extents(candidates: Iterable[Extent], excluded: Iterable[TickRange]) -> list[Extent]:
+    """Return one copy of each tick of `candidates` outside `excluded`: the one with the highest epoch."""
+    selected = []
+    covered = list(excluded)
+    for extent in sorted(candidates, key=lambda extent: (-extent.epoch, extent)):
+        tick_range = extent.start_tick, extent.end_tick
+        selected += [Extent(*part, extent.epoch, extent.replicas) for part in subtract_ranges([tick_range], covered)]
+        covered = merge_ranges([*covered, tick_range])
+    return merge_extents(selected)
+
+
+def accumulate_epochs(extents: Iterable[Extent], epoch: Epoch) -> list[Extent]:
+    """Give each of the disjoint `extents` the highest epoch up to it, and at least `epoch`."""
+    accumulated = []
+    for extent in sorted(extents):
+        epoch = max(epoch, extent.epoch)
+        accumulated.append(Extent(extent.start_tick, extent.end_tick, epoch, extent.replicas))
+    return merge_extents(accumulated)

@@ -1,0 +1,94 @@
+"""A slot's record in etcd: its leases, and how far its logs are decided. Every log starts at tick 0."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from runctl.model.extents import Replica
+from runctl.model.identifiers import Epoch, Incarnation, SlotId, Stream
+from runctl.model.ticks import MIN_TICK, Tick, TickRange
+
+# No storage node has this boot ID, so a lease whose nodeset names it is fenced only when all its nodes have answered.
+UNKNOWN_BOOT_ID = Incarnation(0)
+
+# Half-open.
+EpochRange = tuple[Epoch, Epoch]
+
+
+class Writer(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
+    """One incarnation of a readout process."""
+
+    node: str
+    incarnation: Incarnation
+
+
+class Role(StrEnum):
+    OWNER = "owner"
+    STANDBY = "standby"
+    # Replaced, but valid until its successor saves.
+    OUTGOING = "outgoing"
+    # Stale. It stays listed until it is fenced and its data is in the log (F6).
+    RETIRED = "retired"
+
+
+class Lease(Struct, frozen=True, array_like=True, gc=False):
+    """One epoch. Only `role` ever changes."""
+
+    epoch: Epoch
+    role: Role
+    # None in a retired lease that stands for all the epochs whose records etcd no longer has.
+    writer: Writer | None
+    # In order of preference. A copyset is any `replica_count` of them in distinct racks.
+    nodeset: tuple[Replica, ...]
+    replica_count: int
+
+
+class LogState(Struct, frozen=True, array_like=True, gc=False):
+    # Each tick below it is trimmed, in a committed extent, in the loss index, or else `not_requested`.
+    final_tick: Tick = MIN_TICK
+    # The highest epoch of any extent below `final_tick`.
+    final_epoch: Epoch = Epoch(0)
+    # The most recent `not_requested` ranges, which a late alert may turn into losses.
+    skipped: tuple[TickRange, ...] = ()
+
+
+class SlotRecord(Struct, frozen=True, omit_defaults=True):
+    slot: SlotId
+    # Increases with every change of the record or of the slot's extents and losses.
+    version: int = 0
+    # Every epoch up to this one is retired unless `list_valid_leases` has it.
+    last_epoch: Epoch = Epoch(0)
+    # In order of epoch. At most one is the owner's, and at most one, with a higher epoch, the standby's.
+    leases: tuple[Lease, ...] = ()
+    logs: dict[Stream, LogState] = {}
+    move_count: int = 0
+    # The tick until which no server had capacity for the slot. It is MAX_TICK while that lasts.
+    no_capacity_tick: Tick = MIN_TICK
+
+    def find_lease(self, role: Role) -> Lease | None:
+        for lease in self.leases:
+            if lease.role is role:
+                return lease
+        return None
+
+    def find_writer(self, role: Role) -> Writer | None:
+        lease = self.find_lease(role)
+        return lease.writer if lease else None
+
+    @property
+    def owner(self) -> Writer | None:
+        return self.find_writer(Role.OWNER)
+
+    @property
+    def epoch(self) -> Epoch:
+        """The epoch that users see. It never decreases."""
+        lease = self.find_lease(Role.OWNER)
+        return lease.epoch if lease else self.last_epoch
+
+    def list_valid_leases(self) -> list[Lease]:
+        return [lease for lease in self.leases if lease.role is not Role.RETIRED]
+
+    def list_retired_epochs(self) -> list[EpochRange]:
+        valid = [lease.epoch for lease in self.list_valid_leases()]
+        bounds = zip([0, *(epoch + 1 for epoch in valid)], [*valid, self.last_epoch + 1], strict=True)
+        return [(Epoch(first), Epoch(end)) for first, end in bounds if first < end]
