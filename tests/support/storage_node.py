@@ -7,14 +7,15 @@ import random
 
 from runctl.model.chunks import Fragment, build_data_chunk, iterate_fragments
 from runctl.model.identifiers import Stream
-from runctl.model.segments import SegmentId
-from runctl.protocol.storage import Append, AppendEntry, Fence, FenceEntry, Priority, ReadSegment, Trim
+from runctl.protocol.storage import Append, AppendEntry, Fence, FenceEntry, GetInventory, Priority, ReadLog, Trim
 from runctl.storage.scrub import scrub_file
 from runctl.storage.service import StorageService
 from runctl.storage.space import SpaceAccount
 from tests.support.memory_disk import MemoryDisk
 
-SEGMENT_ID = SegmentId(7, Stream.RAW, 1, 0)
+SLOT = 7
+LOG_ID = (SLOT, Stream.RAW)
+OTHER_LOG_ID = (8, Stream.RAW)
 _boot_ids = itertools.count(1)
 
 
@@ -31,13 +32,14 @@ def build_fragments(start_tick, end_tick, size=100):
     return [Fragment(tick, tick + 1, 0, random.Random(tick).randbytes(size)) for tick in range(start_tick, end_tick)]
 
 
-def build_chunk(start_tick, end_tick, size=100):
-    return build_data_chunk(build_fragments(start_tick, end_tick, size), epoch=1)
+def build_chunk(start_tick, end_tick, size=100, epoch=1):
+    return build_data_chunk(build_fragments(start_tick, end_tick, size), epoch)
 
 
 class StorageHarness:
-    def __init__(self, disk, dump_reserve_bytes, disk_capacity_bytes):
+    def __init__(self, disk, dump_reserve_bytes, disk_capacity_bytes, dump_streams):
         self.disk = disk
+        self._dump_streams = dump_streams
         self._space_settings = (dump_reserve_bytes, disk_capacity_bytes)
         self._task = None
 
@@ -48,34 +50,43 @@ class StorageHarness:
 
     async def restart(self):
         await self.stop()
-        self.service = StorageService(self.disk, SpaceAccount(*self._space_settings), next(_boot_ids))
+        self.service = StorageService(
+            self.disk, SpaceAccount(*self._space_settings), next(_boot_ids), self._dump_streams
+        )
         await self.service.load_log()
         self._task = asyncio.create_task(self.service.committer.run())
 
-    def build_entry(self, chunks, segment_id=SEGMENT_ID, start_tick=0, replicated_tick=0, priority=Priority.RUN):
-        return AppendEntry(segment_id, self.service.boot_id, start_tick, replicated_tick, priority, list(chunks))
+    def build_entry(self, chunks, log_id=LOG_ID, epoch=1, priority=Priority.RUN):
+        return AppendEntry(*log_id, epoch, self.service.boot_id, priority, list(chunks))
 
     async def append_chunks(self, *chunks, **options):
         reply = await self.service.append_entries(Append([self.build_entry(chunks, **options)]))
         return reply.results[0]
 
-    async def fence_segment(self, epoch, segment_id=SEGMENT_ID):
-        reply = await self.service.fence_segments(Fence([FenceEntry(segment_id, epoch)]))
-        return reply.results[0]
+    async def fence_log(self, *retired_epochs, fence_tick=0, final_tick=0, log_id=LOG_ID):
+        """Return the log's inventory. Each of `retired_epochs` is a half-open range."""
+        slot, stream = log_id
+        entry = FenceEntry(slot, list(retired_epochs), {stream: fence_tick}, {stream: final_tick})
+        [[inventory]] = (await self.service.fence_slots(Fence([entry]))).results
+        return inventory
 
-    async def get_presence(self, tick, segment_id=SEGMENT_ID):
-        return (await self.service.read_segment(ReadSegment(segment_id, tick, tick + 1))).presence
+    async def list_held_ranges(self, log_id=LOG_ID):
+        [inventory] = (await self.service.get_inventory(GetInventory([log_id]))).logs
+        return [(held.start_tick, held.end_tick) for held in inventory.held]
 
-    async def read_fragments(self, start_tick, end_tick, segment_id=SEGMENT_ID):
+    async def get_epochs(self):
+        return (await self.service.get_inventory(GetInventory())).epochs
+
+    async def read_fragments(self, start_tick, end_tick, log_id=LOG_ID):
         """Return the fragments of the readable prefix of the range."""
         fragments = []
-        while chunks := (await self.service.read_segment(ReadSegment(segment_id, start_tick, end_tick))).chunks:
+        while chunks := (await self.service.read_log(ReadLog(*log_id, start_tick, end_tick))).chunks:
             fragments += [fragment for chunk in chunks for fragment in iterate_fragments(chunk)]
             start_tick = chunks[-1].end_tick
         return fragments
 
-    async def trim_log(self, tick, segment_id=SEGMENT_ID):
-        self.service.apply_trims([Trim(segment_id.slot, segment_id.stream, tick)])
+    async def trim_log(self, tick, log_id=LOG_ID):
+        self.service.apply_trims([Trim(*log_id, tick)])
         await self.service.maintain_files()
 
     async def scrub_files(self):
@@ -83,8 +94,8 @@ class StorageHarness:
             await scrub_file(self.service.log, file, lambda byte_count: asyncio.sleep(0))
 
 
-async def start_storage(disk=None, dump_reserve_bytes=0, disk_capacity_bytes=None):
-    harness = StorageHarness(disk or MemoryDisk(), dump_reserve_bytes, disk_capacity_bytes)
+async def start_storage(disk=None, dump_reserve_bytes=0, disk_capacity_bytes=None, dump_streams=None):
+    harness = StorageHarness(disk or MemoryDisk(), dump_reserve_bytes, disk_capacity_bytes, dump_streams or {})
     await harness.restart()
     return harness
 

@@ -3,25 +3,23 @@
 import asyncio
 from contextlib import closing, suppress
 
-from runctl.model.timing import derive_commit_interval, derive_scrub_read_interval, derive_timing
+from runctl.model.timing import derive_commit_interval, derive_scrub_read_interval
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
-from runctl.protocol.leases import ReportProgress
 from runctl.protocol.membership import StorageReport
 from runctl.protocol.storage import (
-    SLOW_COMMIT_S,
     Append,
-    CopySegment,
+    CopyRange,
     Fence,
     GetInventory,
     GetStorageSettings,
-    GetSyncProgress,
-    ReadSegment,
+    ReadLog,
 )
-from runctl.storage.copier import SegmentCopier
+from runctl.storage.copier import RangeCopier
 from runctl.storage.disk import Disk
 from runctl.storage.file_disk import FileDisk
+from runctl.storage.group_commit import SLOW_COMMIT_S
 from runctl.storage.log_format import LOG_DIRECTORY_NAME
 from runctl.storage.scrub import run_scrub
 from runctl.storage.service import StorageService
@@ -34,7 +32,6 @@ REPORT_INTERVAL_S = 1.0
 MAINTENANCE_INTERVAL_S = 0.5
 SETTINGS_INTERVAL_S = 1.0
 SETTINGS_TIMEOUT_S = 2.0
-RELAY_TIMEOUT_S = 0.5
 # The weight of the latest interval in the reported write rate.
 RATE_SMOOTHING = 0.3
 
@@ -49,14 +46,13 @@ class StorageDaemon:
     def __init__(self, context: NodeContext, disk: Disk) -> None:
         self._context = context
         space = SpaceAccount(context.spec.dump_reserve_bytes, context.node.server.disk_capacity_bytes)
-        self.service = StorageService(disk, space, context.incarnation)
+        dump_streams = {slot.slot: slot.dump_stream for slot in context.spec.slots}
+        self.service = StorageService(disk, space, context.incarnation, dump_streams)
         self._peers = PeerPool(context.network)
-        self._router = self._build_router(SegmentCopier(self.service, self._peers))
+        self._router = self._build_router(RangeCopier(self.service, self._peers))
         self._link = ControllerLink(context, self._router)
-        self._link.collect_writers = self.service.collect_writers
         self._link.on_connect = lambda connection: connection.send(self.build_report())
         self.service.committer.commit_interval_s = derive_commit_interval(context.spec)
-        self.service.writer_timeout_s = derive_timing(context.spec).append_timeout_s
         self.service.committer.on_commit = self._report_state_change
         self._reported_state = (space.min_priority, False, False)
         self._write_bytes_per_s = 0.0
@@ -73,22 +69,14 @@ class StorageDaemon:
                 group.create_task(self._maintain_files())
                 group.create_task(run_scrub(service.log, service.pacer, derive_scrub_read_interval(context.spec)))
 
-    def _build_router(self, copier: SegmentCopier) -> Router:
+    def _build_router(self, copier: RangeCopier) -> Router:
         router, service = Router(), self.service
         router.add(Append, lambda _, request: service.append_entries(request))
-        router.add(Fence, lambda _, request: service.fence_segments(request))
-        router.add(GetSyncProgress, lambda _, request: service.get_sync_progress(request))
-        router.add(ReadSegment, lambda _, request: service.read_segment(request))
+        router.add(Fence, lambda _, request: service.fence_slots(request))
+        router.add(ReadLog, lambda _, request: service.read_log(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
-        router.add(CopySegment, lambda _, request: copier.copy_segment(request))
-        router.add(ReportProgress, lambda _, report: self._relay_progress(report))
+        router.add(CopyRange, lambda _, request: copier.copy_range(request))
         return router
-
-    async def _relay_progress(self, report: ReportProgress) -> None:
-        try:
-            await self._link.call(report, RELAY_TIMEOUT_S)
-        except UnreachableError as error:
-            raise RefusedError(str(error), "unavailable") from error
 
     def build_report(self) -> StorageReport:
         service, space = self.service, self.service.log.space
@@ -103,7 +91,7 @@ class StorageDaemon:
             write_bytes_per_s=self._write_bytes_per_s,
             sync_latency_s=service.committer.get_sync_latency(),
             stale_write_count=service.stale_write_count,
-            damaged_segments=list(service.log.index.damaged_ranges),
+            damaged_logs=list(service.log.index.damaged_ranges),
         )
 
     def _report_state_change(self) -> None:
@@ -117,9 +105,9 @@ class StorageDaemon:
     async def _send_reports(self) -> None:
         loop = asyncio.get_running_loop()
         while True:
-            start_time, start_bytes = loop.time(), self.service.appended_bytes
+            start_time, start_bytes = loop.time(), self.service.log.written_bytes
             await asyncio.sleep(REPORT_INTERVAL_S)
-            bytes_per_s = (self.service.appended_bytes - start_bytes) / (loop.time() - start_time)
+            bytes_per_s = (self.service.log.written_bytes - start_bytes) / (loop.time() - start_time)
             self._write_bytes_per_s += RATE_SMOOTHING * (bytes_per_s - self._write_bytes_per_s)
             self._link.broadcast(self.build_report())
 
@@ -127,8 +115,7 @@ class StorageDaemon:
         space = self.service.log.space
         while True:
             await asyncio.sleep(SETTINGS_INTERVAL_S)
-            segments = self.service.log.index.segments
-            logs = sorted({(key.slot, key.stream) for key, segment in segments.items() if segment.locations})
+            logs = sorted(self.service.log.index.locations)
             with suppress(UnreachableError, RefusedError):
                 settings = await self._link.call(GetStorageSettings(self._context.node.name, logs), SETTINGS_TIMEOUT_S)
                 space.required_dump_reserve_bytes = settings.dump_reserve_bytes

@@ -14,7 +14,7 @@ class NoSpaceError(Exception):
 
 
 class DiskFailedError(Exception):
-    """A write or a sync failed. The disk must not be written again (S7)."""
+    """A write or a sync failed. The disk must not be written again."""
 
 
 class Span(NamedTuple):

@@ -26,10 +26,6 @@ from runctl.storage.disk import (
 )
 
 STAGING_BYTES = 8 * 2**20
-# The reads of a batch run in series, so a disk with a long latency needs several batches.
-MAX_READ_BATCH_SIZE = 16
-
-ReadResults = list[list[memoryview] | OSError]
 
 
 def open_direct(path: Path, flags: int) -> FileIO:
@@ -66,29 +62,20 @@ def write_fully(file: FileIO, data: memoryview, offset: int) -> None:
         offset += written_size
 
 
-def compute_aligned_size(span: Span) -> int:
-    return round_up_to_block(span.offset % BLOCK_SIZE + span.size)
-
-
-def read_direct(path: Path, requests: Sequence[Sequence[Span]]) -> ReadResults:
-    """Return the data of each request's spans, or its error: one unreadable block must not fail the other requests."""
-    results: ReadResults = []
-    unused = allocate_aligned(sum(compute_aligned_size(span) for spans in requests for span in spans) or BLOCK_SIZE)
-
-    def read_span(file: FileIO, span: Span) -> memoryview:
-        nonlocal unused
-        skipped_size, aligned_size = span.offset % BLOCK_SIZE, compute_aligned_size(span)
-        buffer, unused = unused[:aligned_size], unused[aligned_size:]
-        read_size = os.preadv(file.fileno(), [buffer], span.offset - skipped_size)
-        return buffer[skipped_size : min(read_size, skipped_size + span.size)]
-
+def read_direct(path: Path, spans: Sequence[Span]) -> list[memoryview]:
+    results = []
     with open_direct(path, os.O_RDONLY) as file:
-        for spans in requests:
-            try:
-                results.append([read_span(file, span) for span in spans])
-            except OSError as error:
-                results.append(error)
+        for span in spans:
+            skipped_size = span.offset % BLOCK_SIZE
+            buffer = allocate_aligned(round_up_to_block(skipped_size + span.size) or BLOCK_SIZE)
+            read_size = os.preadv(file.fileno(), [buffer], span.offset - skipped_size)
+            results.append(buffer[skipped_size : min(read_size, skipped_size + span.size)])
     return results
+
+
+def read_cached(path: Path, spans: Sequence[Span]) -> list[memoryview]:
+    with FileIO(path) as file:
+        return [memoryview(os.pread(file.fileno(), size, offset)) for offset, size in spans]
 
 
 class FileDisk:
@@ -100,8 +87,6 @@ class FileDisk:
         self._executor = ThreadPoolExecutor(4, "disk")
         self._staging = allocate_aligned(STAGING_BYTES)
         self._log_file: FileIO | None = None
-        # By file name, the direct reads that have not started, and the task that will do them.
-        self._read_batches: dict[str, tuple[list[Sequence[Span]], asyncio.Task[ReadResults]]] = {}
 
     def close(self) -> None:
         self._commit_executor.shutdown()
@@ -119,14 +104,10 @@ class FileDisk:
         return FileSystemSpace(status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize)
 
     async def read_spans(self, name: str, spans: Sequence[Span], bypass_cache: bool) -> list[memoryview]:
-        if bypass_cache:
-            return await self._read_in_batch(name, spans)
-
-        def read_file() -> list[memoryview]:
-            with FileIO(self._directory / name) as file:
-                return [memoryview(os.pread(file.fileno(), size, offset)) for offset, size in spans]
-
-        return await asyncio.get_running_loop().run_in_executor(self._executor, read_file)
+        read_file = read_direct if bypass_cache else read_cached
+        return await asyncio.get_running_loop().run_in_executor(
+            self._executor, read_file, self._directory / name, spans
+        )
 
     async def append_durably(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
         await self._run_change(partial(self._append_buffers, name, offset, buffers), self._commit_executor)
@@ -146,25 +127,6 @@ class FileDisk:
 
     async def delete_file(self, name: str) -> None:
         await self._run_change(partial((self._directory / name).unlink, missing_ok=True), self._executor)
-
-    async def _read_in_batch(self, name: str, spans: Sequence[Span]) -> list[memoryview]:
-        """A fence reads many short tails at once. They share one worker thread, file descriptor and memory mapping."""
-        requests, task = self._read_batches.get(name, ([], None))
-        if task is None or len(requests) == MAX_READ_BATCH_SIZE:
-            requests = []
-            task = asyncio.create_task(self._run_read_batch(name, requests))
-            self._read_batches[name] = requests, task
-        index = len(requests)
-        requests.append(spans)
-        result = (await asyncio.shield(task))[index]
-        if isinstance(result, OSError):
-            raise result
-        return result
-
-    async def _run_read_batch(self, name: str, requests: Sequence[Sequence[Span]]) -> ReadResults:
-        self._read_batches.pop(name, None)
-        loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._executor, read_direct, self._directory / name, requests)
 
     async def _change_file(self, name: str, mode: str, change: Callable[[FileIO], None]) -> None:
         def change_and_sync() -> None:

@@ -7,9 +7,9 @@ from collections.abc import Callable
 from statistics import median_low
 from typing import Any, NamedTuple, TypeVar
 
-from runctl.node.signals import Signal
-from runctl.protocol.storage import SLOW_COMMIT_S, AppendResult
-from runctl.storage.admission import Batch
+from runctl.node.signals import Broadcast, Signal
+from runctl.protocol.storage import AppendResult
+from runctl.storage.batch import Batch
 from runctl.storage.disk import DiskFailedError, NoSpaceError
 from runctl.storage.log_files import LogFiles
 from runctl.transport.errors import RefusedError
@@ -18,22 +18,22 @@ logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
-# Bounds the time that a fence waits for the commit in progress.
+# Bounds the time for which the first append of a backlog waits for the later ones.
 MAX_COMMIT_BYTES = 32 * 2**20
 MAX_QUEUED_BYTES = 512 * 2**20
 # A small commit costs the same CPU time for one append as for several, so it waits for `commit_interval_s`.
 MAX_DEFERRED_BYTES = 2**20
 MIN_DEFERRAL_S = 0.002
 OVERLOADED = "overloaded"
-STUCK_COMMIT_S = 1.0
+# A single commit that takes longer than this counts in the reported latency.
+SLOW_COMMIT_S = 0.5
 LATENCY_WINDOW_S = 30.0
 LATENCY_SAMPLE_COUNT = 5
 
 
 class PendingWrite(NamedTuple):
-    admit: Callable[[Batch], Any]
+    add_records: Callable[[Batch], Any]
     payload_bytes: int
-    is_fence: bool
     future: asyncio.Future[Any]
 
 
@@ -43,8 +43,9 @@ class GroupCommitter:
     def __init__(self, log: LogFiles) -> None:
         self._log = log
         self._loop = asyncio.get_running_loop()
-        self._metadata_writes: deque[PendingWrite] = deque()
-        self._data_writes: deque[PendingWrite] = deque()
+        self._queue: deque[PendingWrite] = deque()
+        self._submitted_count = self._finished_count = 0
+        self._commit_finished = Broadcast()
         self._queued_bytes = 0
         self._has_work = asyncio.Event()
         self._write_start_time: float | None = None
@@ -57,27 +58,28 @@ class GroupCommitter:
         # Called after each commit, before its requests are answered.
         self.on_commit: Callable[[], None] = lambda: None
 
-    def submit_write(
-        self,
-        admit: Callable[[Batch], ResultT],
-        payload_bytes: int = 0,
-        is_metadata: bool = False,
-        is_fence: bool = False,
-    ) -> asyncio.Future[ResultT]:
-        """Resolve to the result of `admit` once its batch is synced. After a failed write, `admit` is called again."""
+    def submit_write(self, add_records: Callable[[Batch], ResultT], payload_bytes: int = 0) -> asyncio.Future[ResultT]:
+        """Resolve to the result of `add_records` once its batch is synced. After a failed write, it is called again."""
         if self._queued_bytes + payload_bytes > MAX_QUEUED_BYTES:
             raise RefusedError(f"queued_bytes={self._queued_bytes} are waiting for the disk", OVERLOADED)
         self._queued_bytes += payload_bytes
         future: asyncio.Future[ResultT] = self._loop.create_future()
-        queue = self._metadata_writes if is_metadata else self._data_writes
-        queue.append(PendingWrite(admit, payload_bytes, is_fence, future))
+        self._queue.append(PendingWrite(add_records, payload_bytes, future))
+        self._submitted_count += 1
         self._has_work.set()
-        if is_metadata or self._queued_bytes >= MAX_DEFERRED_BYTES:
+        if self._queued_bytes >= MAX_DEFERRED_BYTES:
             self._deferral_interrupted.notify()
         return future
 
+    async def flush_writes(self) -> None:
+        """Wait until every write that has been submitted is synced or has failed."""
+        submitted_count = self._submitted_count
+        if self._finished_count < submitted_count:
+            self.expedite_commit()
+            await self._commit_finished.wait_until(lambda: self._finished_count >= submitted_count)
+
     def expedite_commit(self) -> None:
-        """Start the next data commit without waiting for `commit_interval_s`."""
+        """Start the next commit without waiting for `commit_interval_s`."""
         self._next_commit_time = 0.0
         self._deferral_interrupted.notify()
 
@@ -86,74 +88,59 @@ class GroupCommitter:
         self.is_disk_failed = True
 
     def get_sync_latency(self) -> float:
-        """Return the median duration of the latest commits, or the age of the one in progress if it is stuck."""
-        pending_s = self._get_pending_duration()
-        if pending_s > STUCK_COMMIT_S:
-            return pending_s
-        # The median takes three commits to rise, by when owners are evicted for lag. So a slow commit counts at once,
-        # until the next one ends or its own duration has passed again.
-        end_time, last_s = self._latencies[-1] if self._latencies else (0.0, 0.0)
-        is_last_slow = last_s > max(SLOW_COMMIT_S, self._loop.time() - end_time)
-        return max(median_low(self._list_durations() or [0.0]), last_s if is_last_slow else 0.0)
+        """Return the median duration of the latest commits, or the duration of a slow one if that is longer.
 
-    def get_peak_latency(self) -> float:
-        """Return the longest duration of the latest commits and the one in progress."""
-        return max([self._get_pending_duration(), *self._list_durations()])
-
-    def _list_durations(self) -> list[float]:
+        A slow commit counts while it is in progress, and then until the next one ends or its duration has passed again.
+        """
         now = self._loop.time()
-        return [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
-
-    def _get_pending_duration(self) -> float:
-        return 0.0 if self._write_start_time is None else self._loop.time() - self._write_start_time
+        durations = [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
+        pending_s = 0.0 if self._write_start_time is None else now - self._write_start_time
+        end_time, last_s = self._latencies[-1] if self._latencies else (now, 0.0)
+        peak_s = max(pending_s, last_s if now - end_time < last_s else 0.0)
+        return max(median_low(durations or [0.0]), peak_s if peak_s > SLOW_COMMIT_S else 0.0)
 
     async def run(self) -> None:
         while True:
             await self._has_work.wait()
             self._has_work.clear()
-            # Fences and checkpoints overtake appends that are not admitted yet. A commit of their own has no chunk
-            # data, so it is quick, and a damaged chunk cannot make it look torn.
-            while queue := self._metadata_writes or self._data_writes:
-                if queue is self._data_writes and self.commit_interval_s:
-                    delay_s = self._next_commit_time - self._loop.time()
-                    if self._queued_bytes < MAX_DEFERRED_BYTES and delay_s > MIN_DEFERRAL_S:
-                        await self._deferral_interrupted.wait(delay_s)
-                        continue
+            while self._queue:
+                delay_s = self._next_commit_time - self._loop.time()
+                if self._queued_bytes < MAX_DEFERRED_BYTES and delay_s > MIN_DEFERRAL_S:
+                    await self._deferral_interrupted.wait(delay_s)
+                else:
                     self._next_commit_time = self._loop.time() + self.commit_interval_s
-                writes: list[PendingWrite] = []
-                if queue is self._metadata_writes and self._should_share_commit():
-                    writes += queue
-                    queue.clear()
-                    queue = self._data_writes
-                payload_bytes = 0
-                while queue and payload_bytes < MAX_COMMIT_BYTES:
-                    writes.append(queue.popleft())
-                    payload_bytes += writes[-1].payload_bytes
-                results = await self._commit_writes(writes)
-                self._queued_bytes -= payload_bytes
-                self.on_commit()
-                for write, result in zip(writes, results, strict=True):
-                    if not write.future.done():
-                        write.future.set_result(result)
+                    await self._commit_next_batch()
 
-    def _should_share_commit(self) -> bool:
-        """On a slow disk, a separate commit for fences would delay every append, the new owner's included."""
-        return all(write.is_fence for write in self._metadata_writes) and self.get_peak_latency() > SLOW_COMMIT_S
+    async def _commit_next_batch(self) -> None:
+        writes: list[PendingWrite] = []
+        payload_bytes = 0
+        while self._queue and payload_bytes < MAX_COMMIT_BYTES:
+            writes.append(self._queue.popleft())
+            payload_bytes += writes[-1].payload_bytes
+        results = await self._commit_writes(writes)
+        self._queued_bytes -= payload_bytes
+        self._finished_count += len(writes)
+        self.on_commit()
+        for write, result in zip(writes, results, strict=True):
+            if not write.future.done():
+                write.future.set_result(result)
+        self._commit_finished.notify()
 
     async def _commit_writes(self, writes: list[PendingWrite]) -> list[Any]:
         no_space_count = 0
         while True:
-            # After the first ENOSPC, what is essential is admitted again and goes to a reserve file.
+            # After the first ENOSPC, what is essential is added again and goes to a reserve file.
             refusal = AppendResult.NO_SPACE if no_space_count > 1 else None
             batch = Batch(
                 self._log.index, self._log.space, AppendResult.DISK_FAILED if self.is_disk_failed else refusal
             )
-            results = [write.admit(batch) for write in writes]
-            if not batch.records:
+            results = [write.add_records(batch) for write in writes]
+            records = batch.list_records()
+            if not records:
                 return results
             start_time = self._write_start_time = self._loop.time()
             try:
-                await self._log.write_commit(batch.records)
+                await self._log.write_commit(records)
             except NoSpaceError as error:
                 logger.warning("%s", error)
                 no_space_count += 1

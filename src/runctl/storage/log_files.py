@@ -11,22 +11,22 @@ from contextlib import suppress
 
 from crc32c import crc32c
 
-from runctl.protocol.storage import Priority
 from runctl.storage.disk import Disk, NoSpaceError, Span
-from runctl.storage.file_index import HEADER, INDEX_SUFFIX, Extent, FileIndex, parse_summary, parse_tables_offset
+from runctl.storage.file_index import HEADER, INDEX_SUFFIX, ChunkSequence, FileIndex, parse_summary, parse_tables_offset
 from runctl.storage.log_format import (
     LOG_SUFFIX,
     Commit,
-    Record,
-    SegmentRecord,
     build_file_name,
     encode_commit,
-    find_torn_fences,
+    find_torn_metadata,
+    iterate_chunks,
     parse_file_number,
     parse_log,
 )
 from runctl.storage.node_index import NodeIndex
+from runctl.storage.records import DataRecord, Record
 from runctl.storage.space import RESERVE_FILE_COUNT, SpaceAccount
+from runctl.storage.version_1 import DumpStreams
 
 logger = logging.getLogger(__name__)
 
@@ -38,21 +38,20 @@ MAX_TRIMMED_FILE_AGE_S = 30.0
 
 
 class LogFiles:
-    def __init__(self, disk: Disk, space: SpaceAccount) -> None:
+    def __init__(self, disk: Disk, space: SpaceAccount, dump_streams: DumpStreams) -> None:
         self.disk = disk
         self.space = space
+        self._dump_streams = dump_streams
         self.index = NodeIndex()
         self.files: dict[int, FileIndex] = {}
+        self.written_bytes = 0
         self._sizes: dict[str, int] = {}
         self._pending_index_sizes: dict[int, int] = {}
         self._reserve_names: list[str] = []
         self._next_file_number = 1
         self._active_file: FileIndex | None = None
         self._active_since = 0.0
-        # The size of the commits since the last one with payload.
-        self._bytes_since_payload = 0
         self._is_writing = False
-        self._is_close_requested = False
         self._rebuild_lock = asyncio.Lock()
 
     async def load_files(self) -> None:
@@ -88,26 +87,25 @@ class LogFiles:
         if summary is None or summary.log_size > self._sizes[build_file_name(file_number)]:
             return False
         file = self.files[file_number] = FileIndex(file_number)
-        file.log_size, file.extents = summary.log_size, summary.extents
-        file.has_payload = any(extent.has_payload for extent in file.extents)
+        file.log_size, file.sequences = summary.log_size, summary.sequences
         file.release_tables(tables_offset)
         for record in summary.records:
             self.index.apply_record(record)
-        for extent in summary.extents:
-            self.index.add_location(extent, extent.start_tick, extent.end_tick)
+        for sequence in summary.sequences:
+            self.index.add_location(sequence, sequence.start_tick, sequence.end_tick)
         return True
 
     async def _scan_log_file(self, file_number: int, index: NodeIndex) -> FileIndex:
         name = build_file_name(file_number)
         [data] = await self.disk.read_spans(name, [Span(0, self._sizes.get(name, 0))], bypass_cache=True)
         file = FileIndex(file_number)
-        for item_index, item in enumerate(parse_log(file_number, data)):
+        for item_index, item in enumerate(parse_log(file_number, data, self._dump_streams)):
             if isinstance(item, Commit):
                 index_commit(item, file, index)
             elif not item.is_final:
                 logger.error("log file=%s has %d unreadable bytes at offset=%d", name, item.size, item.offset)
-            elif fences := find_torn_fences(file_number, data, item.offset):
-                index_commit(fences, file, index)
+            elif metadata := find_torn_metadata(file_number, data, item.offset):
+                index_commit(metadata, file, index)
             if item_index % 64 == 0:
                 await asyncio.sleep(0)
         return file
@@ -127,34 +125,11 @@ class LogFiles:
             raise
         finally:
             self._is_writing = False
-        created_ids = [
-            record.segment_id
-            for record in records
-            if isinstance(record, SegmentRecord) and record.chunks and not record.is_copy
-            if record.segment_id not in self.index.segments
-        ]
         index_commit(commit, file, self.index)
-        for segment_id in created_ids:
-            self.index.segments[segment_id].is_end_certain = True
+        self.written_bytes += commit.size
         self._set_size(name, max(file.log_size, self._sizes.get(name, 0)))
         self._set_pending_index_size(file.file_number, file.estimate_index_size())
-        # The payloads lie between the first and the last buffer.
-        self._bytes_since_payload = 0 if buffers[1:-1] else self._bytes_since_payload + commit.size
-        if self._is_close_requested or self._is_file_complete(file):
-            self.close_active_file()
-
-    def _is_file_complete(self, file: FileIndex) -> bool:
-        space = self.space
-        # On a full disk, gap records get files of their own, because only those can be compacted.
-        is_full = space.disk_capacity_bytes and space.min_priority > Priority.RUN and not space.is_exhausted
-        if is_full and file.has_payload and self._bytes_since_payload >= space.essential_reserve_bytes // 64:
-            return True
-        return file.log_size >= space.max_file_bytes or file.chunk_count >= MAX_FILE_CHUNK_COUNT
-
-    def close_active_file(self) -> None:
-        """Make the next commit start a new file."""
-        self._is_close_requested = self._is_writing
-        if not self._is_writing:
+        if file.log_size >= self.space.max_file_bytes or file.chunk_count >= MAX_FILE_CHUNK_COUNT:
             self._active_file = None
 
     async def _start_file(self) -> FileIndex:
@@ -169,24 +144,24 @@ class LogFiles:
             self._sizes[name] = self._sizes.pop(reserve_name)
         return file
 
-    async def read_table(self, extent: Extent, bypass_cache: bool = False) -> bytes | memoryview:
-        """Return the rows of `extent`, which are empty if they cannot be recovered. Raise OSError."""
-        file = self.files.get(extent.file_number)
+    async def read_table(self, sequence: ChunkSequence, bypass_cache: bool = False) -> bytes | memoryview:
+        """Return the rows of `sequence`, which are empty if they cannot be recovered. Raise OSError."""
+        file = self.files.get(sequence.file_number)
         if file is None:
             return b""
         if file.tables is None:
             with suppress(OSError):
                 name = build_file_name(file.file_number, INDEX_SUFFIX)
-                span = Span(file.tables_offset + extent.table_offset, extent.table_size)
+                span = Span(file.tables_offset + sequence.table_offset, sequence.table_size)
                 [table] = await self.disk.read_spans(name, [span], bypass_cache)
-                if crc32c(table) == extent.table_checksum:
+                if crc32c(table) == sequence.table_checksum:
                     return table
             async with self._rebuild_lock:
                 if file.tables is None:
                     logger.warning("rebuilding the unreadable index of file_number=%d", file.file_number)
                     file.restore_tables(await self._scan_log_file(file.file_number, NodeIndex()))
         assert file.tables is not None
-        return bytes(file.tables[extent.index])
+        return bytes(file.tables[sequence.index])
 
     async def write_index_files(self) -> None:
         for file in list(self.files.values()):
@@ -202,7 +177,7 @@ class LogFiles:
 
     def close_trimmed_file(self) -> None:
         file = self._active_file
-        if file and not self._is_writing and not self.space.is_exhausted and self.index.is_any_trimmed(file.extents):
+        if file and not self._is_writing and not self.space.is_exhausted and self.index.is_any_trimmed(file.sequences):
             is_old = asyncio.get_running_loop().time() - self._active_since > MAX_TRIMMED_FILE_AGE_S
             if is_old or not self.index.location_counts[file.file_number]:
                 self._active_file = None
@@ -260,7 +235,10 @@ class LogFiles:
 
 
 def index_commit(commit: Commit, file: FileIndex, index: NodeIndex) -> None:
-    for record, extent in zip(commit.records, file.add_commit(commit), strict=True):
-        index.apply_record(record)
-        if extent and isinstance(record, SegmentRecord):
-            index.add_location(extent, record.chunks[0].start_tick, record.chunks[-1].end_tick)
+    file.log_size = commit.offset + commit.size
+    for record in commit.records:
+        if not isinstance(record, DataRecord):
+            file.add_record(record)
+            index.apply_record(record)
+    for log_id, chunk, offset in iterate_chunks(commit):
+        index.add_location(file.add_chunk(log_id, chunk, offset), chunk.start_tick, chunk.end_tick)

@@ -2,65 +2,34 @@
 
     descriptor | records | payloads | zero padding | records | descriptor
 
-The descriptor and the records are stored at both ends, so one damaged byte never loses a fence or hides what a commit
-held. A descriptor names its own file and offset, so the parser finds the next commit after any amount of damage.
+The descriptor and the records are stored at both ends, so one damaged byte never hides what a commit held.
+A descriptor names its own file and offset, so the parser finds the next commit after any amount of damage.
 """
 
 import struct
 from collections.abc import Iterator, Sequence
-from itertools import takewhile
 from typing import NamedTuple
 
 from crc32c import crc32c
-from msgspec import Struct
 
+from runctl.model.blocks import LogId
 from runctl.model.chunks import Chunk, is_chunk_intact
 from runctl.model.formats import check_format_version
-from runctl.model.identifiers import Epoch, SlotId, Stream
-from runctl.model.segments import SegmentId
-from runctl.model.ticks import MAX_TICK, Tick
+from runctl.model.ticks import MAX_TICK
+from runctl.storage import version_1
 from runctl.storage.disk import BLOCK_SIZE, Buffer, round_up_to_block
+from runctl.storage.records import DataRecord, Record
+from runctl.storage.version_1 import DumpStreams
 from runctl.transport.codec import decode_value, encode_value
 from runctl.transport.errors import FrameError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 LOG_DIRECTORY_NAME = "log"
 LOG_SUFFIX = ".log"
 MAGIC = b"RUNCTLOG"
 DESCRIPTOR_FIELDS = struct.Struct("<8sIQQQII")
 CHECKSUM = struct.Struct("<I")
 DESCRIPTOR_SIZE = DESCRIPTOR_FIELDS.size + CHECKSUM.size
-# Upper bounds on the encoding of a record without its chunks, and of a chunk without its data.
-MAX_RECORD_BYTES = 80
-MAX_CHUNK_BYTES = 64
-
-
-class EpochRecord(Struct, frozen=True, array_like=True, gc=False, tag=1):
-    """A fence: the node admits no append to `slot` below `epoch`."""
-
-    slot: SlotId
-    epoch: Epoch
-
-
-class TrimRecord(Struct, frozen=True, array_like=True, gc=False, tag=2):
-    slot: SlotId
-    stream: Stream
-    tick: Tick
-
-
-class SegmentRecord(Struct, frozen=True, array_like=True, gc=False, tag=3):
-    """Bounds of a segment, and consecutive chunks of it. Replay keeps the widest bounds."""
-
-    segment_id: SegmentId
-    start_tick: Tick
-    end_tick: Tick
-    replicated_tick: Tick
-    chunks: list[Chunk] = []
-    # The chunks come from another replica, not from the segment's writer.
-    is_copy: bool = False
-
-
-Record = EpochRecord | TrimRecord | SegmentRecord
 
 
 class Descriptor(NamedTuple):
@@ -99,21 +68,22 @@ def parse_file_number(name: str, suffix: str = LOG_SUFFIX) -> int | None:
 
 
 def has_valid_fields(chunk: Chunk) -> bool:
-    """Check that the chunk's integers fit the fixed-width fields of an index row."""
+    """Check that `chunk` is a data chunk whose integers fit the fixed-width fields of an index row."""
     return (
-        0 <= chunk.start_tick < chunk.end_tick <= MAX_TICK
+        chunk.gap_reason is None
+        and 0 <= chunk.start_tick < chunk.end_tick <= MAX_TICK
         and chunk.epoch >= 0
         and (0 <= chunk.checksum < 2**32 and 0 <= chunk.fragment_count < 2**32)
     )
 
 
-def iterate_chunks(commit: Commit) -> Iterator[tuple[SegmentRecord, Chunk, int]]:
-    """Yield each chunk with its record and the file offset of its data."""
+def iterate_chunks(commit: Commit) -> Iterator[tuple[LogId, Chunk, int]]:
+    """Yield each chunk with its log and the file offset of its data."""
     offset = commit.payload_offset
     for record in commit.records:
-        if isinstance(record, SegmentRecord):
+        if isinstance(record, DataRecord):
             for chunk in record.chunks:
-                yield record, chunk, offset
+                yield record.log_id, chunk, offset
                 offset += len(chunk.data.view)
 
 
@@ -127,15 +97,15 @@ def encode_commit(file_number: int, offset: int, records: Sequence[Record]) -> t
     return commit, [descriptor + encoded, *payloads, bytes(size - content_size) + encoded + descriptor]
 
 
-def parse_log(file_number: int, data: memoryview) -> Iterator[Commit | UnreadableRegion]:
+def parse_log(file_number: int, data: memoryview, dump_streams: DumpStreams) -> Iterator[Commit | UnreadableRegion]:
     """Yield items that tile `data`. The caller verifies chunk data. Raise only UnsupportedFormatError.
 
-    A commit is written only after its predecessor is synced, so only the last one can be torn (S7).
+    A commit is written only after its predecessor is synced, so only the last one can be torn.
     """
     position = 0
-    commit = find_commit(file_number, data, 0)
+    commit = find_commit(file_number, data, 0, dump_streams)
     while commit:
-        following = find_commit(file_number, data, commit.offset + commit.size)
+        following = find_commit(file_number, data, commit.offset + commit.size, dump_streams)
         if not following and not all(is_chunk_intact(chunk) for _, chunk, _ in iterate_chunks(commit)):
             break
         if commit.offset > position:
@@ -147,22 +117,26 @@ def parse_log(file_number: int, data: memoryview) -> Iterator[Commit | Unreadabl
         yield UnreadableRegion(position, len(data) - position, is_final=True)
 
 
-def find_torn_fences(file_number: int, data: memoryview, offset: int) -> Commit | None:
-    """Return the commit that looks torn at `offset`, with only its leading fences, or None if it has none.
+def find_torn_metadata(file_number: int, data: memoryview, offset: int) -> Commit | None:
+    """Return the commit that looks torn at `offset`, with only its epochs and trims, or None if it has none.
 
-    It may be a synced commit with a damaged chunk. Keeping a fence is safe even if it was never answered.
+    It may be a synced checkpoint that shares its commit with a damaged chunk. These records are true even if it is not.
     """
-    commit = find_commit(file_number, data, offset)
-    fences = list(takewhile(lambda record: isinstance(record, EpochRecord), commit.records if commit else ()))
-    return commit._replace(records=fences) if commit and fences else None
+    commit = find_commit(file_number, data, offset, dump_streams={})
+    records = [record for record in commit.records if not isinstance(record, DataRecord)] if commit else []
+    return commit._replace(records=records) if commit and records else None
 
 
-def find_commit(file_number: int, data: memoryview, min_offset: int) -> Commit | None:
+def find_commit(file_number: int, data: memoryview, min_offset: int, dump_streams: DumpStreams) -> Commit | None:
     """Return the first commit at or after `min_offset` that has one intact end."""
     for block_offset in range(min_offset, len(data) - BLOCK_SIZE + 1, BLOCK_SIZE):
         for descriptor_offset in (block_offset, block_offset + BLOCK_SIZE - DESCRIPTOR_SIZE):
             descriptor = parse_descriptor(file_number, data, descriptor_offset)
-            if descriptor and descriptor.offset >= min_offset and (commit := parse_commit(descriptor, data)):
+            if (
+                descriptor
+                and descriptor.offset >= min_offset
+                and (commit := parse_commit(descriptor, data, dump_streams))
+            ):
                 return commit
     return None
 
@@ -181,14 +155,18 @@ def parse_descriptor(file_number: int, data: memoryview, offset: int) -> Descrip
     return descriptor if is_complete and descriptor.offset % BLOCK_SIZE == 0 else None
 
 
-def parse_commit(descriptor: Descriptor, data: memoryview) -> Commit | None:
+def parse_commit(descriptor: Descriptor, data: memoryview, dump_streams: DumpStreams) -> Commit | None:
     payload_offset = descriptor.offset + DESCRIPTOR_SIZE + descriptor.records_size
     payload_end = descriptor.offset + descriptor.size - DESCRIPTOR_SIZE - descriptor.records_size
     for records_offset in (descriptor.offset + DESCRIPTOR_SIZE, payload_end):
         encoded = data[records_offset : records_offset + descriptor.records_size]
         if crc32c(encoded) == descriptor.records_checksum:
+            payloads = data[payload_offset:payload_end]
             try:
-                records = decode_value(list[Record], encoded, data[payload_offset:payload_end])
+                if descriptor.version == 1:
+                    records = version_1.decode_records(encoded, payloads, dump_streams)
+                else:
+                    records = decode_value(list[Record], encoded, payloads)
             except FrameError:
                 return None
             commit = Commit(descriptor.offset, descriptor.size, payload_offset, records)

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from runctl.model.blocks import LogId
 from runctl.model.chunks import Chunk, is_chunk_intact
-from runctl.model.segments import SegmentId
 from runctl.storage.log_format import (
     LOG_DIRECTORY_NAME,
     Commit,
@@ -14,10 +14,11 @@ from runctl.storage.log_format import (
     parse_file_number,
     parse_log,
 )
+from runctl.storage.version_1 import DumpStreams
 
 
 class StoredChunk(NamedTuple):
-    segment_id: SegmentId
+    log_id: LogId
     chunk: Chunk
     is_intact: bool
     path: Path
@@ -31,19 +32,19 @@ def list_log_files(node_directory: Path) -> list[Path]:
     return sorted(path for path in paths if parse_file_number(path.name) is not None)
 
 
-def read_log_file(path: Path) -> Iterator[Commit | UnreadableRegion]:
+def read_log_file(path: Path, dump_streams: DumpStreams | None = None) -> Iterator[Commit | UnreadableRegion]:
     """Yield the file's content in write order, or nothing if trimming has deleted it. Chunks are not verified."""
     try:
         data = path.read_bytes()
     except FileNotFoundError:
         return
-    yield from parse_log(int(path.stem), memoryview(data))
+    yield from parse_log(int(path.stem), memoryview(data), dump_streams or {})
 
 
-def iterate_stored_chunks(node_directory: Path) -> Iterator[StoredChunk]:
-    """Yield every chunk in write order. A damaged chunk stays in its file, and its repaired copy follows it."""
+def iterate_stored_chunks(node_directory: Path, dump_streams: DumpStreams | None = None) -> Iterator[StoredChunk]:
+    """Yield every chunk in write order. Chunks may overlap, and the node serves the last copy of each tick."""
     for path in list_log_files(node_directory):
-        for item in read_log_file(path):
+        for item in read_log_file(path, dump_streams):
             if isinstance(item, Commit):
-                for record, chunk, offset in iterate_chunks(item):
-                    yield StoredChunk(record.segment_id, chunk, is_chunk_intact(chunk), path, offset)
+                for log_id, chunk, offset in iterate_chunks(item):
+                    yield StoredChunk(log_id, chunk, is_chunk_intact(chunk), path, offset)

@@ -3,16 +3,14 @@
 import logging
 from bisect import bisect_right
 from collections.abc import Iterator
-from operator import attrgetter
 
 from crc32c import crc32c
 
 from runctl.model.chunks import Blob, Chunk, clip_chunk
-from runctl.model.identifiers import Epoch
 from runctl.model.ticks import Tick, TickRange
-from runctl.protocol.storage import ReadSegment
+from runctl.protocol.storage import ReadLog
 from runctl.storage.disk import Span
-from runctl.storage.file_index import ROW, Extent, Row
+from runctl.storage.file_index import ROW, ChunkSequence, Row
 from runctl.storage.log_files import LogFiles
 from runctl.storage.log_format import build_file_name
 
@@ -34,57 +32,56 @@ def is_row_intact(row: Row, data: memoryview) -> bool:
     return len(data) == row.size and (not data or crc32c(data) == row.checksum)
 
 
-def report_damage(log: LogFiles, extent: Extent, tick_range: TickRange) -> None:
-    known = log.index.damaged_ranges.get(extent.segment_id)
-    log.index.record_verification(extent, tick_range, is_intact=False)
-    if log.index.damaged_ranges.get(extent.segment_id) != known:
-        name = build_file_name(extent.file_number)
-        logger.error("ticks [%d, %d) of segment=%s are unreadable in file=%s", *tick_range, extent.segment_id, name)
+def report_damage(log: LogFiles, sequence: ChunkSequence, tick_range: TickRange) -> None:
+    known = log.index.damaged_ranges.get(sequence.log_id)
+    log.index.record_verification(sequence, tick_range, is_intact=False)
+    if log.index.damaged_ranges.get(sequence.log_id) != known:
+        name = build_file_name(sequence.file_number)
+        logger.error(
+            "ticks [%d, %d) of slot=%d stream=%s are unreadable in file=%s", *tick_range, *sequence.log_id, name
+        )
 
 
-async def read_chunks(log: LogFiles, request: ReadSegment, bypass_cache: bool = False) -> list[Chunk]:
+async def read_chunks(log: LogFiles, request: ReadLog) -> list[Chunk]:
     """Return the readable prefix of the requested range."""
     chunks: list[Chunk] = []
     position = request.start_tick
     remaining_bytes = max(1, min(request.max_bytes, MAX_READ_BYTES))
     while position < request.end_tick and remaining_bytes > 0 and len(chunks) < MAX_READ_CHUNK_COUNT:
-        location = log.index.find_location(request.segment_id, position)
+        location = log.index.find_location((request.slot, request.stream), position)
         if location is None:
             break
-        extent, end_tick = location.extent, min(location.end_tick, request.end_tick)
+        sequence, end_tick = location.sequence, min(location.end_tick, request.end_tick)
         rows: list[Row] = []
         try:
-            for row in iterate_rows(await log.read_table(extent), position):
+            for row in iterate_rows(await log.read_table(sequence), position):
                 rows.append(row)
                 remaining_bytes -= row.size
                 if row.end_tick >= end_tick or remaining_bytes <= 0 or len(chunks) + len(rows) >= MAX_READ_CHUNK_COUNT:
                     break
             spans = [Span(row.offset, row.size) for row in rows]
-            payloads = await log.disk.read_spans(build_file_name(extent.file_number), spans, bypass_cache)
+            payloads = await log.disk.read_spans(build_file_name(sequence.file_number), spans, bypass_cache=False)
         except OSError:
             payloads = []
-        if not payloads and extent.file_number not in log.files:
-            # The file was trimmed or compacted during the read.
+        if not payloads and sequence.file_number not in log.files:
+            # The file was trimmed during the read.
             continue
         if not payloads:
             report_damage(
-                log, extent, (rows[0].start_tick, rows[-1].end_tick) if rows else (extent.start_tick, extent.end_tick)
+                log,
+                sequence,
+                (rows[0].start_tick, rows[-1].end_tick) if rows else (sequence.start_tick, sequence.end_tick),
             )
             break
         for row, payload in zip(rows, payloads, strict=True):
             if not is_row_intact(row, payload):
-                report_damage(log, extent, (row.start_tick, row.end_tick))
+                report_damage(log, sequence, (row.start_tick, row.end_tick))
                 return chunks
-            if chunk := clip_chunk(build_chunk(extent, row, payload), position, end_tick):
+            if chunk := clip_chunk(build_chunk(sequence, row, payload), position, end_tick):
                 chunks.append(chunk)
             position = min(row.end_tick, end_tick)
     return chunks
 
 
-def build_chunk(extent: Extent, row: Row, payload: memoryview) -> Chunk:
-    reason = None
-    if not row.size:
-        reason = extent.gaps[bisect_right(extent.gaps, row.start_tick, key=attrgetter("end_tick"))].reason
-    return Chunk(
-        row.start_tick, row.end_tick, Epoch(row.epoch), reason, row.fragment_count, row.checksum, Blob(payload)
-    )
+def build_chunk(sequence: ChunkSequence, row: Row, payload: memoryview) -> Chunk:
+    return Chunk(row.start_tick, row.end_tick, sequence.epoch, None, row.fragment_count, row.checksum, Blob(payload))

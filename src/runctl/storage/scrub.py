@@ -6,7 +6,7 @@ from itertools import groupby
 
 from runctl.node.pacing import FailoverPacer
 from runctl.storage.disk import Span
-from runctl.storage.file_index import Extent, FileIndex, Row
+from runctl.storage.file_index import ChunkSequence, FileIndex, Row
 from runctl.storage.log_files import LogFiles
 from runctl.storage.log_format import build_file_name
 from runctl.storage.reader import is_row_intact, iterate_rows, report_damage
@@ -34,9 +34,9 @@ async def run_scrub(log: LogFiles, pacer: FailoverPacer, read_interval_s: float 
             await scrub_file(log, file, lambda _: asyncio.sleep(0))
     while True:
         await asyncio.sleep(PASS_INTERVAL_S)
-        extent_count = sum(len(file.extents) for file in log.files.values())
+        sequence_count = sum(len(file.sequences) for file in log.files.values())
         min_delay_s = min(
-            read_interval_s, MAX_PASS_DURATION_S / (1 + extent_count + log.space.used_bytes / WINDOW_BYTES)
+            read_interval_s, MAX_PASS_DURATION_S / (1 + sequence_count + log.space.used_bytes / WINDOW_BYTES)
         )
         for file in list(log.files.values()):
             await scrub_file(log, file, limit_rate)
@@ -44,19 +44,19 @@ async def run_scrub(log: LogFiles, pacer: FailoverPacer, read_interval_s: float 
 
 async def scrub_file(log: LogFiles, file: FileIndex, limit_rate: Callable[[int], Awaitable[None]]) -> None:
     """`limit_rate` is awaited with the size of each read before it."""
-    entries: list[tuple[Row, Extent]] = []
-    for extent in list(file.extents):
-        trimmed_tick = log.index.get_trimmed_tick(extent.segment_id)
-        if extent.end_tick <= trimmed_tick:
+    entries: list[tuple[Row, ChunkSequence]] = []
+    for sequence in list(file.sequences):
+        trimmed_tick = log.index.get_trimmed_tick(sequence.log_id)
+        if sequence.end_tick <= trimmed_tick:
             continue
-        await limit_rate(extent.table_size)
+        await limit_rate(sequence.table_size)
         try:
-            table = await log.read_table(extent, bypass_cache=True)
+            table = await log.read_table(sequence, bypass_cache=True)
         except OSError:
             table = b""
         if not table:
-            report_damage(log, extent, (extent.start_tick, extent.end_tick))
-        entries += [(row, extent) for row in iterate_rows(table, trimmed_tick) if row.size]
+            report_damage(log, sequence, (sequence.start_tick, sequence.end_tick))
+        entries += [(row, sequence) for row in iterate_rows(table, trimmed_tick)]
     entries.sort(key=lambda entry: entry[0].offset)
     for _, group in groupby(entries, key=lambda entry: entry[0].offset // WINDOW_BYTES):
         window = list(group)
@@ -69,8 +69,8 @@ async def scrub_file(log: LogFiles, file: FileIndex, limit_rate: Callable[[int],
             [data] = await log.disk.read_spans(build_file_name(file.file_number), [span], bypass_cache=True)
         except OSError:
             data = memoryview(b"")
-        for row, extent in window:
+        for row, sequence in window:
             if is_row_intact(row, data[row.offset - span.offset :][: row.size]):
-                log.index.record_verification(extent, (row.start_tick, row.end_tick), is_intact=True)
+                log.index.record_verification(sequence, (row.start_tick, row.end_tick), is_intact=True)
             else:
-                report_damage(log, extent, (row.start_tick, row.end_tick))
+                report_damage(log, sequence, (row.start_tick, row.end_tick))

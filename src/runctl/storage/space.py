@@ -1,10 +1,10 @@
-"""Decides which priorities fit on the disk (S8).
+"""Decides which priorities fit on the disk.
 
 As the disk fills, runs are refused when only the dump reserve is left, and dumps when only the essential reserve is
-left. If another program takes that too, preallocated reserve files still hold gap records and fences.
+left. No file can be deleted without a checkpoint, so preallocated reserve files hold one even if another program fills
+the file system.
 
-`disk_capacity_bytes` bounds all files together. Each kind of write leaves a part of the essential reserve to the more
-urgent kinds, and all leave room for the checkpoint without which no file can be deleted.
+`disk_capacity_bytes` bounds all files together. Only checkpoints may use the second half of the essential reserve.
 """
 
 from dataclasses import dataclass
@@ -14,10 +14,6 @@ from runctl.protocol.storage import Priority
 KIB = 2**10
 MIB = 2**20
 RESERVE_FILE_COUNT = 4
-# The fraction of the essential reserve that each kind of write must leave free.
-PAYLOAD_MARGIN = 1 / 2
-GAP_MARGIN = 1 / 4
-FENCE_MARGIN = 1 / 8
 
 
 def clamp_size(size: int, min_size: int, max_size: int) -> int:
@@ -75,7 +71,7 @@ class SpaceAccount:
 
     def update_min_priority(self) -> None:
         def has_room(priority: Priority) -> bool:
-            # Readmission needs a margin, or writers would change segments whenever one file is freed.
+            # Readmission needs a margin, or writers would change copysets whenever one file is freed.
             margin_bytes = self.max_file_bytes if priority < self.min_priority else 0
             return self.free_bytes > self._get_floor_bytes(priority) + margin_bytes
 
@@ -84,21 +80,14 @@ class SpaceAccount:
     def _get_floor_bytes(self, priority: Priority) -> int:
         return self.essential_reserve_bytes + (self.dump_reserve_bytes if priority is Priority.RUN else 0)
 
-    def is_within_capacity(self, added_bytes: int, margin: float) -> bool:
-        """Return whether `added_bytes` leave the fraction `margin` of the essential reserve free."""
-        required_bytes = (
-            self.used_bytes + self.pending_index_bytes + added_bytes + margin * self.essential_reserve_bytes
-        )
+    def is_within_capacity(self, added_bytes: int) -> bool:
+        """Return whether `added_bytes` leave half of the essential reserve free."""
+        required_bytes = self.used_bytes + self.pending_index_bytes + added_bytes + self.essential_reserve_bytes // 2
         return not self.disk_capacity_bytes or required_bytes <= self.disk_capacity_bytes
-
-    @property
-    def is_over_capacity(self) -> bool:
-        """True only after `disk_capacity_bytes` was lowered below the size of the existing files."""
-        return not self.is_within_capacity(0, 0)
 
     def can_admit(self, priority: Priority, payload_bytes: int) -> bool:
         """`payload_bytes` is the size of the whole commit's chunk data."""
         if priority is not Priority.ESSENTIAL:
             return priority >= self.min_priority and payload_bytes <= self.free_bytes
-        # The last reserve file is for fences, and for the checkpoint without which no file can be deleted.
+        # The last reserve file is for the checkpoint without which no file can be deleted.
         return not self.is_exhausted or (self.reserve_file_count > 0 and payload_bytes <= self.reserve_file_bytes // 2)

@@ -1,0 +1,105 @@
+"""Decides what goes into one commit.
+
+Only one batch exists at a time, and the index changes only when that batch is synced. So a batch that cannot be written
+leaves nothing to undo.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from runctl.model.blocks import LogId
+from runctl.model.chunks import NO_EPOCH, Chunk, is_chunk_intact
+from runctl.model.identifiers import Epoch, SlotId
+from runctl.model.ticks import TickRange, merge_ranges, subtract_ranges
+from runctl.protocol.storage import AppendResult, Priority
+from runctl.storage.disk import BLOCK_SIZE
+from runctl.storage.file_index import MAX_SEQUENCE_BYTES, ROW
+from runctl.storage.log_format import DESCRIPTOR_SIZE, has_valid_fields
+from runctl.storage.node_index import NodeIndex
+from runctl.storage.records import MAX_CHUNK_BYTES, MAX_RECORD_BYTES, DataRecord, EpochRecord, Record
+from runctl.storage.space import SpaceAccount
+
+# Upper bounds on what each item adds to the log file, which stores its metadata twice, and to the index file.
+COMMIT_OVERHEAD_BYTES = BLOCK_SIZE + 2 * DESCRIPTOR_SIZE + MAX_SEQUENCE_BYTES
+RECORD_OVERHEAD_BYTES = 3 * MAX_RECORD_BYTES
+CHUNK_OVERHEAD_BYTES = 2 * MAX_CHUNK_BYTES + ROW.size + MAX_SEQUENCE_BYTES
+
+
+def are_chunks_valid(chunks: Sequence[Chunk]) -> bool:
+    """Return whether `chunks` are intact, consecutive data chunks."""
+    for index, chunk in enumerate(chunks):
+        if not has_valid_fields(chunk) or not is_chunk_intact(chunk):
+            return False
+        if index and chunk.start_tick != chunks[index - 1].end_tick:
+            return False
+    return True
+
+
+def count_payload_bytes(chunks: Sequence[Chunk]) -> int:
+    return sum([len(chunk.data.view) for chunk in chunks])
+
+
+class Batch:
+    """A result of SYNCED holds once the result of `list_records` is synced."""
+
+    def __init__(self, index: NodeIndex, space: SpaceAccount, refusal: AppendResult | None) -> None:
+        self._index = index
+        self._space = space
+        # If set, nothing can be written.
+        self._refusal = refusal
+        self._epochs: dict[SlotId, Epoch] = {}
+        self._checkpoint: list[Record] = []
+        self._data_records: list[Record] = []
+        self._added_ranges: dict[LogId, list[TickRange]] = {}
+        self._payload_bytes = 0
+        checkpoint_record_count = len(index.epochs) + len(index.trims)
+        # An upper bound on the space for this commit and one checkpoint.
+        self._required_bytes = 2 * COMMIT_OVERHEAD_BYTES + checkpoint_record_count * RECORD_OVERHEAD_BYTES
+
+    def list_records(self) -> list[Record]:
+        epoch_records = [EpochRecord(slot, epoch) for slot, epoch in self._epochs.items()]
+        return [*self._checkpoint, *epoch_records, *self._data_records]
+
+    def add_chunks(self, log_id: LogId, chunks: Sequence[Chunk], epoch: Epoch, priority: Priority) -> AppendResult:
+        """Add those of `chunks` that have a tick which the node lacks. They must have passed `are_chunks_valid`."""
+        if self._refusal:
+            return self._refusal
+        added_ranges = self._added_ranges.get(log_id, [])
+        new_chunks = [
+            chunk
+            for chunk in chunks
+            if (missing := self._index.list_missing_ranges(log_id, chunk.start_tick, chunk.end_tick))
+            and (not added_ranges or subtract_ranges(missing, added_ranges))
+        ]
+        if not new_chunks:
+            return AppendResult.SYNCED
+        overhead_bytes = 2 * RECORD_OVERHEAD_BYTES + len(new_chunks) * CHUNK_OVERHEAD_BYTES
+        if not self._reserve_space(count_payload_bytes(new_chunks), overhead_bytes, priority):
+            return AppendResult.NO_SPACE
+        self._data_records.append(DataRecord(log_id, new_chunks))
+        self._added_ranges[log_id] = merge_ranges([*added_ranges, (chunks[0].start_tick, chunks[-1].end_tick)])
+        self._raise_epoch(log_id[0], epoch)
+        return AppendResult.SYNCED
+
+    def add_epochs(self, epochs: Mapping[SlotId, Epoch]) -> None:
+        """They have the lowest priority, so that a full node does not grow."""
+        if not self._refusal and self._reserve_space(0, len(epochs) * RECORD_OVERHEAD_BYTES, Priority.RUN):
+            for slot, epoch in epochs.items():
+                self._raise_epoch(slot, epoch)
+
+    def add_checkpoint(self) -> AppendResult:
+        if self._refusal:
+            return self._refusal
+        self._checkpoint = self._index.build_checkpoint()
+        return AppendResult.SYNCED
+
+    def _raise_epoch(self, slot: SlotId, epoch: Epoch) -> None:
+        if epoch > self._epochs.get(slot, self._index.epochs.get(slot, NO_EPOCH)):
+            self._epochs[slot] = epoch
+
+    def _reserve_space(self, payload_bytes: int, overhead_bytes: int, priority: Priority) -> bool:
+        commit_bytes = self._payload_bytes + payload_bytes
+        required_bytes = self._required_bytes + payload_bytes + overhead_bytes
+        if not (self._space.can_admit(priority, commit_bytes) and self._space.is_within_capacity(required_bytes)):
+            return False
+        self._payload_bytes, self._required_bytes = commit_bytes, required_bytes
+        return True

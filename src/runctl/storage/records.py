@@ -1,0 +1,33 @@
+"""The records of a commit."""
+
+from msgspec import Struct
+
+from runctl.model.blocks import LogId
+from runctl.model.chunks import Chunk
+from runctl.model.identifiers import Epoch, SlotId
+from runctl.model.ticks import Tick
+
+# Upper bounds on the encoding of a record without its chunks, and of a chunk without its data.
+MAX_RECORD_BYTES = 40
+MAX_CHUNK_BYTES = 64
+
+
+class EpochRecord(Struct, frozen=True, array_like=True, gc=False, tag=1):
+    """A request has named `epoch`. It fences nothing, but reveals an etcd rollback."""
+
+    slot: SlotId
+    epoch: Epoch
+
+
+class TrimRecord(Struct, frozen=True, array_like=True, gc=False, tag=2):
+    log_id: LogId
+    tick: Tick
+
+
+class DataRecord(Struct, frozen=True, array_like=True, gc=False, tag=3):
+    log_id: LogId
+    # Data chunks only. Each replaces any earlier copy of its ticks.
+    chunks: list[Chunk]
+
+
+Record = EpochRecord | TrimRecord | DataRecord
