@@ -1,1 +1,1 @@
-"""The fenced, replicated log of one slot: writer, recovery and reader."""
+"""A slot's logs: writers save extents without consensus, and the controller fences and commits them afterwards."""

@@ -5,7 +5,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from runctl.model.ticks import Tick, TickRange, merge_ranges, subtract_ranges
+from runctl.model.ticks import Tick, TickRange, subtract_ranges
 
 
 class GapReason(StrEnum):
@@ -60,14 +60,14 @@ def intersect_gaps(gaps: Sequence[Gap], ranges: Iterable[TickRange]) -> list[Gap
 
 def subtract_gaps(gaps: Iterable[Gap], removed: Iterable[Gap]) -> list[Gap]:
     """Return the parts of `gaps` that no gap of `removed` covers, whatever its reason."""
-    ranges = [(gap.start_tick, gap.end_tick) for gap in removed]
+    ranges = list_gap_ranges(removed)
     return [
         Gap(*part, gap.reason) for gap in gaps for part in subtract_ranges([(gap.start_tick, gap.end_tick)], ranges)
     ]
 
 
-def list_skipped_ranges(gaps: Iterable[Gap]) -> list[TickRange]:
-    return merge_ranges([(gap.start_tick, gap.end_tick) for gap in gaps if gap.reason is GapReason.NOT_REQUESTED])
+def list_gap_ranges(gaps: Iterable[Gap]) -> list[TickRange]:
+    return [(gap.start_tick, gap.end_tick) for gap in gaps]
 
 
 def subtract_overruns(losses: Sequence[Gap], gaps: Iterable[Gap]) -> list[Gap]:

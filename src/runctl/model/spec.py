@@ -19,6 +19,7 @@ PORT_OFFSETS = {
 }
 ETCD_PEER_PORT_OFFSET = 4
 ETCD_SUPERVISOR_PORT_OFFSET = 7
+DEFAULT_FLUSH_INTERVAL_S = 0.1
 
 
 class ServerSpec(Struct, frozen=True, kw_only=True):
@@ -128,6 +129,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     name: str
     generation: int = 0
     ring_depth_s: float = 10.0
+    flush_interval_s: float = DEFAULT_FLUSH_INTERVAL_S
     grid_ticks: int = 1_250_000
     replica_count: int = 2
     dump: DumpSpec = DumpSpec()

@@ -1,44 +1,50 @@
-"""Every timer of the capture path, derived from the cluster's size."""
+"""Every timer of capture and healing. Only those of the controller's bookkeeping follow from the cluster's size."""
 
 from msgspec import Struct
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec
+from runctl.model.spec import DEFAULT_FLUSH_INTERVAL_S, ClusterSpec
 
+# The scheduling and network delay that writers allow each other and storage. A longer one costs only duplicate bytes.
+JITTER_S = 0.05
+# Time without any progress after which a writer reports a fault, so that its standby starts.
+STALL_TIMEOUT_S = 1.0
+MAX_EVICTION_TIMEOUT_S = 3.0
+# A stall of this length changes neither health nor the active controller.
 STALL_TOLERANCE_S = 0.25
-MIN_FLUSH_INTERVAL_S = 0.1
-LONG_FLUSH_INTERVAL_S = 0.5
-MIN_HEARTBEAT_INTERVAL_S = 0.023
-# The heartbeat rate that one controller absorbs with about a tenth of a core.
-HEARTBEATS_PER_SECOND = 6000
+MIN_HEARTBEAT_INTERVAL_S = 0.1
+MIN_PROGRESS_INTERVAL_S = 0.25
+# The rates, in servers per second, at which one controller receives heartbeats and progress reports.
+HEARTBEATS_PER_SECOND = 2000
+REPORTS_PER_SECOND = 700
 CAPTURE_KINDS = (NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER)
 
 
 class Timing(Struct, frozen=True, kw_only=True):
-    heartbeat_interval_s: float
-    # Silence after which a readout process, a storage node or the active controller is replaced.
-    failure_timeout_s: float
-    # Agents and archivers are not on the capture path, so a wrong suspicion costs more than a late one.
-    agent_heartbeat_interval_s: float
-    agent_timeout_s: float
     flush_interval_s: float
-    # Time without an acknowledgement after which a writer replaces a replica.
-    append_timeout_s: float
+    heartbeat_interval_s: float
     progress_interval_s: float
-    # Time that a takeover waits for the old segment's replicas before it starts a spool (S6).
-    seal_timeout_s: float
-    # Time without progress after which a slot leaves an owner that still sends heartbeats.
-    lag_timeout_s: float
+    # Time for which a writer or storage node must have failed before it is replaced.
+    eviction_timeout_s: float
 
     @property
-    def writer_evidence_s(self) -> float:
-        """The time within which storage reports every writer that is still flushing."""
-        return 1.5 * self.flush_interval_s
+    def standby_delay_s(self) -> float:
+        """Silence of a slot's owner after which its standby starts."""
+        return self.flush_interval_s + JITTER_S
 
     @property
-    def rack_timeout_s(self) -> float:
-        """Silence of a whole rack. Any one heartbeat ends it, so it needs no allowance for lost or late ones."""
-        return max(STALL_TOLERANCE_S + 1.5 * self.heartbeat_interval_s, self.writer_evidence_s)
+    def failure_timeout_s(self) -> float:
+        """Silence after which a daemon counts as down. One interval precedes a stall, and two heartbeats may be lost."""
+        return STALL_TOLERANCE_S + 3 * self.heartbeat_interval_s + JITTER_S
+
+    @property
+    def agent_heartbeat_interval_s(self) -> float:
+        return 2 * self.heartbeat_interval_s
+
+    @property
+    def agent_timeout_s(self) -> float:
+        """For agents and archivers, a wrong suspicion costs more than a late one."""
+        return max(2.0, 4 * self.agent_heartbeat_interval_s)
 
     @property
     def keepalive_interval_s(self) -> float:
@@ -58,37 +64,26 @@ def derive_scrub_read_interval(spec: ClusterSpec) -> float:
 
 
 def derive_timing(spec: ClusterSpec) -> Timing:
-    """Raise ValueError unless detection plus recovery fits in half of the ring."""
+    """Raise ValueError unless a standby saves within half of the ring."""
     server_count = len(spec.servers)
-    heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, server_count / HEARTBEATS_PER_SECOND)
-    # One interval precedes a stall, two heartbeats may be lost, and the rest is for scheduling delay.
-    scheduling_delay_s = min(0.1, max(0.015, 2.5 * server_count / HEARTBEATS_PER_SECOND))
-    failure_timeout_s = STALL_TOLERANCE_S + 3 * heartbeat_interval_s + scheduling_delay_s
-    # A flush shares the wake-up of a heartbeat when its interval is a multiple of the heartbeat's.
-    heartbeats_per_flush = min(3, max(1, round(LONG_FLUSH_INTERVAL_S / heartbeat_interval_s)))
-    flush_interval_s = max(MIN_FLUSH_INTERVAL_S, heartbeats_per_flush * heartbeat_interval_s)
-    progress_interval_s = max(0.25, server_count / 700)
-    recovery_s = failure_timeout_s + flush_interval_s
+    progress_interval_s = max(MIN_PROGRESS_INTERVAL_S, server_count / REPORTS_PER_SECOND)
+    # If both writers of a slot fail, their successor must start within the half ring that a look-back leaves.
+    eviction_timeout_s = min(MAX_EVICTION_TIMEOUT_S, 0.3 * spec.ring_depth_s)
+    timing = Timing(
+        flush_interval_s=spec.flush_interval_s,
+        heartbeat_interval_s=max(MIN_HEARTBEAT_INTERVAL_S, server_count / HEARTBEATS_PER_SECOND),
+        progress_interval_s=progress_interval_s,
+        eviction_timeout_s=max(eviction_timeout_s, 3 * progress_interval_s),
+    )
+    recovery_s = timing.standby_delay_s + timing.flush_interval_s
     if 2 * recovery_s > spec.ring_depth_s:
         raise ValueError(
-            f"ring_depth_s={spec.ring_depth_s} is too short for {server_count} servers: "
+            f"ring_depth_s={spec.ring_depth_s} is too short for flush_interval_s={spec.flush_interval_s}: "
             f"a failover takes {recovery_s:.2f} s, so ring_depth_s must be at least {2 * recovery_s:.2f}"
         )
-    return Timing(
-        heartbeat_interval_s=heartbeat_interval_s,
-        failure_timeout_s=failure_timeout_s,
-        agent_heartbeat_interval_s=max(0.2, 4 * heartbeat_interval_s),
-        agent_timeout_s=max(2.0, 20 * heartbeat_interval_s),
-        flush_interval_s=flush_interval_s,
-        # Longer than one TCP retransmission, yet early enough that replica changes reach etcd before the takeovers do.
-        append_timeout_s=max(STALL_TOLERANCE_S, failure_timeout_s / 2),
-        progress_interval_s=progress_interval_s,
-        seal_timeout_s=3 * failure_timeout_s,
-        # Two late scans can both see the one report that an owner sent during a replica change.
-        lag_timeout_s=max(1.5, 4 * failure_timeout_s, 3 * progress_interval_s),
-    )
+    return timing
 
 
 def derive_commit_interval(spec: ClusterSpec) -> float:
-    """Return the least time between two small data commits of a storage node. It is 0 up to 200 servers."""
-    return (derive_timing(spec).flush_interval_s - MIN_FLUSH_INTERVAL_S) / 4
+    """Return the least time between two small data commits of a storage node. It is 0 at the default flush interval."""
+    return max(0.0, spec.flush_interval_s - DEFAULT_FLUSH_INTERVAL_S) / 4

@@ -1,9 +1,10 @@
-"""Reads all the slots that one process owns on one front-end, with one request per flush."""
+"""Reads all the slots that one process has on one front-end, with one request per flush."""
 
 from collections.abc import Callable
 
 from runctl.frontend.client import FrontendClient
-from runctl.model.ticks import to_seconds
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import TickRange, to_seconds
 from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingRead
 from runctl.readout.capture import SlotCapture
@@ -11,23 +12,28 @@ from runctl.readout.capture import SlotCapture
 MAX_READ_BYTES = 4 * 2**20
 MAX_REPLY_BYTES = 16 * 2**20
 MIN_DELAY_S = 0.002
+# A process that is only a standby checks its slots and their front-end this often.
+STANDBY_POLL_INTERVAL_S = 0.5
 
 
 class FrontendPoller:
     def __init__(
-        self, frontend: FrontendClient, get_flush_delay: Callable[[], float], request_flush: Callable[[], None]
+        self, frontend: FrontendClient, get_delay: Callable[[float | None], float], request_flush: Callable[[], None]
     ) -> None:
+        """`get_delay` returns the time until a timer of the given period, or else the flush timer, is due."""
         self.frontend = frontend
         self.captures: list[SlotCapture] = []
         self.read_requested = Signal()
-        self.is_reading = False
-        self._get_flush_delay = get_flush_delay
+        # The ranges of the request in flight.
+        self.reads: dict[SlotId, dict[Stream, TickRange]] = {}
+        self._unreadable_logs: set[tuple[SlotId, Stream]] = set()
+        self._get_delay = get_delay
         self._request_flush = request_flush
 
-    def add_capture(self, capture: SlotCapture) -> None:
-        capture.frontend, capture.request_read = self.frontend, self.read_requested.notify
-        self.captures.append(capture)
-        self.read_requested.notify()
+    def is_readable(self, capture: SlotCapture) -> bool:
+        if self.frontend.is_down or self.frontend.is_overdue:
+            return False
+        return not any(slot == capture.spec.slot for slot, _ in self._unreadable_logs)
 
     async def run(self) -> None:
         while True:
@@ -35,28 +41,35 @@ class FrontendPoller:
 
     async def _read_slots(self) -> float:
         """Return the time until the next read."""
-        planned = [(capture, *read) for capture in self.captures for read in capture.plan_reads()]
-        max_bytes = min(MAX_READ_BYTES, MAX_REPLY_BYTES // (len(planned) or 1))
-        reads = [
-            RingRead(capture.spec.slot, capture.spec.get_source_stream(stream), *tick_range, max_bytes)
-            for capture, stream, tick_range in planned
+        frontend, present_tick = self.frontend, self.frontend.get_present_tick()
+        planned = [
+            (capture, *read)
+            for capture in self.captures
+            for read in capture.plan_reads(present_tick, frontend.oldest_tick)
         ]
-        self.is_reading = True
-        data = await self.frontend.read_rings(reads)
-        self.is_reading = False
-        delay_s = self._get_flush_delay()
+        max_bytes = min(MAX_READ_BYTES, MAX_REPLY_BYTES // (len(planned) or 1))
+        for capture, stream, tick_range in planned:
+            self.reads.setdefault(capture.spec.slot, {})[stream] = tick_range
+        data = await frontend.read_rings(
+            [RingRead(capture.spec.slot, stream, *tick_range, max_bytes) for capture, stream, tick_range in planned]
+        )
+        self.reads = {}
+        is_standby = not planned and all(capture.is_preceded for capture in self.captures)
+        delay_s = self._get_delay(STANDBY_POLL_INTERVAL_S if is_standby else None)
         if data:
-            for (capture, stream, (start_tick, end_tick)), chunks in zip(planned, data.results, strict=True):
-                is_appended = capture.append_ring_data(stream, start_tick, data.oldest_tick, chunks)
-                capture.backlogged_streams.discard(stream)
-                if is_appended and chunks and chunks[-1].end_tick < min(end_tick, data.newest_tick):
+            for (capture, stream, (_, end_tick)), chunks in zip(planned, data.results, strict=True):
+                if chunks is None:
+                    self._unreadable_logs.add((capture.spec.slot, stream))
+                    continue
+                self._unreadable_logs.discard((capture.spec.slot, stream))
+                capture.add_chunks(stream, chunks)
+                if (chunks and chunks[-1].end_tick < data.newest_tick) or end_tick <= data.oldest_tick:
                     self.read_requested.notify()
-                elif end_tick < data.newest_tick:
-                    capture.backlogged_streams.add(stream)
                 elif end_tick > data.newest_tick:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.
                     delay_s = min(delay_s, max(0.0, to_seconds(end_tick - data.present_tick)) + MIN_DELAY_S)
-        for capture in self.captures:
-            capture.record_losses()
-        self._request_flush()
+        if not is_standby:
+            for capture in self.captures if data or frontend.is_down else ():
+                capture.record_overruns(present_tick, data.oldest_tick if data else None)
+            self._request_flush()
         return delay_s

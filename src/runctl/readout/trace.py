@@ -12,7 +12,7 @@ SAVE_RECORD = struct.Struct("<dIIQQQ")
 
 
 class SaveRecord(NamedTuple):
-    """The range includes gap records, and may start long before the first requested tick."""
+    """A range of saved data. Two writers of a slot can save the same ticks."""
 
     monotonic_time: float
     slot: int

@@ -1,139 +1,74 @@
-"""Tells each readout process its leases and the state of the storage nodes."""
+"""Tells each readout process its leases."""
 
-from collections import defaultdict
-from itertools import islice
+from collections.abc import Callable
 
-from runctl.controller.context import ActiveContext
-from runctl.controller.servers.membership import Member
-from runctl.etcd.keys import DIRECTIVES
-from runctl.model.identifiers import NodeKind, SlotId
-from runctl.model.segments import SlotRecord
-from runctl.model.ticks import to_ticks
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.table import SlotTable
+from runctl.model.identifiers import NodeKind
+from runctl.model.leases import SlotRecord
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MAX_TICK, MIN_TICK, subtract_ranges, to_ticks
 from runctl.node.signals import Signal
-from runctl.protocol.leases import Assignment, Lease, StorageMap, StorageNode
-from runctl.protocol.storage import Priority
+from runctl.protocol.leases import AssignedSlot, Assignment
 
-SLOW_DISK_FACTOR = 8
-# A change of sync latency wakes no listener.
-REFRESH_INTERVAL_S = 1.0
-# A process gets a new storage map at once if it writes to a changed node or has just been greeted. The others get it
-# in batches, so that they do not compete with a failover.
-MAP_BATCH_SIZE = 128
-MAP_BATCH_INTERVAL_S = 0.5
-
-
-def build_storage_map(context: ActiveContext) -> StorageMap:
-    directives = context.directives
-    members = context.membership.list_members(NodeKind.STORAGE)
-    # Writers leave only a disk that is much slower than the others, because they gain nothing when all are busy.
-    typical_latency_s = context.membership.compute_typical_sync_latency()
-    slow_latency_s = max(context.timing.flush_interval_s, SLOW_DISK_FACTOR * typical_latency_s)
-    nodes = []
-    for member in members:
-        node, report = member.node, member.storage_report
-        nodes.append(
-            StorageNode(
-                node.name,
-                node.address,
-                node.server.rack,
-                node.server.row,
-                boot_id=member.incarnation if member.is_serving_storage else None,
-                min_priority=report.min_priority if report else Priority.RUN,
-                is_draining=node.server.name in directives.draining_servers,
-                is_declared_lost=node.name in directives.lost_nodes,
-                is_slow=report is not None and report.sync_latency_s > slow_latency_s,
-            )
-        )
-    return StorageMap(nodes, context.spec.replica_count)
-
-
-def list_replica_nodes(record: SlotRecord) -> list[str]:
-    segments = [segment for chain in record.chains.values() for segment in (*chain.unlinked, chain.open_segment)]
-    return [replica.node for segment in segments for replica in segment.replicas]
+# A new final tick only lets a writer forget extents, so it is sent this much later at most.
+REFRESH_INTERVAL_S = 5.0
 
 
 class AssignmentPublisher:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
+    def __init__(
+        self, table: SlotTable, progress: ProgressTable, membership: Membership, record_message: Callable[[], None]
+    ) -> None:
+        self._table = table
+        self._progress = progress
+        self._membership = membership
+        self._record_message = record_message
         self._changed = Signal()
-        self._outdated_nodes: set[str] = set()
-        self._storage_map = build_storage_map(context)
-        # In the order in which their maps became outdated.
-        self._nodes_without_storage_map: dict[str, None] = {}
-        self._due_nodes: set[str] = set()
-        self._batch_time = float("-inf")
-        self._slots_by_replica: defaultdict[str, set[SlotId]] = defaultdict(set)
-        for key, record in context.slots.values.items():
-            self._index_replicas(key, None, record)
-        context.slots.listeners.append(self._index_replicas)
-        context.greeting_listeners.append(self._mark_member)
-        context.slots.listeners.append(self._mark_owners)
-        context.membership.change_listeners.append(self._changed.notify)
-        context.mirror.get_view(DIRECTIVES).listeners.append(self._changed.notify)
+        # When each readout node must get a new assignment.
+        self._deadlines: dict[str, float] = {}
+        table.record_listeners.append(self._mark_writers)
 
     async def run(self) -> None:
         while True:
-            await self._changed.wait(MAP_BATCH_INTERVAL_S if self._nodes_without_storage_map else REFRESH_INTERVAL_S)
-            storage_map = build_storage_map(self._context)
-            if storage_map != self._storage_map:
-                self._set_storage_map(storage_map)
-            self._send_updates()
+            await self._changed.wait(REFRESH_INTERVAL_S / 10)
+            for name, deadline in list(self._deadlines.items()):
+                member = self._membership.members.get(name)
+                # A process without a connection is marked again when it registers.
+                if deadline <= self._membership.clock.time:
+                    del self._deadlines[name]
+                    if member and member.connection:
+                        member.connection.send(self._build_assignment(member))
+                        self._record_message()
 
-    def _set_storage_map(self, storage_map: StorageMap) -> None:
-        context = self._context
-        changed_nodes = {node.name for node in set(storage_map.nodes) ^ set(self._storage_map.nodes)}
-        owners = [context.slot_records[slot].owner for node in changed_nodes for slot in self._slots_by_replica[node]]
-        self._due_nodes.update(owner.node for owner in owners if owner)
-        self._storage_map = storage_map
-        readouts = context.membership.list_members(NodeKind.READOUT)
-        self._nodes_without_storage_map |= dict.fromkeys(member.node.name for member in readouts)
-
-    def _send_updates(self) -> None:
-        context, clock = self._context, self._context.membership.clock
-        members = context.membership.list_members(NodeKind.READOUT)
-        if len(members) <= MAP_BATCH_SIZE or clock.time >= self._batch_time + MAP_BATCH_INTERVAL_S:
-            self._batch_time = clock.time
-            self._due_nodes.update(islice(self._nodes_without_storage_map, MAP_BATCH_SIZE))
-        due_nodes, self._due_nodes = self._due_nodes, set()
-        for process_index, member in enumerate(members):
-            name = member.node.name
-            if name in due_nodes and name in self._nodes_without_storage_map:
-                del self._nodes_without_storage_map[name]
-                if member.connection:
-                    member.connection.send(self._storage_map)
-                    context.record_message()
-            # A silent process is told when it returns.
-            if name in self._outdated_nodes and member.is_alive and member.connection:
-                self._outdated_nodes.remove(name)
-                member.connection.send(self._build_assignment(member, process_index))
-                context.record_message()
-
-    def _mark_member(self, member: Member) -> None:
+    def mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
-            self._outdated_nodes.add(member.node.name)
-            self._nodes_without_storage_map[member.node.name] = None
-            self._due_nodes.add(member.node.name)
+            self._deadlines[member.node.name] = 0.0
             self._changed.notify()
 
-    def _index_replicas(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
-        if old:
-            for node in list_replica_nodes(old):
-                self._slots_by_replica[node].discard(old.slot)
-        if new:
-            for node in list_replica_nodes(new):
-                self._slots_by_replica[node].add(new.slot)
+    def _mark_writers(self, old: SlotRecord, new: SlotRecord) -> None:
+        old_leases, new_leases = old.list_valid_leases(), new.list_valid_leases()
+        for writer in filter(None, (lease.writer for lease in (*new_leases, *old_leases))):
+            self._deadlines.setdefault(writer.node, self._membership.clock.time + REFRESH_INTERVAL_S)
+            if old_leases != new_leases:
+                self._deadlines[writer.node] = 0.0
+                self._changed.notify()
 
-    def _mark_owners(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
-        if not (old and new and old.epoch == new.epoch):
-            self._outdated_nodes.update(record.owner.node for record in (old, new) if record and record.owner)
-            self._changed.notify()
+    def _build_assignment(self, member: Member) -> Assignment:
+        spec = self._membership.spec
+        specs = filter(None, map(spec.slots_by_id.get, sorted(self._table.slots_by_node[member.node.name])))
+        slots = [slot for slot in map(self._describe_slot, specs) if any(lease.writer == member.writer for lease in slot.leases)]
+        leases = [lease for slot in slots for lease in slot.leases]
+        names = [item.node for lease in leases for item in (lease.writer, *lease.nodeset) if item]
+        addresses = {name: spec.nodes_by_name[name].address for name in names if name in spec.nodes_by_name}
+        return Assignment(slots, addresses, to_ticks(spec.ring_depth_s), spec.grid_ticks)
 
-    def _build_assignment(self, member: Member, process_index: int) -> Assignment:
-        context, spec = self._context, self._context.spec
-        records = [context.slot_records[slot] for slot in sorted(context.slots_by_node[member.node.name])]
-        leases = [
-            Lease(spec.slots_by_id[record.slot], record, context.slots.get_revision(record.slot))
-            for record in records
-            if record.owner and record.owner.incarnation == member.incarnation and record.slot in spec.slots_by_id
-        ]
-        return Assignment(leases, to_ticks(spec.ring_depth_s), spec.grid_ticks, process_index)
+    def _describe_slot(self, spec: SlotSpec) -> AssignedSlot:
+        slot, valid_leases = spec.slot, self._table.get_record(spec.slot).list_valid_leases()
+        leases = {lease.writer: lease for lease in valid_leases if not self._membership.has_exited(lease.writer)}
+        first_ticks = {stream: self._table.get_log_state(slot, stream).final_tick for stream in spec.streams}
+        saved_ranges = {
+            stream: subtract_ranges([(MIN_TICK, MAX_TICK)], self._progress.list_unsaved_ranges(slot, stream))
+            for stream in spec.streams
+        }
+        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges)

@@ -1,241 +1,258 @@
-"""The lease reconciler: every declared slot has an owner that works."""
+"""The lease reconciler: every declared slot has an owner, a standby and a nodeset that work."""
 
 import asyncio
-import itertools
 from collections import defaultdict
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Iterator, Mapping
 
-from runctl.controller.context import ActiveContext
-from runctl.controller.servers.membership import Member
+from msgspec.structs import replace
+
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.slots.capacity import CapacitySnapshot
-from runctl.controller.slots.eviction import Cause, EvictionPolicy
-from runctl.controller.slots.placement import place_slots, plan_rebalance
-from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
-from runctl.etcd.store import Outcome, Transaction
+from runctl.controller.slots.eviction import Cause, SlotHistory
+from runctl.controller.slots.grants import assign_writers, retire_leases
+from runctl.controller.slots.nodesets import NodesetAllocator, NodesetSelector, StorageNode
+from runctl.controller.slots.planning import WriterPair, place_owners, place_standbys
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.slots.writers import WriterMonitor
+from runctl.etcd.store import Outcome
+from runctl.model.directives import Directives
 from runctl.model.health import Condition, Health, format_names, format_slots
-from runctl.model.identifiers import Epoch, NodeKind, SlotId
-from runctl.model.segments import Owner, SlotRecord
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.leases import LogState, Role, SlotRecord, Writer
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.node.signals import Signal
-from runctl.protocol.leases import RebalanceReplicas
-from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList
-from runctl.transport.connection import INTERNAL_ERROR, Connection
-from runctl.transport.errors import RefusedError
 
-# The first placement waits for every readout process, or until none has arrived for this long.
+# After a cold start, placement waits for every readout process, or until none has arrived for this long.
 BOOT_SETTLE_S = 3.0
 
 
-class Grant(NamedTuple):
-    slot: SlotId
-    cause: Cause
-    node: str | None
-    is_gap_only: bool = False
-
-
 class LeaseReconciler:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
-        self._policy = EvictionPolicy(context)
+    def __init__(
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        writers: WriterMonitor,
+        membership: Membership,
+        get_directives: Callable[[], Directives],
+        get_present_tick: Callable[[], Tick | None],
+        record_event: Callable[..., None],
+        can_commit: Callable[[], bool],
+    ) -> None:
+        """`can_commit` returns whether etcd answers and holds a configuration."""
+        self._table = table
+        self._progress = progress
+        self._writers = writers
+        self._membership = membership
+        self._clock = membership.clock
+        self._get_directives = get_directives
+        self._get_present_tick = get_present_tick
+        self._record_event = record_event
+        self._can_commit = can_commit
         self._changed = Signal()
-        # The slots that may need a new owner. A slot leaves the set once it is found not to.
-        self._unchecked_slots = set(context.spec.slots_by_id)
-        self._arrival_time = context.membership.clock.time
+        self._histories: defaultdict[SlotId, SlotHistory] = defaultdict(SlotHistory)
+        self._storage_nodes: list[StorageNode] = []
+        self._selector = NodesetSelector([], membership.spec.replica_count)
+        self._arrival_time = self._clock.time
+        self._is_placement_due = True
+        # The slots that may need a change. A slot leaves the set once both its writers and its nodeset work.
+        self._unchecked_slots: set[SlotId] = set()
+        # What the latest checks found: slots without a working standby, with one copyset, and without spare capacity.
+        self._unprotected_slots: set[SlotId] = set()
+        self._single_copyset_slots: set[SlotId] = set()
+        self.unreserved_slots: Collection[SlotId] = ()
         # Held from a snapshot until its grants are committed, so that no capacity is granted twice.
-        self._placement_lock = asyncio.Lock()
-        context.membership.change_listeners.append(self._check_member)
-        context.slots.listeners.append(self._check_record)
-        context.mirror.get_view(SPEC).listeners.append(self._check_all_slots)
-        context.mirror.get_view(DIRECTIVES).listeners.append(self._check_all_slots)
-        context.condition_sources.append(self._list_conditions)
-        context.router.add(MoveSlots, self._move_slots)
-        context.router.add(RebalanceSlots, self._rebalance_slots)
+        self.placement_lock = asyncio.Lock()
+        membership.change_listeners.append(self._check_member)
+        table.lease_listeners.append(lambda _, record: self._unchecked_slots.add(record.slot))
+        self.check_all_slots()
 
     async def run(self) -> None:
-        context, clock = self._context, self._context.membership.clock
-        scan_time = clock.time
         while True:
-            if clock.time - scan_time >= context.timing.progress_interval_s:
-                scan_time = clock.time
-                self._unchecked_slots |= self._policy.find_lagging_slots()
-            # A silent owner that storage vouched for may have stopped writing since.
-            for member in context.membership.list_members(NodeKind.READOUT):
-                if not member.is_alive:
-                    self._unchecked_slots |= context.slots_by_node[member.node.name]
-            if self._unchecked_slots and await self._is_ready_to_place():
-                async with self._placement_lock:
-                    await self._commit_grants(self._plan_grants())
-            await self._changed.wait(context.timing.flush_interval_s)
-            await self._wait_for_related_failures()
+            async with self.placement_lock:
+                await self.reconcile_leases()
+            await self._changed.wait(self._membership.timing.progress_interval_s / 2)
 
-    async def _wait_for_related_failures(self) -> None:
-        """Owners that fail together can expire a heartbeat apart, and one transaction is quicker than several."""
-        membership = self._context.membership
-        timeout_s, interval_s = membership.timing.failure_timeout_s, membership.timing.heartbeat_interval_s
-        heard_limit = membership.clock.time - timeout_s + 1.5 * interval_s
-        members = membership.list_members(NodeKind.READOUT)
-        while self._unchecked_slots and any(item.is_alive and item.heard_time < heard_limit for item in members):
-            await self._changed.wait(interval_s)
+    def check_all_slots(self, *_: object) -> None:
+        self._unchecked_slots.update(self._membership.spec.slots_by_id, self._table.records)
+        self._storage_nodes, self._is_placement_due = [], True
+        self._changed.notify()
+
+    def build_snapshot(self) -> CapacitySnapshot:
+        draining_servers = self._get_directives().draining_servers
+        return CapacitySnapshot(self._table, self._progress, self._membership, draining_servers, self._list_isolated_slots())
+
+    async def reconcile_leases(
+        self, moves: Mapping[SlotId, str] = {}, actor: str | None = None, resets_nodesets: bool = False
+    ) -> None:
+        """Make one pass, which also moves the slots of `moves` to the given nodes. Hold `placement_lock`."""
+        self._refresh_storage_nodes()
+        self._unchecked_slots |= self._writers.list_suspect_slots()
+        records: dict[SlotId, SlotRecord] = {}
+        causes: dict[SlotId, dict[Writer, Cause]] = {}
+        for slot in sorted(self._unchecked_slots):
+            records[slot], causes[slot] = self._check_slot(self._table.get_record(slot))
+        if not self._can_commit():
+            return
+        if (moves or resets_nodesets or self._is_placement_due or any(causes.values())) and not self._is_booting():
+            self._is_placement_due = False
+            self._place_writers(records, causes, moves, resets_nodesets)
+        old_records = {slot: old for slot, record in records.items() if record != (old := self._table.get_record(slot))}
+        slots = [slot for slot in old_records if not self._table.is_busy(slot)]
+        outcomes = await asyncio.gather(*(self._table.commit_change(records[slot]) for slot in slots))
+        applied = [slot for slot, outcome in zip(slots, outcomes, strict=True) if outcome is Outcome.APPLIED]
+        self._is_placement_due |= len(applied) < len(old_records)
+        self._record_moves([(old_records[slot], records[slot]) for slot in applied], causes, actor)
+
+    def list_conditions(self) -> Iterator[Condition]:
+        for key, slots, description, remedy in (
+            (
+                "slots_isolated",
+                self._list_isolated_slots(),
+                "are isolated because their owners keep crashing",
+                "read the owner's log with `runctl logs`; repair the front-end or `runctl exclude` the slots",
+            ),
+            (
+                "slots_unprotected",
+                self._unprotected_slots | self._single_copyset_slots,
+                "lack a working standby or a spare storage node",
+                "none, unless it lasts more than a few seconds; then restore servers, or add some in another rack",
+            ),
+        ):
+            if slots:
+                cause = f"slots {format_slots(slots)} {description}"
+                yield Condition(key=key, health=Health.AT_RISK, cause=cause, remedy=remedy, slots=tuple(sorted(slots)))
+
+    def _list_isolated_slots(self) -> set[SlotId]:
+        return {slot for slot, history in self._histories.items() if history.is_isolated(self._clock.time)}
 
     def _check_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
-            self._arrival_time = self._context.membership.clock.time
-            self._unchecked_slots |= self._context.slots_by_node[member.node.name]
-            self._changed.notify()
-
-    def _check_record(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
-        self._unchecked_slots.update(record.slot for record in (old, new) if record)
-
-    def _check_all_slots(self, *_: object) -> None:
-        self._unchecked_slots.update(self._context.spec.slots_by_id, self._context.slot_records)
+            self._arrival_time, self._is_placement_due = self._clock.time, True
+            self._unchecked_slots |= self._table.slots_by_node[member.node.name]
         self._changed.notify()
 
-    async def _is_ready_to_place(self) -> bool:
-        context = self._context
-        # The commits of a controller that receives nothing still reach etcd, and would evict healthy owners.
-        if not context.membership.hears_majority() and not await context.probe_store():
-            return False
-        return context.mirror.get_view(SPEC).get() is not None and (
-            bool(context.slot_records)
-            or all(member.is_reachable for member in context.membership.list_members(NodeKind.READOUT))
-            or context.membership.clock.time - self._arrival_time > BOOT_SETTLE_S
+    def _refresh_storage_nodes(self) -> None:
+        nodes = list_storage_nodes(self._membership, self._get_directives())
+        if nodes != self._storage_nodes:
+            self._storage_nodes, self._selector = nodes, NodesetSelector(nodes, self._membership.spec.replica_count)
+            for slot, record in self._table.records.items():
+                if not (lease := record.find_lease(Role.OWNER)) or not self._selector.is_ideal(lease.nodeset):
+                    self._unchecked_slots.add(slot)
+
+    def _is_booting(self) -> bool:
+        """Return whether no owner is running and more readout processes are about to arrive."""
+        membership = self._membership
+        return (
+            self._clock.time - self._arrival_time < BOOT_SETTLE_S
+            and any(member.incarnation is None for member in membership.list_members(NodeKind.READOUT))
+            and not any(self._progress.find_report(record.owner) for record in self._table.records.values())
         )
 
-    def _may_be_isolated(self) -> bool:
-        """When a partition ends, etcd can answer before the first heartbeat arrives."""
-        membership = self._context.membership
-        members = membership.list_members(NodeKind.READOUT)
-        return all(map(membership.is_suspected, members)) and not membership.hears_majority()
+    def _check_slot(self, record: SlotRecord) -> tuple[SlotRecord, dict[Writer, Cause]]:
+        """Return `record` with its finished outgoing leases retired, and the writers that should be replaced."""
+        slot, now, timeout_s = record.slot, self._clock.time, self._membership.timing.eviction_timeout_s
+        history, spec = self._histories[slot], self._membership.spec
+        statuses = self._writers.describe_writers(record, self._selector, self._get_directives().draining_servers)
+        history.observe_writers(statuses, now)
+        lease, standby = record.find_lease(Role.OWNER), record.find_writer(Role.STANDBY)
+        causes = {
+            writer: cause
+            for writer in filter(None, (record.owner, standby))
+            if (cause := history.find_cause(writer, statuses, now, timeout_s))
+        }
+        outgoing = [lease for lease in record.leases if lease.role is Role.OUTGOING]
+        is_protected = lease is None or (standby is not None and statuses[standby].is_working)
+        has_spare_node = lease is None or self._selector.has_spare_node(lease.nodeset)
+        # An owner that cannot save has a condition of its own.
+        is_owner_working = record.owner is not None and statuses[record.owner].is_working
+        (self._unprotected_slots.add if is_owner_working and not is_protected else self._unprotected_slots.discard)(slot)
+        (self._single_copyset_slots.discard if has_spare_node else self._single_copyset_slots.add)(slot)
+        if (lease is None) == (slot in spec.slots_by_id) or (lease and self._selector.can_improve(lease.nodeset)):
+            self._is_placement_due = True
+        elif not (outgoing or causes) and is_protected and has_spare_node and history.is_obsolete(now, timeout_s):
+            self._unchecked_slots.discard(slot)
+            del self._histories[slot]
+        finished = [lease.epoch for lease in outgoing if history.can_retire(record, lease, statuses, now)]
+        return retire_leases(record, finished), causes
 
-    def _plan_grants(self) -> list[Grant]:
-        context = self._context
-        grants = []
-        causes = {}
-        for slot in sorted(self._unchecked_slots):
-            if slot in context.spec.slots_by_id:
-                if cause := self._policy.find_cause(slot):
-                    causes[slot] = cause
-            elif slot in context.slot_records and context.slot_records[slot].owner:
-                grants.append(Grant(slot, Cause.OPERATOR, None))
-        self._unchecked_slots = {*causes, *(grant.slot for grant in grants)}
-        if not causes or self._may_be_isolated():
-            return grants
-        lagging_servers = {slot: self._find_server(slot) for slot, cause in causes.items() if cause is Cause.LAGGING}
-        for server in filter(None, lagging_servers.values()):
-            context.membership.record_lag(server)
-        snapshot = CapacitySnapshot(context, self._policy.list_isolated_slots())
-        candidates = snapshot.list_candidates()
-        placement = place_slots([snapshot.build_demand(slot, lagging_servers.get(slot)) for slot in causes], candidates)
-        stable_candidates = [candidate for candidate in candidates if not candidate.is_on_probation] or candidates
-        gap_only_nodes = itertools.cycle([candidate.node for candidate in stable_candidates])
-        for slot, cause in causes.items():
-            if slot in placement:
-                grants.append(Grant(slot, cause, placement[slot]))
-            # With no candidate at all this controller may be the one that is cut off, so owners are left alone.
-            elif candidates and (
-                cause.is_owner_gone or (cause is Cause.DRAINING and context.slot_records[slot].is_gap_only)
-            ):
-                grants.append(Grant(slot, cause, next(gap_only_nodes), is_gap_only=True))
-        return grants
-
-    async def _commit_grants(self, grants: list[Grant], actor: str | None = None) -> list[Grant]:
-        """Return the grants that were applied."""
-        context = self._context
-        sources = {grant.slot: self._find_server(grant.slot) for grant in grants}
-        # A grant precedes the queued chain changes, because a whole takeover has yet to follow it.
-        commits = [context.batches.submit(self._build_transaction(grant), is_urgent=True) for grant in grants]
-        outcomes = await asyncio.gather(*commits)
-        applied = [grant for grant, outcome in zip(grants, outcomes, strict=True) if outcome is Outcome.APPLIED]
-        groups: defaultdict[tuple[Cause, bool], list[SlotId]] = defaultdict(list)
-        for grant in applied:
-            self._policy.record_grant(grant.slot, grant.cause)
-            groups[grant.cause, grant.is_gap_only].append(grant.slot)
-        for (cause, is_gap_only), slots in groups.items():
-            old_servers = sorted({server for slot in slots if (server := sources[slot])})
-            new_servers = sorted({server for slot in slots if (server := self._find_server(slot))})
-            lease = "a gap-only lease, for lack of capacity," if is_gap_only else "a new lease"
-            message = f"each of slots {format_slots(slots)} got {lease} because {cause.value}"
-            message += f" (from {format_names(old_servers)} to {format_names(new_servers)})"
-            servers = (*old_servers, *new_servers)
-            context.record_event("slots_moved", message, actor=actor, slots=tuple(slots), servers=servers)
-        return applied
-
-    def _build_transaction(self, grant: Grant) -> Transaction:
-        context = self._context
-        incarnation = context.membership.members[grant.node].incarnation if grant.node else None
-        owner = Owner(grant.node, incarnation) if grant.node and incarnation is not None else None
-        old = context.slot_records.get(grant.slot) or SlotRecord(grant.slot, Epoch(0), None)
-        record = SlotRecord(grant.slot, Epoch(old.epoch + 1), owner, grant.is_gap_only, old.chains)
-        key = SLOTS.build_key(grant.slot)
-        return Transaction({key: context.slots.get_revision(grant.slot)}, {key: SLOTS.encode(record)})
-
-    def _find_server(self, slot: SlotId) -> str | None:
-        member = self._context.find_owner(slot)
-        return member.node.server.name if member else None
-
-    async def _move_slots(self, _: Connection, request: MoveSlots) -> SlotMoveList:
-        spec, target = self._context.spec, request.target_server
-        if unknown_slots := [slot for slot in request.slots if slot not in spec.slots_by_id]:
-            raise RefusedError(f"slots {format_slots(unknown_slots)} are not in the configuration")
-        if target is not None and target not in spec.servers_by_name:
-            raise RefusedError(f"server {target!r} is not in the configuration")
-        async with self._placement_lock:
-            snapshot = CapacitySnapshot(self._context)
-            finished_moves = self._find_finished_moves(request)
-            sources = {slot: self._find_server(slot) for slot in request.slots if slot not in finished_moves}
-            demands = [snapshot.build_demand(*item) for item in sources.items() if target is None or item[1] != target]
-            candidates = [candidate for candidate in snapshot.list_candidates() if target in (None, candidate.server)]
-            candidates = [candidate for candidate in candidates if candidate.server not in request.excluded_servers]
-            placement = place_slots(demands, candidates)
-            if unplaced := [demand.slot for demand in demands if demand.slot not in placement]:
-                subject = f"server {target} is down, is draining or has no" if target else "no other server has"
-                raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
-            new_moves = (await self._commit_moves(placement, request.operator)).moves
-            return SlotMoveList(sorted([*finished_moves.values(), *new_moves], key=lambda move: move.slot))
-
-    def _find_finished_moves(self, request: MoveSlots) -> dict[SlotId, SlotMove]:
-        """A grant compares the revision of the record that is read here, so each origin is moved at most once."""
-        moves = {}
-        for origin in request.origins:
-            record, server = self._context.slot_records.get(origin.slot), self._find_server(origin.slot)
-            if record is None or record.epoch <= origin.epoch:
-                continue
-            if server is None or server == origin.server or request.target_server not in (None, server):
-                raise RefusedError(
-                    f"a failover or another command gave slot {origin.slot} a new lease (epoch {record.epoch}, server "
-                    f"{server}) after this request's first attempt; to move it again, use a new request ID"
+    def _place_writers(
+        self,
+        records: dict[SlotId, SlotRecord],
+        causes: Mapping[SlotId, Mapping[Writer, Cause]],
+        moves: Mapping[SlotId, str],
+        resets_nodesets: bool,
+    ) -> None:
+        membership, spec, table = self._membership, self._membership.spec, self._table
+        pairs = {slot: self._build_pair(table.get_record(slot), causes.get(slot, {})) for slot in spec.slots_by_id}
+        snapshot = self.build_snapshot()
+        # With no candidate at all this controller may be the one that is cut off, so the leases are left alone.
+        if not snapshot.candidates:
+            return
+        place_owners(pairs, snapshot, moves)
+        self.unreserved_slots = place_standbys(pairs, snapshot)
+        leases = {slot: lease for slot, record in table.records.items() if (lease := record.find_lease(Role.OWNER))}
+        nodesets = NodesetAllocator(self._selector, [] if resets_nodesets else leases.values())
+        for slot in sorted({*pairs, *leases}):
+            record, pair = records.get(slot) or table.get_record(slot), pairs.get(slot, WriterPair())
+            nodeset = leases[slot].nodeset if slot in leases else ()
+            if pair.owner and (resets_nodesets or slot in moves or not nodeset or self._selector.can_improve(nodeset)):
+                process = snapshot.processes[pair.owner]
+                nodeset = nodesets.allocate_nodeset(pair.owner, process.row or process.rack) or nodeset
+            if nodeset or not pair.owner:
+                known_writers = {lease.writer.node: lease.writer for lease in record.list_valid_leases() if lease.writer}
+                owner, standby = (
+                    membership.members[node].writer or known_writers[node] if node else None
+                    for node in (pair.owner, pair.standby)
                 )
-            moves[origin.slot] = SlotMove(origin.slot, origin.server, server, record.epoch)
-        return moves
+                records[slot] = self._complete_record(assign_writers(record, owner, standby, nodeset, spec.replica_count))
 
-    async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
-        self._context.broadcast(NodeKind.READOUT, RebalanceReplicas())
-        async with self._placement_lock:
-            candidates = CapacitySnapshot(self._context, self._policy.list_isolated_slots()).list_candidates()
-            return await self._commit_moves(plan_rebalance(candidates), request.operator)
+    def _build_pair(self, record: SlotRecord, causes: Mapping[Writer, Cause]) -> WriterPair:
+        """An evicted writer that is down gives up its role even if no other process can take it."""
+        nodes: list[str | None] = []
+        evicted_nodes = set()
+        for writer in (record.owner, record.find_writer(Role.STANDBY)):
+            if writer is None or self._membership.has_exited(writer):
+                nodes.append(None)
+                continue
+            member = self._membership.members[writer.node]
+            nodes.append(writer.node if member.is_alive or writer not in causes else None)
+            if writer in causes:
+                evicted_nodes.add(writer.node)
+                if member.is_alive and causes[writer] is not Cause.OPERATOR:
+                    self._membership.record_lag(member.node.server.name)
+        return WriterPair(nodes[0], nodes[1], evicted_nodes)
 
-    async def _commit_moves(self, placement: dict[SlotId, str], operator: str) -> SlotMoveList:
-        context = self._context
-        sources = {slot: self._find_server(slot) for slot in placement}
-        targets = {slot: context.spec.nodes_by_name[node].server.name for slot, node in placement.items()}
-        grants = [Grant(slot, Cause.OPERATOR, node) for slot, node in sorted(placement.items())]
-        applied = await self._commit_grants(grants, operator)
-        if len(applied) < len(grants):
-            reason = f"etcd confirmed only {len(applied)} of {len(grants)} moves; see `runctl get slots`"
-            raise RefusedError(reason, INTERNAL_ERROR)
-        return SlotMoveList(
-            [
-                SlotMove(slot, sources[slot], targets[slot], context.slot_records[slot].epoch)
-                for slot in sorted(placement)
-            ]
-        )
+    def _complete_record(self, record: SlotRecord) -> SlotRecord:
+        """Add the declared streams, and record whether the slot has capacity."""
+        if (spec := self._membership.spec.slots_by_id.get(record.slot)) is None:
+            return record
+        no_capacity_tick = record.no_capacity_tick if record.owner else MAX_TICK
+        if record.owner and no_capacity_tick == MAX_TICK:
+            no_capacity_tick = self._get_present_tick() or MIN_TICK
+        return replace(record, logs=dict.fromkeys(spec.streams, LogState()) | record.logs, no_capacity_tick=no_capacity_tick)
 
-    def _list_conditions(self) -> Iterator[Condition]:
-        if slots := sorted(self._policy.list_isolated_slots()):
-            yield Condition(
-                key="slots_isolated",
-                health=Health.AT_RISK,
-                cause=f"slots {format_slots(slots)} are isolated because their owners keep crashing",
-                remedy="read the owner's log with `runctl logs`; repair the front-end or `runctl exclude` the slots",
-                slots=tuple(slots),
+    def _record_moves(
+        self,
+        changes: list[tuple[SlotRecord, SlotRecord]],
+        causes: Mapping[SlotId, Mapping[Writer, Cause]],
+        actor: str | None,
+    ) -> None:
+        nodes = self._membership.spec.nodes_by_name
+        groups: defaultdict[tuple[str, bool], list[tuple[SlotRecord, SlotRecord]]] = defaultdict(list)
+        for old, new in changes:
+            if old.owner != new.owner:
+                cause = causes.get(old.slot, {}).get(old.owner, Cause.OPERATOR) if old.owner else None
+                if cause:
+                    self._histories[old.slot].record_move(cause, self._clock.time)
+                groups[cause.value if cause else "it had no owner", new.owner is None].append((old, new))
+        for (reason, is_unowned), pairs in groups.items():
+            slots = tuple(old.slot for old, _ in pairs)
+            sources, targets = (
+                sorted({nodes[owner.node].server.name for record in side if (owner := record.owner) and owner.node in nodes})
+                for side in zip(*pairs, strict=True)
             )
+            message = f"each of slots {format_slots(slots)} got {'no' if is_unowned else 'a new'} owner because {reason}"
+            message += f" (from {format_names(sources)} to {format_names(targets)})"
+            self._record_event("slots_moved", message, actor=actor, slots=slots, servers=(*sources, *targets))

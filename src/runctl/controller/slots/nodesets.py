@@ -11,7 +11,11 @@ from msgspec import Struct
 
 from runctl.model.extents import Replica
 from runctl.model.identifiers import Address, Incarnation
+from runctl.model.leases import Lease
 from runctl.protocol.storage import Priority
+
+# The load of a slot on a node of its first copyset, relative to that on a spare node.
+COPYSET_WEIGHT = 8
 
 
 class StorageNode(Struct, frozen=True, gc=False):
@@ -38,7 +42,7 @@ class NodesetSelector:
     def __init__(self, nodes: Iterable[StorageNode], replica_count: int) -> None:
         self._nodes = {node.name: node for node in nodes if not node.is_declared_lost}
         self._working_nodes = [node for node in self._nodes.values() if node.boot_id is not None]
-        self._replica_count = replica_count
+        self.replica_count = replica_count
         self._ratings: dict[tuple[Replica, ...], tuple[int, ...]] = {}
         self._best_rating = self._rate_nodeset(self.select_nodeset(Counter(), ""))
 
@@ -47,20 +51,26 @@ class NodesetSelector:
         return [node for node, replica in pairs if node and node.boot_id is not None and node.replica == replica]
 
     def can_improve(self, nodeset: tuple[Replica, ...]) -> bool:
-        return self._best_rating[0] == self._replica_count and self._rate_nodeset(nodeset) < self._best_rating
+        return self._best_rating[0] == self.replica_count and self._rate_nodeset(nodeset) < self._best_rating
+
+    def has_spare_node(self, nodeset: tuple[Replica, ...]) -> bool:
+        return len({node.rack for node in self.list_working_nodes(nodeset)}) > self.replica_count
+
+    def is_ideal(self, nodeset: tuple[Replica, ...]) -> bool:
+        return self.has_spare_node(nodeset) and not self.can_improve(nodeset)
 
     def select_nodeset(self, loads: Counter[str], writer_domain: str) -> tuple[Replica, ...]:
         """Return the best nodeset, or none if too few racks work.
 
         The first copyset avoids `writer_domain`, so that a standby that starts does not meet a dead node too.
         """
-        chosen = self.extend_copyset([], self._replica_count + 1, Priority.DUMP, loads, writer_domain)
+        chosen = self.extend_copyset([], self.replica_count + 1, Priority.DUMP, loads, writer_domain)
         for_runs = [node for node in chosen if node.min_priority is Priority.RUN]
         if len(for_runs) < len(chosen):
             added = self.extend_copyset(for_runs, len(chosen), Priority.RUN, loads, writer_domain)
             chosen += [node for node in added if node.min_priority is Priority.RUN and node not in chosen]
-        chosen = [node for index, node in enumerate(chosen) if index < self._replica_count or not node.is_draining]
-        return tuple(node.replica for node in chosen) if len(chosen) >= self._replica_count else ()
+        chosen = [node for index, node in enumerate(chosen) if index < self.replica_count or not node.is_draining]
+        return tuple(node.replica for node in chosen) if len(chosen) >= self.replica_count else ()
 
     def extend_copyset(
         self, nodes: Sequence[StorageNode], count: int, priority: Priority, loads: Counter[str], avoided_domain: str
@@ -98,8 +108,33 @@ class NodesetSelector:
                 {node.rack for node in staying if not node.is_slow},
             ]
             self._ratings[nodeset] = (
-                min(len({node.rack for node in working}), self._replica_count),
-                *(min(len(domains), self._replica_count + 1) for domains in domain_sets),
+                min(len({node.rack for node in working}), self.replica_count),
+                *(min(len(domains), self.replica_count + 1) for domains in domain_sets),
                 -sum(node.is_draining for node in nodes),
             )
         return self._ratings[nodeset]
+
+
+class NodesetAllocator:
+    """Gives all the slots of one process the same nodeset, so that one message per node carries them all."""
+
+    def __init__(self, selector: NodesetSelector, owner_leases: Iterable[Lease]) -> None:
+        self._selector = selector
+        self._loads: Counter[str] = Counter()
+        self._nodesets: dict[str, tuple[Replica, ...]] = {}
+        for lease in owner_leases:
+            if lease.writer and not selector.can_improve(lease.nodeset):
+                self._add_load(lease.nodeset)
+                if selector.is_ideal(lease.nodeset):
+                    self._nodesets.setdefault(lease.writer.node, lease.nodeset)
+
+    def allocate_nodeset(self, writer_node: str, writer_domain: str) -> tuple[Replica, ...]:
+        if writer_node not in self._nodesets:
+            self._nodesets[writer_node] = self._selector.select_nodeset(self._loads, writer_domain)
+        self._add_load(self._nodesets[writer_node])
+        return self._nodesets[writer_node]
+
+    def _add_load(self, nodeset: tuple[Replica, ...]) -> None:
+        # A spare node counts too, so that the writers of a failed node do not all turn to the same one.
+        for index, replica in enumerate(nodeset):
+            self._loads[replica.node] += COPYSET_WEIGHT if index < self._selector.replica_count else 1

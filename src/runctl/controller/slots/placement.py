@@ -10,7 +10,7 @@ from msgspec import Struct
 from runctl.model.identifiers import SlotId
 
 
-class Demand(Struct, frozen=True, gc=False):
+class SlotLoad(Struct, frozen=True, gc=False):
     slot: SlotId
     dump_bytes_per_s: float = 0.0
     # The slot's share of the load. It grows with the measured rate.
@@ -18,7 +18,7 @@ class Demand(Struct, frozen=True, gc=False):
     ring_headroom_s: float = 0.0
     # The slot crashes its owners, so it needs a process of its own.
     is_isolated: bool = False
-    excluded_server: str | None = None
+    excluded_servers: tuple[str, ...] = ()
 
 
 @dataclass(slots=True)
@@ -29,23 +29,24 @@ class Candidate:
     slot_capacity: int
     bandwidth_bytes_per_s: float = float("inf")
     is_on_probation: bool = False
-    demands: list[Demand] = field(default_factory=list)
+    demands: list[SlotLoad] = field(default_factory=list)
     # It is probably failing now, unlike a process on probation, which has failed and returned.
     is_suspected: bool = False
+    row: str | None = None
 
     def compute_load(self, extra_weight: float = 0.0) -> float:
         return (sum([demand.weight for demand in self.demands]) + extra_weight) / self.slot_capacity
 
-    def can_accept(self, demand: Demand) -> bool:
+    def can_accept(self, demand: SlotLoad) -> bool:
         used_bytes_per_s = sum([other.dump_bytes_per_s for other in self.demands])
         return (
             len(self.demands) < (1 if demand.is_isolated else self.slot_capacity)
             and used_bytes_per_s + demand.dump_bytes_per_s <= self.bandwidth_bytes_per_s
-            and self.server != demand.excluded_server
+            and self.server not in demand.excluded_servers
         )
 
 
-def place_slots(demands: Sequence[Demand], candidates: Sequence[Candidate]) -> dict[SlotId, str]:
+def place_slots(demands: Sequence[SlotLoad], candidates: Sequence[Candidate]) -> dict[SlotId, str]:
     """Return a node for each slot that fits. When not all fit, those with the least ring headroom are placed."""
     by_urgency = sorted(demands, key=lambda item: (item.is_isolated, item.ring_headroom_s, -item.weight, item.slot))
     placement = _place_in_order(by_urgency, candidates)
@@ -56,7 +57,7 @@ def place_slots(demands: Sequence[Demand], candidates: Sequence[Candidate]) -> d
     return max(placement, _place_in_order(by_size, candidates), key=len)
 
 
-def _place_in_order(demands: Sequence[Demand], candidates: Sequence[Candidate]) -> dict[SlotId, str]:
+def _place_in_order(demands: Sequence[SlotLoad], candidates: Sequence[Candidate]) -> dict[SlotId, str]:
     candidates = [candidate for candidate in candidates if len(candidate.demands) < candidate.slot_capacity]
     # Equally loaded processes are taken from each rack in turn.
     rack_sizes: Counter[str] = Counter()
@@ -88,12 +89,12 @@ def _place_in_order(demands: Sequence[Demand], candidates: Sequence[Candidate]) 
     return _gather_neighbours(placement, demands)
 
 
-def _gather_neighbours(placement: dict[SlotId, str], demands: Sequence[Demand]) -> dict[SlotId, str]:
+def _gather_neighbours(placement: dict[SlotId, str], demands: Sequence[SlotLoad]) -> dict[SlotId, str]:
     """Exchange equivalent slots so that a process gets consecutive ones, which usually share one front-end request."""
     equivalent_slots: defaultdict[object, list[SlotId]] = defaultdict(list)
     for item in demands:
         if item.slot in placement:
-            equivalent_slots[item.dump_bytes_per_s, round(item.weight), item.is_isolated, item.excluded_server].append(
+            equivalent_slots[item.dump_bytes_per_s, round(item.weight), item.is_isolated, item.excluded_servers].append(
                 item.slot
             )
     return {
@@ -133,18 +134,3 @@ def plan_rebalance(candidates: Sequence[Candidate]) -> dict[SlotId, str]:
         loads.update({changed.node: changed.compute_load() for changed in (source, target)})
         moves[demand.slot] = target.node
     return moves
-
-
-def find_unabsorbable_rack(candidates: Sequence[Candidate]) -> tuple[str, list[SlotId]] | None:
-    """Return a rack whose loss would leave slots unplaced, with those slots. Only the largest racks are tried."""
-    capacities: Counter[str] = Counter()
-    bandwidths: Counter[str] = Counter()
-    for candidate in candidates:
-        capacities[candidate.rack] += candidate.slot_capacity
-        bandwidths[candidate.rack] += int(sum([demand.dump_bytes_per_s for demand in candidate.demands]))
-    for rack in dict(capacities.most_common(1) + bandwidths.most_common(1)):
-        orphans = [demand for candidate in candidates if candidate.rack == rack for demand in candidate.demands]
-        placement = place_slots(orphans, [candidate for candidate in candidates if candidate.rack != rack])
-        if unplaced := [demand.slot for demand in orphans if demand.slot not in placement]:
-            return rack, sorted(unplaced)
-    return None

@@ -1,121 +1,162 @@
-"""How far each slot has saved, according to its owner.
+"""What is saved: the committed logs, and on top of them what the writers have reported.
 
-Invariant: every loss before a saved tick that this table returns is in the loss index.
+A reported extent will be in the log (F1), so readers and commands need not wait for its commit.
 """
 
-import asyncio
-from collections.abc import Awaitable, Callable
+from collections import defaultdict
+from collections.abc import Callable
+from typing import NamedTuple
 
-from runctl.controller.batching import BatchCommitter
-from runctl.controller.segments.log_index import LossIndex
-from runctl.controller.servers.detector import ObserverClock
-from runctl.etcd.store import Outcome
-from runctl.model.gaps import Gap
-from runctl.model.identifiers import SlotId, Stream
-from runctl.model.segments import SlotRecord
-from runctl.model.ticks import MIN_TICK, Tick
-from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress, StreamProgress
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.table import SlotTable
+from runctl.model.blocks import LogId
+from runctl.model.extents import (
+    Extent,
+    accumulate_epochs,
+    clip_extents,
+    list_extent_ranges,
+    merge_extents,
+    select_extents,
+)
+from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, merge_gaps
+from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.leases import Role, SlotRecord, Writer
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, subtract_ranges
+from runctl.model.timing import STALL_TIMEOUT_S
+from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
 from runctl.transport.connection import Connection
-from runctl.transport.errors import RefusedError
 
-# An owner that has just lost a replica is replacing it, which must not make health `degraded` and refuse a run.
-REPLICA_CHANGE_TIMEOUT_S = 1.0
+# A report that a peer relays is one interval late.
+REPORT_LIFETIME_INTERVALS = 2.5
+
+
+class WriterReport(NamedTuple):
+    message: ReportProgress
+    # On the observer's clock.
+    time: float
+    slots: dict[SlotId, SlotProgress]
+
+    def get_epoch(self, slot: SlotId) -> Epoch:
+        return self.slots[slot].epoch if slot in self.slots else self.message.idle_epochs.get(slot, Epoch(0))
 
 
 class ProgressTable:
-    def __init__(
-        self, records: dict[SlotId, SlotRecord], losses: LossIndex, batches: BatchCommitter, clock: ObserverClock
-    ) -> None:
-        self._records = records
-        self._losses = losses
-        self._batches = batches
-        self._clock = clock
-        self._streams: dict[tuple[SlotId, Stream], StreamProgress] = {}
-        # The latest report of each slot, which may be from a former owner, and its time on the observer's clock.
+    def __init__(self, table: SlotTable, membership: Membership) -> None:
+        self._table = table
+        self._membership = membership
+        self._clock = membership.clock
+        self._rates: dict[SlotId, float] = {}
+        self._state_change_times: dict[SlotId, float] = {}
+        self.extents: defaultdict[LogId, list[Extent]] = defaultdict(list)
+        self.losses: defaultdict[LogId, list[Gap]] = defaultdict(list)
+        # By node name.
+        self.writer_reports: dict[str, WriterReport] = {}
+        # The latest report of the writer that saves each slot, and its time on the observer's clock.
         self.reports: dict[SlotId, SlotProgress] = {}
         self.report_times: dict[SlotId, float] = {}
-        self.state_change_times: dict[SlotId, float] = {}
-        self._rates: dict[SlotId, float] = {}
-        # The slots for which `get_state` returns CAPTURING, so that health has to examine only the others.
-        self.capturing_slots: set[SlotId] = set()
-        # The schedule version that each slot's owner follows, and when it first reported that version.
-        self.schedule_versions: dict[SlotId, tuple[int, float]] = {}
-        # The owners' chain changes that are waiting for etcd.
-        self.pending_changes: dict[SlotId, asyncio.Future[Outcome]] = {}
+        # Each gets the new entries of `reports`.
         self.listeners: list[Callable[[list[SlotProgress]], None]] = []
+        table.record_listeners.append(self._discard_final_ticks)
+
+    def add_extents(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
+        self.extents[slot, stream] = merge_extents(self.extents[slot, stream] + extents)
+
+    def list_extents(self, slot: SlotId, stream: Stream) -> list[Extent]:
+        """Return disjoint extents in order, with the epochs that readers show."""
+        state, committed = self._table.get_log_state(slot, stream), self._table.extents.list_values(slot, stream)
+        decided = subtract_ranges([(Tick(0), MAX_TICK)], self.list_uncommitted_ranges(slot, stream))
+        final = [extent for extent in committed if extent.start_tick < state.final_tick]
+        later = [*committed[len(final) :], *select_extents(self.extents[slot, stream], decided)]
+        return [*final, *accumulate_epochs(later, state.final_epoch)]
+
+    def list_uncommitted_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        """Return the ticks for which etcd has neither an extent nor a gap. The last range ends at MAX_TICK."""
+        table = self._table
+        decided = list_extent_ranges(table.extents.list_values(slot, stream))
+        decided += list_gap_ranges(table.losses.list_values(slot, stream))
+        return subtract_ranges([(table.get_log_state(slot, stream).final_tick, MAX_TICK)], decided)
+
+    def list_unsaved_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        """Return the uncommitted ticks that no writer has reported as saved. The last range ends at MAX_TICK."""
+        return subtract_ranges(self.list_uncommitted_ranges(slot, stream), list_extent_ranges(self.extents[slot, stream]))
 
     def get_saved_tick(self, slot: SlotId, stream: Stream) -> Tick:
-        """Return a lower bound. After a change of controller it is low until the owner has reported."""
-        progress, record = self._streams.get((slot, stream)), self._records.get(slot)
-        chain = record.chains.get(stream) if record else None
-        return max(
-            progress.saved_tick if progress else MIN_TICK,
-            max(chain.linked_segment.start_tick, chain.saved_tick) if chain else MIN_TICK,
-        )
+        """After a change of controller this is low until a writer has reported."""
+        return self.list_unsaved_ranges(slot, stream)[-1][0]
 
-    def list_skipped(self, slot: SlotId, stream: Stream) -> list[Gap]:
-        """Return the most recent `not_requested` records before the saved tick. They may repeat."""
-        progress, record = self._streams.get((slot, stream)), self._records.get(slot)
-        chain = record.chains.get(stream) if record else None
-        return [*(chain.skipped if chain else ()), *(progress.skipped if progress else ())]
-
-    def get_state(self, slot: SlotId) -> CaptureState:
-        record, report = self._records.get(slot), self.reports.get(slot)
-        if record is None or record.owner is None:
-            return CaptureState.UNOWNED
-        if record.is_gap_only:
-            return CaptureState.NO_CAPACITY
-        if report is None or report.epoch != record.epoch:
-            return CaptureState.RECOVERING
-        is_recent = self._clock.time - self.state_change_times[slot] < REPLICA_CHANGE_TIMEOUT_S
-        return (
-            CaptureState.RECOVERING if is_recent and report.state is CaptureState.STORAGE_UNREACHABLE else report.state
-        )
+    def list_pending_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        return self.list_unsaved_ranges(slot, stream)[:-1]
 
     def get_rate(self, slot: SlotId) -> float:
         return self._rates.get(slot, 0.0)
 
-    def index_state(self, slot: SlotId) -> None:
-        """Call this whenever the record or the report of `slot` changes."""
-        if self.get_state(slot) is CaptureState.CAPTURING:
-            self.capturing_slots.add(slot)
-        else:
-            self.capturing_slots.discard(slot)
+    def get_expiry_time(self) -> float:
+        """Return the time before which a report no longer says what its writer is doing."""
+        return self._clock.time - REPORT_LIFETIME_INTERVALS * self._membership.timing.progress_interval_s
 
-    def handle_report(self, _: Connection, report: ReportProgress) -> Awaitable[None] | None:
-        insertions = [
-            self._losses.build_insertion(slot.slot, stream.stream, stream.losses)
-            for slot in report.slots
-            for stream in slot.streams
-            if stream.losses
-        ]
-        if commits := [self._batches.submit(insertion) for insertion in insertions if insertion.puts]:
-            return self._accept_after_commits(report, commits)
-        self._accept_report(report)
-        return None
+    def find_report(self, writer: Writer | None) -> WriterReport | None:
+        report = self.writer_reports.get(writer.node) if writer else None
+        return report if report and report.message.writer == writer else None
 
-    async def _accept_after_commits(self, report: ReportProgress, commits: list[asyncio.Future[Outcome]]) -> None:
-        if any(outcome is not Outcome.APPLIED for outcome in await asyncio.gather(*commits)):
-            raise RefusedError("the reported losses could not be written to the loss index")
-        self._accept_report(report)
+    def find_current_report(self, writer: Writer | None) -> WriterReport | None:
+        report = self.find_report(writer)
+        is_current = report and report.time >= self.get_expiry_time() and not self._membership.has_exited(writer)
+        return report if is_current else None
 
-    def _accept_report(self, report: ReportProgress) -> None:
-        # What a replaced owner has saved stays saved, so its report is ignored only if a newer owner has reported.
-        for progress in report.slots:
-            previous = self.reports.get(progress.slot)
-            if previous and previous.epoch > progress.epoch:
-                continue
-            if previous is None or previous.state is not progress.state:
-                self.state_change_times[progress.slot] = self._clock.time
-            self.reports[progress.slot] = progress
-            self.report_times[progress.slot] = self._clock.time
-            self._rates[progress.slot] = sum([stream.bytes_per_s for stream in progress.streams])
-            self.index_state(progress.slot)
-            if self.schedule_versions.get(progress.slot, (-1,))[0] != report.schedule_version:
-                self.schedule_versions[progress.slot] = (report.schedule_version, self._clock.time)
-            for stream in progress.streams:
-                known = self._streams.get((progress.slot, stream.stream))
-                if known is None or known.saved_tick <= stream.saved_tick:
-                    self._streams[progress.slot, stream.stream] = stream
+    def get_state(self, slot: SlotId) -> CaptureState:
+        record, progress, now = self._table.get_record(slot), self.reports.get(slot), self._clock.time
+        if (owner := record.owner) is None:
+            return CaptureState.NO_CAPACITY if record.no_capacity_tick == MAX_TICK else CaptureState.UNOWNED
+        if progress is None or self.report_times[slot] < self.get_expiry_time():
+            member = self._membership.members.get(owner.node)
+            # Time enough to replace the owner has passed, so no process could.
+            is_overdue = member is None or now - member.heard_time > self._membership.timing.eviction_timeout_s + STALL_TIMEOUT_S
+            return CaptureState.UNOWNED if is_overdue else CaptureState.RECOVERING
+        if progress.state is CaptureState.CAPTURING:
+            report = self.find_current_report(owner)
+            is_settled = report and slot in report.slots and report.slots[slot] is progress
+            return CaptureState.CAPTURING if is_settled and progress.epoch == record.epoch else CaptureState.RECOVERING
+        # A writer with a new nodeset has yet to connect, which must not refuse a run.
+        is_recent = now - self._state_change_times[slot] < STALL_TIMEOUT_S
+        is_connecting = is_recent and progress.state is CaptureState.STORAGE_UNREACHABLE
+        return CaptureState.RECOVERING if is_connecting else progress.state
+
+    def handle_report(self, _: Connection, message: ReportProgress) -> None:
+        for progress in message.slots:
+            for log in progress.streams:
+                if log.extents:
+                    self.add_extents(progress.slot, log.stream, log.extents)
+                if log.losses:
+                    self.losses[progress.slot, log.stream] = merge_gaps(self.losses[progress.slot, log.stream] + log.losses)
+        previous = self.find_report(message.writer)
+        if (previous and previous.message.sequence >= message.sequence) or self._membership.has_exited(message.writer):
+            return
+        now = self._clock.time
+        self.writer_reports[message.writer.node] = WriterReport(message, now, {item.slot: item for item in message.slots})
+        accepted = [progress for progress in message.slots if self._is_representative(message.writer, progress)]
+        for progress in accepted:
+            slot = progress.slot
+            if slot not in self.reports or self.reports[slot].state is not progress.state:
+                self._state_change_times[slot] = now
+            self.reports[slot], self.report_times[slot] = progress, now
+            self._rates[slot] = sum([log.bytes_per_s for log in progress.streams])
         for listener in self.listeners:
-            listener(report.slots)
+            listener(accepted)
+
+    def _is_representative(self, writer: Writer, progress: SlotProgress) -> bool:
+        """A slot is described by a writer that is capturing if there is one, and by its owner if that is no worse."""
+        leases = self._table.get_record(progress.slot).list_valid_leases()
+        is_owner = any(lease.role is Role.OWNER and lease.writer == writer for lease in leases)
+        rank = progress.state is CaptureState.CAPTURING, is_owner
+        for lease in leases if rank != (True, True) else ():
+            report = self.find_current_report(lease.writer) if lease.writer != writer else None
+            other = report.slots.get(progress.slot) if report else None
+            if other and (other.state is CaptureState.CAPTURING, lease.role is Role.OWNER) > rank:
+                return False
+        return is_owner or any(lease.writer == writer for lease in leases)
+
+    def _discard_final_ticks(self, _old: SlotRecord, record: SlotRecord) -> None:
+        for stream, state in record.logs.items():
+            log = record.slot, stream
+            self.extents[log] = clip_extents(self.extents[log], state.final_tick, MAX_TICK)
+            self.losses[log] = clip_gaps(self.losses[log], state.final_tick, MAX_TICK)

@@ -6,7 +6,7 @@ the slot's record, so a decision that was made from an outdated table is refused
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -67,6 +67,11 @@ class SlotTable:
         if commit is None or (commit.done() and not commit.cancelled() and commit.result() is Outcome.APPLIED):
             return False
         return not commit.done() or self._mirror.revision < self._view.get_revision(slot)
+
+    async def wait_for_commits(self, slots: Collection[SlotId]) -> None:
+        """Wait until none of `slots` has a commit in flight."""
+        while commits := [commit for slot in slots if (commit := self._last_commits.get(slot)) and not commit.done()]:
+            await asyncio.wait(commits)
 
     def commit_change(
         self,

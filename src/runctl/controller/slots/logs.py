@@ -1,0 +1,194 @@
+"""The log reconciler: it gathers what `log.commit` decides from, and sends the fences, copies and commits that follow."""
+
+import asyncio
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+
+from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.slots.fences import FenceSender
+from runctl.controller.slots.nodesets import NodesetSelector
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.requests import RequestIndex
+from runctl.controller.slots.table import SlotTable
+from runctl.etcd.store import Outcome
+from runctl.log.commit import LogFacts, decide_slot
+from runctl.model.directives import Directives
+from runctl.model.extents import Extent, Replica
+from runctl.model.health import Condition, Health, format_names, format_slots
+from runctl.model.identifiers import NodeKind, SlotId, Stream
+from runctl.model.leases import Role, SlotRecord
+from runctl.model.schedule import compute_max_lookback_s
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, intersect_ranges, to_ticks
+from runctl.protocol.storage import CopyRange, Priority
+from runctl.transport.errors import TransportError
+
+logger = logging.getLogger(__name__)
+
+# Reported extents are committed at least this often, which bounds what writers and controllers hold in memory.
+MAX_COMMIT_INTERVAL_S = 60.0
+COPY_TIMEOUT_S = 30.0
+# The slots that are examined in one iteration of the event loop.
+SLICE_SIZE = 100
+
+
+class LogReconciler:
+    def __init__(
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        requests: RequestIndex,
+        membership: Membership,
+        get_directives: Callable[[], Directives],
+        get_past_tick: Callable[[], Tick | None],
+    ) -> None:
+        """`get_past_tick` returns a tick that the detector has certainly passed, or None if no clock can be trusted."""
+        self._table = table
+        self._progress = progress
+        self._requests = requests
+        self._membership = membership
+        self._clock = membership.clock
+        self._get_directives = get_directives
+        self._get_past_tick = get_past_tick
+        self._start_time = self._clock.time
+        self._group = asyncio.TaskGroup()
+        self._fences = FenceSender(membership, self._group, table.request_commit)
+        self._copying_slots: set[SlotId] = set()
+        self._commit_times: defaultdict[SlotId, float] = defaultdict(lambda: self._start_time)
+
+    async def run(self) -> None:
+        table, scan_time = self._table, self._start_time
+        async with self._group:
+            while True:
+                interval_s = self._membership.timing.progress_interval_s
+                await table.commit_requested.wait(interval_s)
+                slots = table.due_slots & table.records.keys()
+                if self._clock.time - scan_time >= 2 * interval_s:
+                    scan_time, slots = self._clock.time, set(table.records)
+                for index, slot in enumerate(sorted(slots), 1):
+                    if not table.is_busy(slot):
+                        self._reconcile_slot(table.get_record(slot))
+                    if index % SLICE_SIZE == 0:
+                        await asyncio.sleep(0)
+                self._fences.send_fences()
+
+    def list_conditions(self) -> Iterator[Condition]:
+        if waiting := self._fences.find_overdue_nodes(self._get_directives().lost_nodes):
+            slots = tuple(sorted(waiting))
+            servers = {node.removeprefix(f"{NodeKind.STORAGE}-") for nodes in waiting.values() for node in nodes}
+            yield Condition(
+                key="slots_unfenced",
+                health=Health.AT_RISK,
+                cause=f"slots {format_slots(slots)} have pending ranges or cannot be archived, because the storage "
+                f"nodes of servers {format_names(sorted(servers))} do not answer",
+                remedy="restore those servers; if their data is gone for good, `runctl declare-lost` them",
+                slots=slots,
+            )
+
+    def _reconcile_slot(self, record: SlotRecord) -> None:
+        table, slot, now = self._table, record.slot, self._clock.time
+        is_due = slot in table.due_slots or now - self._commit_times[slot] > MAX_COMMIT_INTERVAL_S
+        if not is_due and not self._may_have_urgent_change(record):
+            return
+        table.due_slots.discard(slot)
+        logs = {stream: self._collect_facts(record, stream) for stream in record.logs}
+        lost_nodes, replica_count = self._get_directives().lost_nodes, self._membership.spec.replica_count
+        decision = decide_slot(record, logs, self._fences.get_answers(slot), lost_nodes, replica_count)
+        if is_due:
+            self._commit_times[slot] = now
+        is_changed = decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks
+        if is_changed and (is_due or decision.is_urgent):
+            commit = table.commit_change(decision.record, decision.extents, decision.losses, decision.trimmed_ticks)
+            commit.add_done_callback(lambda _: commit.result() is Outcome.APPLIED or table.due_slots.add(slot))
+        if decision.copies:
+            if slot not in self._copying_slots:
+                self._copying_slots.add(slot)
+                self._group.create_task(self._copy_extents(slot, decision.copies))
+        elif decision.fence:
+            self._fences.request_fence(decision.record, decision.fence)
+        else:
+            self._fences.discard_answers(slot)
+
+    def _may_have_urgent_change(self, record: SlotRecord) -> bool:
+        """A cheap test that is false for a slot whose logs only grow."""
+        slot, progress = record.slot, self._progress
+        for stream, state in record.logs.items():
+            unsaved, requested = progress.list_unsaved_ranges(slot, stream), self._requests.list_ranges(slot, stream)
+            extents = self._table.extents.list_values(slot, stream)
+            if len(unsaved) > 1 or progress.losses[slot, stream]:
+                return True
+            if extents and extents[0].end_tick <= self._table.get_trimmed_tick(slot, stream):
+                return True
+            if requested and intersect_ranges([*state.skipped, (unsaved[0][0], self._find_ring_tick(0.0))], requested):
+                return True
+        return self._fences.is_requested(slot) or any(lease.role is Role.RETIRED for lease in record.leases)
+
+    def _find_ring_tick(self, age_s: float) -> Tick:
+        """Return a tick that had certainly left the rings `age_s` ago."""
+        spec, past_tick = self._membership.spec, self._get_past_tick()
+        return floor_to_grid(past_tick - to_ticks(spec.ring_depth_s + age_s), spec.grid_ticks) if past_tick else MIN_TICK
+
+    def _collect_facts(self, record: SlotRecord, stream: Stream) -> LogFacts:
+        spec, timing, progress, slot = self._membership.spec, self._membership.timing, self._progress, record.slot
+        max_age_s, queued_tick = 0.0, MAX_TICK
+        for lease in record.list_valid_leases():
+            report = progress.find_report(lease.writer)
+            age_s = self._clock.time - (report.time if report else self._start_time)
+            # A writer that stays silent and cannot be replaced must not keep a loss pending.
+            if age_s < 2 * timing.eviction_timeout_s:
+                max_age_s = max(max_age_s, age_s)
+                for log in report.slots[slot].streams if report and slot in report.slots else ():
+                    if log.stream is stream and log.queued:
+                        queued_tick = min(queued_tick, log.queued[0][0])
+        slot_spec = spec.slots_by_id.get(slot)
+        request = self._requests.get_request(slot_spec, stream) if slot_spec else None
+        has_lookback = slot_spec is not None and slot_spec.dump_stream is stream
+        return LogFacts(
+            trimmed_tick=self._table.get_trimmed_tick(slot, stream),
+            committed_extents=self._table.extents.list_values(slot, stream),
+            committed_losses=self._table.losses.list_losses(slot, stream),
+            reported_extents=progress.extents[slot, stream],
+            reported_losses=progress.losses[slot, stream],
+            requested=request.ranges if request else [],
+            timely=request.timely_ranges if request else [],
+            # The margin is for a read that was in flight at the report.
+            expired_tick=self._find_ring_tick(max_age_s + timing.progress_interval_s),
+            queued_tick=queued_tick,
+            requestable_tick=self._find_ring_tick(compute_max_lookback_s(spec))
+            if has_lookback
+            else progress.get_saved_tick(slot, stream),
+        )
+
+    async def _copy_extents(self, slot: SlotId, copies: list[tuple[Stream, Extent]]) -> None:
+        try:
+            for stream, extent in copies:
+                await self._copy_extent(slot, stream, extent)
+            self._table.request_commit([slot])
+        except TransportError as error:
+            # New answers show a source that has failed or found its copy damaged.
+            logger.warning("cannot copy the uncommitted data of slot=%d: %s", slot, error)
+            self._fences.discard_answers(slot)
+        finally:
+            self._copying_slots.remove(slot)
+
+    async def _copy_extent(self, slot: SlotId, stream: Stream, extent: Extent) -> None:
+        count, nodes = self._membership.spec.replica_count, list_storage_nodes(self._membership, self._get_directives())
+        selector = NodesetSelector(nodes, count)
+        sources = list({node.rack: node for node in selector.list_working_nodes(extent.replicas)}.values())
+        # A node of the slot's own nodesets may have the data already.
+        leases = self._table.get_record(slot).leases
+        loads = Counter({replica.node: -1 for lease in leases for replica in lease.nodeset})
+        copyset = selector.extend_copyset(sources, count, Priority.DUMP, loads, "")
+        if not sources or len(copyset) < count:
+            raise TransportError(f"no source works, or storage works in fewer than {count} racks")
+        addresses = [node.address for node in sources]
+        request = CopyRange(slot, stream, extent.start_tick, extent.end_tick, addresses, Priority.ESSENTIAL)
+        replicas = [node.replica for node in sources]
+        for node in copyset[len(sources) :]:
+            while (reply := await self._membership.call_member(node.name, request, COPY_TIMEOUT_S)).missing:
+                if not reply.copied_ticks:
+                    raise TransportError(f"{node.name} could not read ticks {reply.missing[0]} from any source")
+            replicas.append(Replica(node.name, reply.boot_id, node.rack))
+        copied = Extent(extent.start_tick, extent.end_tick, extent.epoch, tuple(sorted(replicas)))
+        self._progress.add_extents(slot, stream, [copied])

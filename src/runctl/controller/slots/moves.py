@@ -1,0 +1,85 @@
+"""The operators' `move` and `rebalance`."""
+
+from collections.abc import Mapping
+
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.leases import LeaseReconciler
+from runctl.controller.slots.placement import place_slots, plan_rebalance
+from runctl.controller.slots.table import SlotTable
+from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId
+from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList
+from runctl.transport.connection import INTERNAL_ERROR, Connection, Router
+from runctl.transport.errors import RefusedError
+
+
+class MoveService:
+    def __init__(self, router: Router, table: SlotTable, membership: Membership, leases: LeaseReconciler) -> None:
+        self._table = table
+        self._membership = membership
+        self._leases = leases
+        router.add(MoveSlots, self._move_slots)
+        router.add(RebalanceSlots, self._rebalance_slots)
+
+    def _find_server(self, slot: SlotId) -> str | None:
+        member = self._membership.find_writer_member(self._table.get_record(slot).owner)
+        return member.node.server.name if member else None
+
+    async def _move_slots(self, _: Connection, request: MoveSlots) -> SlotMoveList:
+        spec, target = self._membership.spec, request.target_server
+        if unknown_slots := [slot for slot in request.slots if slot not in spec.slots_by_id]:
+            raise RefusedError(f"slots {format_slots(unknown_slots)} are not in the configuration")
+        if target is not None and target not in spec.servers_by_name:
+            raise RefusedError(f"server {target!r} is not in the configuration")
+        async with self._leases.placement_lock:
+            snapshot = self._leases.build_snapshot()
+            finished_moves = self._find_finished_moves(request)
+            sources = {slot: self._find_server(slot) for slot in request.slots if slot not in finished_moves}
+            loads = [
+                snapshot.build_load(slot, (*filter(None, [source]), *request.excluded_servers))
+                for slot, source in sources.items()
+                if target is None or source != target
+            ]
+            candidates = [candidate for candidate in snapshot.candidates.values() if target in (None, candidate.server)]
+            placement = place_slots(loads, candidates)
+            if unplaced := [load.slot for load in loads if load.slot not in placement]:
+                subject = f"server {target} is down, is draining or has no" if target else "no other server has"
+                raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
+            new_moves = await self._commit_moves(placement, request.operator)
+            return SlotMoveList(sorted([*finished_moves.values(), *new_moves], key=lambda move: move.slot))
+
+    def _find_finished_moves(self, request: MoveSlots) -> dict[SlotId, SlotMove]:
+        """A grant compares the revision of the record that is read here, so each origin is moved at most once."""
+        moves = {}
+        for origin in request.origins:
+            record, server = self._table.get_record(origin.slot), self._find_server(origin.slot)
+            if record.epoch <= origin.epoch or server == origin.server:
+                continue
+            if server is None or request.target_server not in (None, server):
+                raise RefusedError(
+                    f"a failover or another command gave slot {origin.slot} a new lease (epoch {record.epoch}, server "
+                    f"{server}) after this request's first attempt; to move it again, use a new request ID"
+                )
+            moves[origin.slot] = SlotMove(origin.slot, origin.server, server, record.epoch)
+        return moves
+
+    async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
+        async with self._leases.placement_lock:
+            placement = plan_rebalance(list(self._leases.build_snapshot().candidates.values()))
+            return SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
+
+    async def _commit_moves(
+        self, placement: Mapping[SlotId, str], operator: str, resets_nodesets: bool = False
+    ) -> list[SlotMove]:
+        sources = {slot: self._find_server(slot) for slot in sorted(placement)}
+        await self._table.wait_for_commits(placement)
+        await self._leases.reconcile_leases(placement, operator, resets_nodesets)
+        moves = []
+        for slot, source in sources.items():
+            record, server = self._table.get_record(slot), self._find_server(slot)
+            if server and record.owner and record.owner.node == placement[slot]:
+                moves.append(SlotMove(slot, source, server, record.epoch))
+        if len(moves) < len(placement):
+            reason = f"etcd confirmed only {len(moves)} of {len(placement)} moves; see `runctl get slots`"
+            raise RefusedError(reason, INTERNAL_ERROR)
+        return moves

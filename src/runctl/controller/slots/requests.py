@@ -1,0 +1,38 @@
+"""What the published schedule asks of each log. Slots with the same requests share one computation."""
+
+from collections import deque
+
+from runctl.log.requests import LogRequest
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.schedule import Schedule
+from runctl.model.spec import ClusterSpec, SlotSpec
+from runctl.model.ticks import TickRange, to_ticks
+
+MAX_PUBLICATION_COUNT = 100
+
+
+class RequestIndex:
+    def __init__(self, spec: ClusterSpec) -> None:
+        # The times and versions of the most recently published schedules.
+        self._publications: deque[tuple[float, int]] = deque(maxlen=MAX_PUBLICATION_COUNT)
+        self.set_inputs(Schedule(), spec, 0.0)
+
+    def set_inputs(self, schedule: Schedule, spec: ClusterSpec, now: float) -> None:
+        self._publications.append((now, schedule.version))
+        self.schedule, self._spec = schedule, spec
+        self._requests: dict[tuple[object, ...], LogRequest] = {}
+
+    def find_version(self, time: float) -> int:
+        """Return the version of a schedule that had been published at `time`."""
+        return next((version for published, version in reversed(self._publications) if published <= time), 0)
+
+    def get_request(self, slot: SlotSpec, stream: Stream) -> LogRequest:
+        schedule, spec = self.schedule, self._spec
+        key = (stream, slot.module, slot.streams, *[slot.slot in exclusion.slots for exclusion in schedule.exclusions])
+        if key not in self._requests:
+            self._requests[key] = LogRequest(schedule, slot, stream, to_ticks(spec.ring_depth_s), spec.grid_ticks)
+        return self._requests[key]
+
+    def list_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        spec = self._spec.slots_by_id.get(slot)
+        return self.get_request(spec, stream).ranges if spec else []

@@ -1,0 +1,92 @@
+"""Derives what eviction decides on from the writers' reports and the membership."""
+
+from collections.abc import Callable, Collection
+
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.capacity import compute_slot_capacity, list_role_slots
+from runctl.controller.slots.nodesets import NodesetSelector
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.eviction import WriterStatus
+from runctl.controller.slots.requests import RequestIndex
+from runctl.controller.slots.table import SlotTable
+from runctl.model.identifiers import Address, SlotId
+from runctl.model.leases import Lease, Role, SlotRecord, Writer
+from runctl.model.timing import STALL_TIMEOUT_S
+from runctl.protocol.leases import CaptureState
+
+WORKING_STATES = (CaptureState.CAPTURING, CaptureState.STORAGE_FULL)
+
+
+class WriterMonitor:
+    def __init__(
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        requests: RequestIndex,
+        membership: Membership,
+        is_frontend_working: Callable[[Address], bool],
+    ) -> None:
+        self._table = table
+        self._progress = progress
+        self._requests = requests
+        self._membership = membership
+        self._is_frontend_working = is_frontend_working
+
+    def list_suspect_slots(self) -> set[SlotId]:
+        """Return the slots of the writers whose reports are overdue or show a fault. It costs little per slot."""
+        suspects: set[SlotId] = set()
+        expiry_time, version = self._progress.get_expiry_time(), self._requests.schedule.version
+        for node, slots in self._table.slots_by_node.items():
+            report = self._progress.writer_reports.get(node)
+            if report is None or report.time < expiry_time or report.message.schedule_version != version:
+                suspects |= slots
+            else:
+                suspects |= slots.difference(report.slots, report.message.idle_epochs)
+                suspects.update([item.slot for item in report.message.slots if item.state is not CaptureState.CAPTURING])
+        return suspects
+
+    def describe_writers(
+        self, record: SlotRecord, selector: NodesetSelector, draining_servers: Collection[str]
+    ) -> dict[Writer, WriterStatus]:
+        newest_leases = {lease.writer: lease for lease in record.list_valid_leases() if lease.writer}
+        return {
+            writer: self._describe_writer(record.slot, writer, lease, selector, draining_servers)
+            for writer, lease in newest_leases.items()
+        }
+
+    def _describe_writer(
+        self, slot: SlotId, writer: Writer, lease: Lease, selector: NodesetSelector, draining_servers: Collection[str]
+    ) -> WriterStatus:
+        membership = self._membership
+        if membership.has_exited(writer):
+            return WriterStatus(has_exited=True)
+        member, report = membership.members[writer.node], self._progress.find_current_report(writer)
+        excess_slots = list_role_slots(self._table, member, Role.OWNER)[compute_slot_capacity(member.node) :]
+        must_leave = member.node.server.name in draining_servers or slot in excess_slots
+        # After a partition, TCP can take as long again to deliver the first report.
+        if report is None or not report.get_epoch(slot):
+            return WriterStatus(must_leave=must_leave, is_at_fault=True, earliest_failure_time=member.return_time)
+        progress = report.slots.get(slot)
+        state = progress.state if progress else CaptureState.CAPTURING
+        # A report that was sent before the latest schedule arrived does not show that the writer misses it.
+        has_schedule = report.message.schedule_version >= self._requests.find_version(self._progress.get_expiry_time())
+        is_current = report.get_epoch(slot) >= lease.epoch and has_schedule
+        is_queued = progress is not None and any(log.queued for log in progress.streams)
+        return WriterStatus(
+            must_leave=must_leave,
+            is_current=is_current,
+            is_working=state in WORKING_STATES,
+            is_saving=is_current and progress is not None and state in WORKING_STATES,
+            is_at_fault=not is_current or self._is_resource_working(slot, state, lease, selector),
+            has_only_copy=is_queued and progress is not None and progress.ring_headroom_s < STALL_TIMEOUT_S,
+            earliest_failure_time=member.return_time,
+        )
+
+    def _is_resource_working(self, slot: SlotId, state: CaptureState, lease: Lease, selector: NodesetSelector) -> bool:
+        membership = self._membership
+        if state is CaptureState.FRONTEND_UNREACHABLE:
+            spec = membership.spec.slots_by_id.get(slot)
+            return spec is not None and self._is_frontend_working(spec.frontend)
+        reports = [membership.members[node.name].storage_report for node in selector.list_working_nodes(lease.nodeset)]
+        quick_count = sum(report is not None and report.sync_latency_s < STALL_TIMEOUT_S / 2 for report in reports)
+        return quick_count >= lease.replica_count

@@ -1,0 +1,196 @@
+"""Decides a slot's logs from its record, the schedule, the writers' reports and the fences' answers. It does no I/O.
+
+Invariant: a saved tick ends up in the log (F1). The final tick passes a hole only when every listed lease is fenced
+below its end and no answer holds its ticks (F5), a retired lease is dropped only when all that the answers hold is
+decided (F6), and an extent is committed only when `replica_count` nodes have synced it (F7).
+"""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from runctl.log.fencing import FenceAnswer, compute_fenced_tick, list_found_extents
+from runctl.model.extents import Extent, accumulate_epochs, count_racks, list_extent_ranges, merge_extents, select_extents
+from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_gap_ranges, merge_gaps
+from runctl.model.identifiers import Epoch, Stream
+from runctl.model.leases import Lease, LogState, Role, SlotRecord
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    Tick,
+    TickRange,
+    clip_ranges,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
+from runctl.protocol.storage import FenceEntry
+
+# An alert that etcd learns of only after an outage can reach further back than `LogFacts.requestable_tick`.
+MIN_SKIPPED_COUNT = 8
+
+
+class LogFacts(Struct, kw_only=True):
+    """What is known about one log besides its LogState."""
+
+    trimmed_tick: Tick = MIN_TICK
+    committed_extents: list[Extent] = []
+    committed_losses: list[Gap] = []
+    reported_extents: list[Extent] = []
+    reported_losses: list[Gap] = []
+    requested: list[TickRange] = []
+    # The ticks whose loss cannot be attributed to a late alert.
+    timely: list[TickRange] = []
+    # Earlier ticks had left the ring when the writers last reported.
+    expired_tick: Tick = MIN_TICK
+    # The first tick that a writer then held in memory.
+    queued_tick: Tick = MAX_TICK
+    # No new window can start before this tick or before a tick that is saved, whichever is lower.
+    requestable_tick: Tick = MIN_TICK
+
+
+@dataclass
+class SlotDecision:
+    record: SlotRecord
+    # The changed logs' complete lists of extents, and the losses and trims to add.
+    extents: dict[Stream, list[Extent]] = field(default_factory=dict)
+    losses: dict[Stream, list[Gap]] = field(default_factory=dict)
+    trimmed_ticks: dict[Stream, Tick] = field(default_factory=dict)
+    # False if the change only records reported extents, which can wait.
+    is_urgent: bool = False
+    # The fence that the listed leases' nodes must answer before more can be decided.
+    fence: FenceEntry | None = None
+    # Data that too few nodes hold. Once it is copied, it counts as a reported extent.
+    copies: list[tuple[Stream, Extent]] = field(default_factory=list)
+
+
+def decide_slot(
+    record: SlotRecord,
+    logs: Mapping[Stream, LogFacts],
+    answers: Mapping[str, FenceAnswer],
+    lost_nodes: Collection[str],
+    replica_count: int,
+) -> SlotDecision:
+    decision = SlotDecision(replace(record, logs=dict(record.logs)))
+    fence_ticks = dict.fromkeys(logs, MIN_TICK)
+    has_requested_hole = False
+    for stream, facts in logs.items():
+        holes = _add_extents(decision, stream, facts, answers.values(), replica_count)
+        fence_ticks[stream] = _close_holes(decision, stream, facts, holes, answers, lost_nodes)
+        open_holes = clip_ranges(holes[:-1], decision.record.logs[stream].final_tick, MAX_TICK)
+        has_requested_hole |= bool(open_holes and intersect_ranges(open_holes, facts.requested))
+
+    def is_finished(lease: Lease) -> bool:
+        # A lease that depends on a lost node stays until the holes have been attributed to that node.
+        excluded_nodes = () if has_requested_hole else lost_nodes
+        is_fenced = all(compute_fenced_tick(lease, stream, answers, excluded_nodes) == MAX_TICK for stream in logs)
+        return is_fenced and not decision.copies
+
+    leases = tuple(lease for lease in record.leases if lease.role is not Role.RETIRED or not is_finished(lease))
+    decision.record = replace(decision.record, leases=leases)
+    decision.is_urgent |= leases != record.leases
+    if not decision.copies and (any(fence_ticks.values()) or any(lease.role is Role.RETIRED for lease in leases)):
+        final_ticks = {stream: record.logs[stream].final_tick for stream in logs}
+        decision.fence = FenceEntry(record.slot, record.list_retired_epochs(), fence_ticks, final_ticks)
+    return decision
+
+
+def _add_extents(
+    decision: SlotDecision, stream: Stream, facts: LogFacts, answers: Collection[FenceAnswer], replica_count: int
+) -> list[TickRange]:
+    """Add the reported and found data, and return the undecided ranges without data. The last ends at MAX_TICK."""
+    # Storage is ahead of etcd only after a rollback of etcd.
+    trimmed_tick = max([facts.trimmed_tick, *(answer.inventories[stream].trimmed_tick for answer in answers)])
+    if trimmed_tick > facts.trimmed_tick:
+        decision.trimmed_ticks[stream], decision.is_urgent = trimmed_tick, True
+    extents = [extent for extent in facts.committed_extents if extent.end_tick > trimmed_tick]
+    decision.is_urgent |= len(extents) < len(facts.committed_extents)
+    final_tick = max(decision.record.logs[stream].final_tick, trimmed_tick)
+    covered = [(MIN_TICK, final_tick), *list_extent_ranges(extents), *list_gap_ranges(facts.committed_losses)]
+    extents += select_extents(facts.reported_extents, covered)
+    covered += list_extent_ranges(facts.reported_extents)
+    for extent in list_found_extents(answers, stream, covered):
+        covered.append((extent.start_tick, extent.end_tick))
+        if count_racks(extent.replicas) >= replica_count:
+            extents.append(extent)
+            decision.is_urgent = True
+        else:
+            decision.copies.append((stream, extent))
+    if (extents := merge_extents(extents)) != facts.committed_extents:
+        decision.extents[stream] = extents
+    return subtract_ranges([(MIN_TICK, MAX_TICK)], covered)
+
+
+def list_closable_holes(facts: LogFacts, holes: list[TickRange]) -> list[TickRange]:
+    """Return the prefix of `holes` that no writer can fill any more, as far as data or a loss follows it."""
+    unreadable = [(MIN_TICK, facts.expired_tick), *list_gap_ranges(facts.reported_losses)]
+    unrequested = subtract_ranges([(MIN_TICK, facts.requestable_tick)], facts.requested)
+    fillable = subtract_ranges(holes, [*unreadable, *unrequested])
+    end_tick = min(fillable[0][0] if fillable else MAX_TICK, facts.queued_tick)
+    relevant = clip_ranges([*subtract_ranges([(MIN_TICK, MAX_TICK)], holes), *facts.requested], MIN_TICK, end_tick)
+    return clip_ranges(holes, MIN_TICK, max([end for _, end in relevant], default=MIN_TICK))
+
+
+def _close_holes(
+    decision: SlotDecision,
+    stream: Stream,
+    facts: LogFacts,
+    holes: list[TickRange],
+    answers: Mapping[str, FenceAnswer],
+    lost_nodes: Collection[str],
+) -> Tick:
+    """Advance the final tick. Return the fence tick that more closable holes need, or MIN_TICK."""
+    record, state = decision.record, decision.record.logs[stream]
+
+    def find_fenced_tick(excluded_nodes: Collection[str]) -> Tick:
+        ticks = [compute_fenced_tick(lease, stream, answers, excluded_nodes) for lease in record.leases]
+        return min(ticks, default=MAX_TICK)
+
+    closable = list_closable_holes(facts, holes)
+    uncopied_tick = min([MAX_TICK, *(extent.start_tick for copied, extent in decision.copies if copied is stream)])
+    closed = closable and clip_ranges(closable, MIN_TICK, min(find_fenced_tick(lost_nodes), uncopied_tick))
+    final_tick = min(subtract_ranges(holes, closed)[0][0], uncopied_tick)
+    skipped = merge_ranges([*state.skipped, *closed])
+    # A window that etcd learned of late may have requested `alert_late` ticks in time.
+    late_losses = [gap for gap in facts.committed_losses if gap.reason is GapReason.ALERT_LATE]
+    lost = [*intersect_ranges(skipped, facts.requested), *list_gap_ranges(intersect_gaps(late_losses, facts.timely))]
+    if lost:
+        has_damage = any(answer.has_damage for answer in answers.values())
+        destroyed = clip_ranges(closed, MIN_TICK if has_damage else find_fenced_tick(()), MAX_TICK)
+        decision.losses[stream] = _classify_losses(lost, facts, destroyed, record.no_capacity_tick)
+    if closed or lost:
+        decision.is_urgent = True
+        skipped = subtract_ranges(skipped, facts.requested)
+        skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > facts.requestable_tick for _, end in skipped)) :]
+    record.logs[stream] = LogState(final_tick, _finalize_epochs(decision, stream, facts, final_tick), tuple(skipped))
+    return MIN_TICK if closed == closable else closable[-1][1]
+
+
+def _finalize_epochs(decision: SlotDecision, stream: Stream, facts: LogFacts, final_tick: Tick) -> Epoch:
+    """Give the extents that become final the epochs that readers show, and return the highest."""
+    state, extents = decision.record.logs[stream], decision.extents.get(stream, facts.committed_extents)
+    finalized = [extent for extent in extents if state.final_tick < extent.end_tick <= final_tick]
+    shown = accumulate_epochs(finalized, state.final_epoch)
+    if shown != finalized:
+        decision.extents[stream] = merge_extents([*set(extents).difference(finalized), *shown])
+    return shown[-1].epoch if shown else state.final_epoch
+
+
+def _classify_losses(
+    lost: list[TickRange], facts: LogFacts, destroyed: list[TickRange], no_capacity_tick: Tick
+) -> list[Gap]:
+    """Give each tick of `lost` the first reason that applies to it."""
+    explanations = [
+        *(Gap(*tick_range, GapReason.ALERT_LATE) for tick_range in subtract_ranges(lost, facts.timely)),
+        *(Gap(*tick_range, GapReason.STORAGE_LOST) for tick_range in destroyed),
+        Gap(MIN_TICK, no_capacity_tick, GapReason.NO_CAPACITY),
+        *(gap for gap in facts.reported_losses if gap.reason is not GapReason.RING_OVERRUN),
+        Gap(MIN_TICK, MAX_TICK, GapReason.RING_OVERRUN),
+    ]
+    losses: list[Gap] = []
+    for explanation in explanations:
+        losses += intersect_gaps([explanation], lost)
+        lost = subtract_ranges(lost, list_gap_ranges([explanation]))
+    return merge_gaps(losses)

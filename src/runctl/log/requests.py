@@ -1,0 +1,44 @@
+"""What the schedule asks of one log. It does no I/O."""
+
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from runctl.model.identifiers import Stream
+from runctl.model.schedule import Schedule, compute_requested_ranges, list_timely_ranges
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import Tick, TickRange, clip_ranges
+from runctl.protocol.storage import Priority
+
+
+class LogRequest:
+    def __init__(
+        self, schedule: Schedule, slot: SlotSpec, stream: Stream, ring_depth_ticks: int, grid_ticks: int
+    ) -> None:
+        self._windows = [window for window in schedule.windows if window.covers_stream(slot, stream)]
+        self._ring_depth_ticks = ring_depth_ticks
+        self._grid_ticks = grid_ticks
+        self.ranges = compute_requested_ranges(schedule, slot, stream)
+        dump_windows = tuple(window for window in self._windows if window.is_dump)
+        self._dump_ranges = compute_requested_ranges(replace(schedule, windows=dump_windows), slot, stream)
+
+    @cached_property
+    def timely_ranges(self) -> list[TickRange]:
+        return list_timely_ranges(self._windows, self._ring_depth_ticks, self._grid_ticks)
+
+    def list_admitted_ranges(self, min_priority: Priority) -> list[TickRange]:
+        if min_priority is Priority.RUN:
+            return self.ranges
+        return self._dump_ranges if min_priority is Priority.DUMP else []
+
+    def get_priority(self, start_tick: Tick, end_tick: Tick) -> Priority:
+        return Priority.DUMP if clip_ranges(self._dump_ranges, start_tick, end_tick) else Priority.RUN
+
+    def measure_lag(self, unsaved_tick: Tick, present_tick: Tick) -> tuple[int, int]:
+        """Return the unsaved age and the ring headroom of `unsaved_tick`, in ticks."""
+        if unsaved_tick >= present_tick:
+            return 0, self._ring_depth_ticks
+        windows = [window for window in self._windows if window.start_tick <= unsaved_tick < window.stop_tick]
+        accepted_tick = min([window.accepted_tick for window in windows], default=unsaved_tick)
+        age_ticks = present_tick - max(unsaved_tick + self._grid_ticks, accepted_tick)
+        return max(0, age_ticks), unsaved_tick + self._ring_depth_ticks - present_tick

@@ -1,0 +1,109 @@
+"""What one writer knows of one log, and the data that it has yet to save. It does no I/O.
+
+Invariant: a batch becomes an extent only when `replica_count` nodes of its lease's nodeset, in distinct racks, have
+synced it (F1), and no batch has a tick below `first_tick`.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from runctl.model.chunks import Chunk, clip_chunk
+from runctl.model.extents import Extent, Replica, clip_extents, list_extent_ranges, merge_extents
+from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, remove_overlaps
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.leases import Lease
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, merge_ranges, subtract_ranges
+from runctl.protocol.storage import Priority
+
+
+@dataclass(eq=False, slots=True)
+class Batch:
+    """Consecutive data chunks that are sent together."""
+
+    writer: "LogWriter"
+    lease: Lease
+    chunks: list[Chunk]
+    priority: Priority
+    tick_range: TickRange
+    byte_count: int
+    # By rack.
+    synced_replicas: dict[str, Replica] = field(default_factory=dict)
+
+
+class LogWriter:
+    def __init__(self, slot: SlotId, stream: Stream, lease: Lease) -> None:
+        self.slot = slot
+        self.stream = stream
+        self.lease = lease
+        self.first_tick = MIN_TICK
+        # Both include what other writers have reported. Extents may overlap.
+        self.extents: list[Extent] = []
+        self.losses: list[Gap] = []
+        # The ticks that are known to be saved, or that storage no longer admits.
+        self.saved_ranges: list[TickRange] = []
+        self.queue: dict[Batch, None] = {}
+
+    def list_queued_ranges(self) -> list[TickRange]:
+        return merge_ranges([batch.tick_range for batch in self.queue]) if self.queue else []
+
+    def list_unsaved_ranges(self, requested: list[TickRange]) -> list[TickRange]:
+        """Return the ticks of `requested` that are neither saved nor lost. They may be queued."""
+        return requested and subtract_ranges(requested, self.saved_ranges + list_gap_ranges(self.losses))
+
+    def set_lease(self, lease: Lease, first_tick: Tick, saved_ranges: Iterable[TickRange] = ()) -> None:
+        """Queued data is sent again if it belongs to another epoch."""
+        self.lease, self.first_tick = lease, max(self.first_tick, first_tick)
+        self.extents = clip_extents(self.extents, self.first_tick, MAX_TICK)
+        self.losses = clip_gaps(self.losses, self.first_tick, MAX_TICK)
+        self.saved_ranges = merge_ranges([(MIN_TICK, self.first_tick), *self.saved_ranges, *saved_ranges])
+        self._prune_queue(self.first_tick)
+
+    def skip_ticks(self, fence_tick: Tick) -> None:
+        """Give up the ticks that storage refuses. The controller decides them."""
+        self.saved_ranges = merge_ranges([(MIN_TICK, fence_tick), *self.saved_ranges])
+        self._prune_queue(fence_tick)
+
+    def add_peer_progress(self, extents: list[Extent], losses: list[Gap]) -> None:
+        if extents:
+            self._add_extents(clip_extents(extents, self.first_tick, MAX_TICK))
+            self._prune_queue(self.first_tick)
+        if losses:
+            self.add_losses(losses)
+
+    def add_losses(self, losses: Iterable[Gap]) -> None:
+        self.losses = remove_overlaps([*self.losses, *clip_gaps(losses, self.first_tick, MAX_TICK)])
+
+    def queue_chunks(self, chunks: list[Chunk], priority: Priority) -> None:
+        """Queue the unsaved parts of the consecutive data `chunks`."""
+        for tick_range in subtract_ranges([(chunks[0].start_tick, chunks[-1].end_tick)], self.saved_ranges):
+            parts = filter(None, (clip_chunk(chunk, *tick_range) for chunk in chunks))
+            if stamped := [replace(part, epoch=self.lease.epoch) for part in parts]:
+                bounds, size = (stamped[0].start_tick, stamped[-1].end_tick), sum([len(part.data) for part in stamped])
+                self.queue[Batch(self, self.lease, stamped, priority, bounds, size)] = None
+
+    def record_sync(self, batch: Batch, replica: Replica) -> Extent | None:
+        """Return the batch's extent if this acknowledgement has saved it."""
+        batch.synced_replicas[replica.rack] = replica
+        if len(batch.synced_replicas) < batch.lease.replica_count or batch not in self.queue:
+            return None
+        del self.queue[batch]
+        extent = Extent(*batch.tick_range, batch.lease.epoch, tuple(sorted(batch.synced_replicas.values())))
+        self._add_extents([extent])
+        return extent
+
+    def discard_batches(self, min_priority: Priority) -> None:
+        """Data for which storage has no space waits in the ring, so that its loss can be committed."""
+        self.queue = {batch: None for batch in self.queue if batch.priority >= min_priority}
+
+    def _add_extents(self, extents: list[Extent]) -> None:
+        self.extents = merge_extents(self.extents + extents)
+        self.saved_ranges = merge_ranges(self.saved_ranges + list_extent_ranges(extents))
+
+    def _prune_queue(self, first_tick: Tick) -> None:
+        for batch in list(self.queue):
+            is_valid = batch.lease.epoch == self.lease.epoch and batch.tick_range[0] >= first_tick
+            if not is_valid or not subtract_ranges([batch.tick_range], self.saved_ranges):
+                del self.queue[batch]
+                self.queue_chunks(batch.chunks, batch.priority)

@@ -1,0 +1,91 @@
+"""The reports between the writers of each slot, and the detection of a writer's silence or exit."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+
+from runctl.model.identifiers import Address
+from runctl.model.timing import JITTER_S, Timing
+from runctl.protocol.leases import PeerReport, ReportProgress, SlotProgress
+from runctl.transport.connection import Connection
+from runctl.transport.network import Network
+from runctl.transport.standing import StandingConnections
+
+
+class PeerExchange:
+    def __init__(
+        self,
+        node: str,
+        network: Network,
+        get_timing: Callable[[], Timing],
+        list_progress: Callable[[], Iterable[tuple[Iterable[str], SlotProgress]]],
+        on_report: Callable[[PeerReport], None],
+    ) -> None:
+        """`list_progress` gives each slot that this process is saving, with the peers that must hear of it.
+
+        `on_report` gets a report without slots when a peer has gone silent.
+        """
+        self._node = node
+        self._get_timing = get_timing
+        self._list_progress = list_progress
+        self._on_report = on_report
+        self._loop = asyncio.get_running_loop()
+        self._connections = StandingConnections(network, lambda _: self.request_report())
+        self._names: list[str] = []
+        self._report_timer: asyncio.Handle | None = None
+        self._silence_timers: dict[str, asyncio.TimerHandle] = {}
+        # For each peer, the connection of its latest report and the task that waits for it to close.
+        self._incoming: dict[str, tuple[Connection, asyncio.Task[None]]] = {}
+
+    def set_addresses(self, addresses: Mapping[str, Address]) -> None:
+        self._names = list(addresses)
+        self._connections.set_addresses(addresses)
+        self.request_report()
+
+    def relay_report(self, report: ReportProgress) -> None:
+        """Ask one peer, each in turn, to pass `report` on to the controller."""
+        if connections := list(filter(None, map(self._connections.get_connection, self._names))):
+            connections[report.sequence % len(connections)].send(report)
+
+    def request_report(self) -> None:
+        if self._report_timer:
+            self._report_timer.cancel()
+        self._report_timer = self._loop.call_soon(self._send_reports) if self._names else None
+
+    def handle_report(self, connection: Connection, report: PeerReport) -> None:
+        previous = self._incoming.get(report.node)
+        if previous is None or previous[0] is not connection:
+            if previous:
+                previous[1].cancel()
+            self._incoming[report.node] = connection, asyncio.create_task(self._watch_exit(report.node, connection))
+        self.expect_report(report.node, self._get_timing().standby_delay_s)
+        self._on_report(report)
+
+    def is_expected(self, node: str) -> bool:
+        return node in self._silence_timers
+
+    def expect_report(self, node: str, timeout_s: float) -> None:
+        if timer := self._silence_timers.get(node):
+            timer.cancel()
+        self._silence_timers[node] = self._loop.call_later(timeout_s, self._handle_silence, node)
+
+    def _send_reports(self) -> None:
+        reports: defaultdict[str, list[SlotProgress]] = defaultdict(list)
+        for names, progress in self._list_progress():
+            for name in names:
+                reports[name].append(progress)
+        for name, slots in reports.items():
+            if connection := self._connections.get_connection(name):
+                connection.send(PeerReport(self._node, slots))
+        # A process whose flush is not saved by then reports anyway, so that only silence starts a standby.
+        delay_s = self._get_timing().flush_interval_s + JITTER_S / 5
+        self._report_timer = self._loop.call_later(delay_s, self._send_reports)
+
+    async def _watch_exit(self, node: str, connection: Connection) -> None:
+        await connection.wait_closed()
+        self._handle_silence(node)
+
+    def _handle_silence(self, node: str) -> None:
+        if timer := self._silence_timers.pop(node, None):
+            timer.cancel()
+            self._on_report(PeerReport(node, []))

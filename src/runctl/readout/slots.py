@@ -1,0 +1,198 @@
+"""Connects the captures of one process to the front-ends, to storage and to the slots' other writers."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+
+from runctl.frontend.client import FrontendClient
+from runctl.log.copysets import find_min_priority, has_working_copyset
+from runctl.log.replication import Replicator
+from runctl.log.writer import Batch
+from runctl.model.extents import Extent
+from runctl.model.identifiers import Address, Epoch, SlotId
+from runctl.model.leases import Role, Writer
+from runctl.model.schedule import Schedule
+from runctl.model.timing import STALL_TIMEOUT_S
+from runctl.node.context import NodeContext
+from runctl.node.link import ControllerLink
+from runctl.node.signals import Signal
+from runctl.protocol.leases import AssignedSlot, Assignment, CaptureState, PeerReport, SlotProgress
+from runctl.protocol.storage import Priority
+from runctl.readout.capture import SlotCapture
+from runctl.readout.peers import PeerExchange
+from runctl.readout.poller import FrontendPoller
+from runctl.readout.trace import SaveTrace
+
+logger = logging.getLogger(__name__)
+
+# How long one front-end's data waits for the others', so that they share an append.
+FLUSH_COALESCING_S = 0.005
+
+
+class CaptureSet:
+    def __init__(
+        self,
+        context: NodeContext,
+        link: ControllerLink,
+        group: asyncio.TaskGroup,
+        create_frontend: Callable[[Address], FrontendClient],
+    ) -> None:
+        self._link = link
+        self._group = group
+        self._create_frontend = create_frontend
+        self._loop = asyncio.get_running_loop()
+        self._trace = SaveTrace(f"{context.node.name}-{context.incarnation}")
+        self._replicator = Replicator(context.network, self._handle_save, self._handle_stale_epoch, self.refresh_states)
+        self._addresses: dict[str, Address] = {}
+        self._captures_by_peer: dict[str, list[SlotCapture]] = {}
+        self._flush_timer: asyncio.TimerHandle | None = None
+        # When each slot that the latest assignment omits was first omitted.
+        self._omission_times: dict[SlotId, float] = {}
+        self.writer = Writer(context.node.name, context.incarnation)
+        self.captures: dict[SlotId, SlotCapture] = {}
+        self.pollers: dict[Address, FrontendPoller] = {}
+        self.peers = PeerExchange(
+            context.node.name, context.network, lambda: link.timing, self._list_peer_progress, self._apply_peer_report
+        )
+        # Notified when the controller should hear of a change at once.
+        self.changed = Signal()
+
+    def close(self) -> None:
+        self.captures = {}
+        self._index_captures()
+
+    def set_desired_state(self, assignment: Assignment, schedule: Schedule) -> None:
+        self._addresses |= assignment.addresses
+        for slot in assignment.slots:
+            self._take_slot(slot)
+        omitted_slots = self.captures.keys() - {slot.spec.slot for slot in assignment.slots}
+        self._omission_times = {slot: self._omission_times.get(slot, self._loop.time()) for slot in omitted_slots}
+        for capture in self.captures.values():
+            capture.set_schedule(schedule, assignment.ring_depth_ticks, assignment.grid_ticks)
+        self._release_omitted_slots()
+        self.refresh_states()
+        for poller in self.pollers.values():
+            poller.read_requested.notify()
+
+    def collect_progress(self, elapsed_s: float) -> tuple[list[SlotProgress], dict[SlotId, Epoch]]:
+        """Return the progress of the slots that this process saves or could not save, and the epochs of the others."""
+        if self._omission_times:
+            self._release_omitted_slots()
+        self._replicator.refresh_nodes()
+        self.refresh_states()
+        slots, idle_epochs = [], {}
+        for slot, capture in self.captures.items():
+            poller = self.pollers[capture.spec.frontend]
+            lag = capture.update_statistics(elapsed_s, poller.frontend.get_present_tick())
+            if capture.is_saving or capture.state is not CaptureState.CAPTURING:
+                slots.append(capture.build_progress(poller.reads.get(slot, {}), lag))
+            else:
+                idle_epochs[slot] = capture.lease.epoch
+        return slots, idle_epochs
+
+    def refresh_states(self) -> None:
+        nodes = self._replicator.nodes
+        for capture in self.captures.values():
+            capture.min_priority = find_min_priority(capture.lease, nodes)
+            if not self.pollers[capture.spec.frontend].is_readable(capture):
+                state = CaptureState.FRONTEND_UNREACHABLE
+            elif not has_working_copyset(capture.lease, nodes):
+                state = CaptureState.STORAGE_UNREACHABLE
+            else:
+                state = CaptureState.CAPTURING if capture.min_priority is Priority.RUN else CaptureState.STORAGE_FULL
+            if state is not capture.state:
+                capture.state = state
+                self.changed.notify()
+
+    def _take_slot(self, slot: AssignedSlot) -> None:
+        lease = next(lease for lease in slot.leases if lease.writer == self.writer)
+        capture = self.captures.get(slot.spec.slot)
+        if capture and capture.lease.epoch > lease.epoch:
+            return
+        if capture is None or capture.lease != lease:
+            logger.info("slot=%d has role=%s with epoch=%d", slot.spec.slot, lease.role, lease.epoch)
+            self.changed.notify()
+        if capture is None or capture.spec.streams != slot.spec.streams:
+            capture = self.captures[slot.spec.slot] = SlotCapture(slot, lease)
+            # The owner gets its assignment at about the same time, and has yet to connect.
+            for owner in [other for other in slot.leases if other.role is Role.OWNER and other is not lease]:
+                if owner.writer:
+                    report = SlotProgress(slot.spec.slot, owner.epoch, CaptureState.CAPTURING, 0, 0, [])
+                    capture.set_peer_report(owner.writer.node, report)
+                    if not self.peers.is_expected(owner.writer.node):
+                        self.peers.expect_report(owner.writer.node, STALL_TIMEOUT_S)
+        capture.set_assignment(slot, lease)
+
+    def _release_omitted_slots(self) -> None:
+        """An assignment can be outdated, so a writer that is saving waits for a newer one or for storage's refusal."""
+        for slot, time in list(self._omission_times.items()):
+            if slot not in self.captures or self.captures[slot].is_preceded or self._loop.time() - time > STALL_TIMEOUT_S:
+                self.captures.pop(slot, None)
+                del self._omission_times[slot]
+        self._index_captures()
+
+    def _index_captures(self) -> None:
+        self._captures_by_peer = defaultdict(list)
+        for poller in self.pollers.values():
+            poller.captures = []
+        for capture in self.captures.values():
+            address = capture.spec.frontend
+            if address not in self.pollers:
+                self.pollers[address] = FrontendPoller(self._create_frontend(address), self._get_delay, self._request_flush)
+                self._group.create_task(self.pollers[address].run())
+            self.pollers[address].captures.append(capture)
+            for name in capture.peers:
+                self._captures_by_peer[name].append(capture)
+        writers = [writer for capture in self.captures.values() for writer in capture.writers.values()]
+        self._replicator.set_writers(writers, self._addresses)
+        self.peers.set_addresses({name: self._addresses[name] for name in self._captures_by_peer})
+
+    def _get_delay(self, interval_s: float | None) -> float:
+        return self._link.get_phase_delay(interval_s or self._link.timing.flush_interval_s)
+
+    def _request_flush(self) -> None:
+        if not any(poller.reads for poller in self.pollers.values()):
+            self._flush_now()
+        elif self._flush_timer is None:
+            self._flush_timer = self._loop.call_later(FLUSH_COALESCING_S, self._flush_now)
+
+    def _flush_now(self) -> None:
+        if self._flush_timer:
+            self._flush_timer.cancel()
+            self._flush_timer = None
+        self._replicator.schedule_flush()
+        # Writers that share a backlog must know at once what the other has taken.
+        if any(capture.is_shared for capture in self.captures.values()):
+            self.peers.request_report()
+
+    def _handle_save(self, batch: Batch, extent: Extent) -> None:
+        slot, stream = batch.writer.slot, batch.writer.stream
+        self._trace.record_save(slot, stream.code, extent.epoch, extent.start_tick, extent.end_tick)
+        capture = self.captures.get(slot)
+        if capture and capture.writers.get(stream) is batch.writer:
+            if capture.record_save(batch, self.pollers[capture.spec.frontend].frontend.get_present_tick()):
+                self.changed.notify()
+            if not any(writer.queue for writer in self._replicator.writers):
+                self.peers.request_report()
+
+    def _handle_stale_epoch(self, batch: Batch) -> None:
+        slot, epoch = batch.writer.slot, batch.lease.epoch
+        if slot in self.captures and self.captures[slot].lease.epoch == epoch:
+            logger.warning("slot=%d epoch=%d stands down: storage rejected a write because of its stale epoch", slot, epoch)
+            del self.captures[slot]
+            self._index_captures()
+
+    def _list_peer_progress(self) -> Iterator[tuple[Iterable[str], SlotProgress]]:
+        for slot, capture in self.captures.items():
+            if capture.is_saving:
+                capture.has_unreported_extent = False
+                yield capture.peers, capture.build_progress(self.pollers[capture.spec.frontend].reads.get(slot, {}))
+
+    def _apply_peer_report(self, report: PeerReport) -> None:
+        slots = {progress.slot: progress for progress in report.slots}
+        for capture in self._captures_by_peer.get(report.node, ()):
+            was_preceded = capture.is_preceded
+            capture.set_peer_report(report.node, slots.get(capture.spec.slot))
+            if was_preceded and not capture.is_preceded:
+                self.pollers[capture.spec.frontend].read_requested.notify()

@@ -1,0 +1,46 @@
+"""Connections that are kept open whether or not they are in use."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+
+from runctl.model.identifiers import Address
+from runctl.transport.connection import Connection
+from runctl.transport.errors import UnreachableError
+from runctl.transport.network import Network
+
+REDIAL_INTERVAL_S = 0.25
+
+
+class StandingConnections:
+    def __init__(self, network: Network, on_change: Callable[[str], None]) -> None:
+        """`on_change` is called with the name of a peer whose connection has opened or closed."""
+        self._network = network
+        self._on_change = on_change
+        self._dialers: dict[tuple[str, Address], asyncio.Task[None]] = {}
+        self._connections: dict[str, Connection] = {}
+
+    def set_addresses(self, addresses: Mapping[str, Address]) -> None:
+        for peer in [peer for peer in self._dialers if peer not in addresses.items()]:
+            self._dialers.pop(peer).cancel()
+        for peer in addresses.items():
+            if peer not in self._dialers:
+                self._dialers[peer] = asyncio.create_task(self._maintain_connection(*peer))
+
+    def get_connection(self, name: str) -> Connection | None:
+        connection = self._connections.get(name)
+        return connection if connection and not connection.is_closed else None
+
+    async def _maintain_connection(self, name: str, address: Address) -> None:
+        while True:
+            try:
+                connection = self._connections[name] = await self._network.connect(address)
+            except UnreachableError:
+                pass
+            else:
+                try:
+                    self._on_change(name)
+                    await connection.wait_closed()
+                finally:
+                    connection.close()
+                    self._on_change(name)
+            await asyncio.sleep(REDIAL_INTERVAL_S)
