@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import struct
+from functools import partial
 from pathlib import Path
 
 from crc32c import crc32c
@@ -17,6 +18,8 @@ from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.node.context import NodeContext
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.readout.daemon import Readout
+from runctl.sim.faults import build_fault
+from runctl.sim.frontend.faults import build_fault_period, build_faulty_reply
 from runctl.storage.daemon import StorageDaemon
 from runctl.transport.connection import Router
 from tests.simulation.network import Fabric, SimulatedNetwork
@@ -77,6 +80,7 @@ class World:
         self.damaged_nodes = []
         self.processes, self.daemons = {}, {}
         self.errors = []
+        self.frontend_fault_periods = {slot.frontend: [] for slot in spec.slots}
         self._pids = itertools.count(1)
 
     def list_names(self, kind):
@@ -98,10 +102,20 @@ class World:
     def create_network(self, host):
         return SimulatedNetwork(self.fabric, Process(host, host))
 
+    def inject_frontend_fault(self, kind, address=FRONTEND, **options):
+        """`kind` and `options` are those of `sim fault`. Return the argument for `end_frontend_fault`."""
+        period = build_fault_period(build_fault(kind, [str(address)], options), self.get_present_tick())
+        self.frontend_fault_periods[address].append(period)
+        return period
+
+    def end_frontend_fault(self, period):
+        period.end_tick = min(period.end_tick, self.get_present_tick())
+
     async def boot(self):
-        router = Router()
-        router.add(ReadRings, self._read_rings)
-        await self.create_network(FRONTEND.host).listen(FRONTEND, router)
+        for address, periods in self.frontend_fault_periods.items():
+            router = Router()
+            router.add(ReadRings, partial(self._serve_request, periods))
+            await self.create_network(address.host).listen(address, router)
         for name in self.nodes:
             self.start_node(name)
 
@@ -139,13 +153,17 @@ class World:
         self.daemons[node.name] = daemon
         await daemon.run()
 
-    def _read_rings(self, _, request):
-        oldest_tick, newest_tick = self.get_oldest_tick(), floor_to_grid(self.get_present_tick(), GRID_TICKS)
+    def _serve_request(self, periods, _, request):
+        return build_faulty_reply(self._read_rings, request.reads, periods, self.get_present_tick())
+
+    def _read_rings(self, reads, present_tick):
+        newest_tick = floor_to_grid(present_tick, GRID_TICKS)
+        oldest_tick = newest_tick - to_ticks(self.spec.ring_depth_s)
         results = []
-        for read in request.reads:
+        for read in reads:
             assert read.stream in self.spec.slots_by_id[read.slot].streams
             ticks = range(max(read.start_tick, oldest_tick), min(read.end_tick, newest_tick), GRID_TICKS)
             payloads = {tick: build_payload(read.slot, read.stream, tick) for tick in ticks[:16]}
             fragments = [Fragment(tick, tick + GRID_TICKS, crc32c(data), data) for tick, data in payloads.items()]
             results.append([build_data_chunk(fragments)] if fragments else [])
-        return RingData(self.get_present_tick(), oldest_tick, newest_tick, results)
+        return RingData(present_tick, oldest_tick, newest_tick, results)

@@ -9,7 +9,7 @@ import typer
 from runctl.api.errors import BadInputError
 from runctl.cli.options import parse_duration
 from runctl.cli.output import print_notice, print_result, print_table
-from runctl.sim.faults import Direction, FaultKind
+from runctl.sim.faults import Corruption, Direction, FaultKind
 
 if TYPE_CHECKING:
     from runctl.sim.cluster import SimulatedCluster
@@ -112,11 +112,24 @@ def inject_fault(
         typer.Option("--peer", metavar="TARGET", help="Network faults: only traffic with this target or role/KIND."),
     ] = None,
     loss_percent: Annotated[float | None, typer.Option(help="packet-loss: default 1.")] = None,
-    offset_s: Annotated[float | None, typer.Option(help="clock-step: seconds, of either sign. Default: 3600.")] = None,
+    offset_s: Annotated[
+        float | None,
+        typer.Option(help="clock-step, frontend-clock: seconds, of either sign. Default: 3600, or 0 with --rate."),
+    ] = None,
     delay_s: Annotated[float | None, typer.Option(help="slow-disk: seconds added to each sync. Default: 1.")] = None,
     free_bytes: Annotated[int | None, typer.Option(help="full-disk: the space left. Default: 0.")] = None,
+    rate: Annotated[float | None, typer.Option(help="frontend-clock: seconds counted per second; 0 stops it.")] = None,
+    slots: Annotated[
+        str | None, typer.Option(help="frontend-link-down, frontend-corrupt: for example 0-3,7. Default: all.")
+    ] = None,
+    corruption: Annotated[
+        Corruption | None, typer.Option(help="frontend-corrupt: what is wrong. Default: payload-checksum.")
+    ] = None,
+    cpu_percent: Annotated[float | None, typer.Option(help="slow-cpu: the share of time to run. Default: 10.")] = None,
 ) -> None:
     """Inject a fault on one or more targets at once. It lasts until `sim restore`."""
+    from runctl.api.targets import parse_slots_argument
+
     if is_one_way and direction:
         raise BadInputError("pass only one of --one-way and --direction")
     options: dict[str, Any] = {
@@ -127,6 +140,10 @@ def inject_fault(
         "offset_s": offset_s,
         "delay_s": delay_s,
         "free_bytes": free_bytes,
+        "rate": rate,
+        "slots": None if slots is None else parse_slots_argument(slots),
+        "corruption": corruption,
+        "cpu_percent": cpu_percent,
     }
     given_options = {name: value for name, value in options.items() if value is not None}
     effect_time = _attach_cluster(directory).inject_fault(kind, *targets, **given_options)

@@ -30,6 +30,10 @@ class FaultKind(StrEnum):
     ROLLBACK_DISK = "rollback-disk"
     CORRUPT_DISK = "corrupt-disk"
     FRONTEND_DOWN = "frontend-down"
+    FRONTEND_CLOCK = "frontend-clock"
+    FRONTEND_LINK_DOWN = "frontend-link-down"
+    FRONTEND_CORRUPT = "frontend-corrupt"
+    SLOW_CPU = "slow-cpu"
 
 
 class Direction(StrEnum):
@@ -40,6 +44,16 @@ class Direction(StrEnum):
     OUTBOUND = "outbound"
 
 
+class Corruption(StrEnum):
+    """What is wrong in a front-end's replies."""
+
+    PAYLOAD_CHECKSUM = "payload-checksum"
+    CHUNK_CHECKSUM = "chunk-checksum"
+    REPLY_TYPE = "reply-type"
+
+
+FRONTEND_REPLY_KINDS = (FaultKind.FRONTEND_CLOCK, FaultKind.FRONTEND_LINK_DOWN, FaultKind.FRONTEND_CORRUPT)
+FRONTEND_KINDS = (FaultKind.FRONTEND_DOWN, *FRONTEND_REPLY_KINDS)
 HALTING_KINDS = (FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.FRONTEND_DOWN)
 NETWORK_KINDS = (FaultKind.NETWORK_PARTITION, FaultKind.PACKET_LOSS)
 DISK_CALL_KINDS = (FaultKind.SLOW_DISK, FaultKind.FAILING_DISK, FaultKind.FULL_DISK)
@@ -48,7 +62,11 @@ _KINDS_BY_OPTION = {
     "direction": NETWORK_KINDS,
     "peers": NETWORK_KINDS,
     "loss_percent": (FaultKind.PACKET_LOSS,),
-    "offset_s": (FaultKind.CLOCK_STEP,),
+    "offset_s": (FaultKind.CLOCK_STEP, FaultKind.FRONTEND_CLOCK),
+    "rate": (FaultKind.FRONTEND_CLOCK,),
+    "slots": (FaultKind.FRONTEND_LINK_DOWN, FaultKind.FRONTEND_CORRUPT),
+    "corruption": (FaultKind.FRONTEND_CORRUPT,),
+    "cpu_percent": (FaultKind.SLOW_CPU,),
     "delay_s": (FaultKind.SLOW_DISK,),
     "free_bytes": (FaultKind.FULL_DISK,),
     "duration_s": tuple(kind for kind in FaultKind if kind not in DISK_CONTENT_KINDS),
@@ -70,6 +88,12 @@ class Fault(msgspec.Struct, frozen=True, kw_only=True):
     delay_s: float = 1.0
     # The space that is left on a full disk.
     free_bytes: int = 0
+    # The seconds that a front-end's clock counts in one second.
+    rate: float = 1.0
+    # Empty means every slot of the front-end.
+    slots: tuple[int, ...] = ()
+    corruption: Corruption = Corruption.PAYLOAD_CHECKSUM
+    cpu_percent: float = 10.0
 
 
 class FaultOptions(TypedDict, total=False):
@@ -82,6 +106,10 @@ class FaultOptions(TypedDict, total=False):
     offset_s: float
     delay_s: float
     free_bytes: int
+    rate: float
+    slots: Sequence[int]
+    corruption: Corruption | str
+    cpu_percent: float
 
 
 def build_fault(kind: str, targets: Sequence[str], options: FaultOptions) -> Fault:
@@ -92,13 +120,17 @@ def build_fault(kind: str, targets: Sequence[str], options: FaultOptions) -> Fau
     for option in options:
         if kind not in _KINDS_BY_OPTION.get(option, ()):
             raise BadInputError(f"the fault {kind} has no option {option}")
-    fault = msgspec.convert({"kind": kind, "targets": targets, **options}, Fault)
+    # A clock that drifts or stops does not also jump by default.
+    defaults = {"offset_s": 0.0} if "rate" in options else {}
+    fault = msgspec.convert({"kind": kind, "targets": targets, **defaults, **options}, Fault)
     ranges = {
         "duration_s": (0, MAX_DURATION_S),
         "loss_percent": (0, 100),
         "offset_s": (-MAX_CLOCK_STEP_S, MAX_CLOCK_STEP_S),
         "delay_s": (0, MAX_DURATION_S),
         "free_bytes": (0, 2**60),
+        "rate": (0, 100),
+        "cpu_percent": (1, 100),
     }
     for option, (minimum, maximum) in ranges.items():
         value = getattr(fault, option)

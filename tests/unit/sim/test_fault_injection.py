@@ -90,6 +90,24 @@ def test_overlapping_pauses_end_with_the_last_one(hardware):
     assert call_probe(hardware, "r1-s1", "get_pid") == pids["r1-s1"]
 
 
+def measure_stopped_fraction(pid):
+    samples = []
+    for _ in range(300):
+        samples.append(is_stopped(pid))
+        time.sleep(0.003)
+    return sum(samples) / len(samples)
+
+
+def test_slow_cpu_stops_its_target_for_part_of_the_time_and_ends_no_pause(hardware):
+    pids = {name: call_probe(hardware, name, "get_pid") for name in ("r1-s1", "r1-s2")}
+    hardware.inject_fault("slow-cpu", "rack/r1", cpu_percent=25)
+    hardware.inject_fault("pause", "server/r1-s2")
+    assert 0.4 < measure_stopped_fraction(pids["r1-s1"]) < 0.95
+    assert measure_stopped_fraction(pids["r1-s2"]) == 1
+    hardware.restore("server/r1-s1")
+    assert measure_stopped_fraction(pids["r1-s1"]) == 0
+
+
 @pytest.mark.parametrize(("direction", "expected"), [("both", (0, 0)), ("outbound", (0, 1)), ("inbound", (1, 0))])
 def test_partition_drops_one_or_both_directions(hardware, direction, expected):
     count = partial(count_delivered, hardware)
@@ -185,6 +203,8 @@ def test_wipe_leaves_a_powered_off_server_off(hardware):
         ("kill", "rack/r1", {"delay_s": 1}, "no option delay_s"),
         ("packet-loss", "rack/r1", {"loss_percent": 101}, "between 0 and 100"),
         ("frontend-down", "rack/r1", {}, "applies to front-ends"),
+        ("frontend-clock", "rack/r1", {}, "applies to front-ends"),
+        ("slow-cpu", "rack/r1", {"cpu_percent": 0}, "between 1 and 100"),
         ("rollback-disk", "rack/r3", {}, "no snapshot"),
     ],
 )

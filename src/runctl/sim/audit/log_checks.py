@@ -1,6 +1,7 @@
 """Checks an assembled log against what its front-end produced and served, and against what was requested."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from runctl.model.blocks import LogId
@@ -10,7 +11,9 @@ from runctl.model.ticks import (
     MIN_TICK,
     Tick,
     TickRange,
+    ceil_to_grid,
     clip_ranges,
+    floor_to_grid,
     intersect_ranges,
     subtract_ranges,
     to_ticks,
@@ -20,6 +23,7 @@ from runctl.sim.audit.log_assembly import AssembledLog
 from runctl.sim.audit.record_checks import LogRequests
 from runctl.sim.audit.report import ViolationKind
 from runctl.sim.audit.state import ClusterState
+from runctl.sim.frontend.faults import list_dropped_ranges
 from runctl.sim.frontend.ledger import Ledger
 
 # A front-end whose ledger is this far behind the present has stopped, and its rings are lost.
@@ -32,6 +36,8 @@ class SourceHistory(NamedTuple):
     readable_ticks: dict[Tick, Tick]
     # The oldest tick that is readable at the time of the audit.
     current_readable_tick: Tick
+    # The grid cells in which a link fault dropped fragments.
+    dropped: Sequence[TickRange] = ()
 
 
 def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, SourceHistory]:
@@ -46,8 +52,12 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
             for seek in session.seeks:
                 seeks[seek.slot, seek.stream_code][seek.start_tick] = seek.readable_tick
         for item in ledger.plan.streams:
+            dropped = [
+                (floor_to_grid(start_tick, item.grid_ticks), ceil_to_grid(end_tick, item.grid_ticks))
+                for start_tick, end_tick in list_dropped_ranges(ledger.fault_periods, item.slot)
+            ]
             histories[item.slot, item.stream] = SourceHistory(
-                produced, seeks[item.slot, item.stream.code], readable_tick
+                produced, seeks[item.slot, item.stream.code], readable_tick, dropped
             )
     return histories
 
@@ -75,11 +85,13 @@ def check_loss_records(
             next_data_tick = extent.start_tick
             readable_tick = source.readable_ticks.get(next_data_tick, source.current_readable_tick)
         elif extent.gap_reason.is_loss and not _is_forced_loss(extent.gap_reason, next_data_tick, state):
-            if extent.end_tick == next_data_tick and next_data_tick not in source.readable_ticks:
+            is_end_dropped = any(start_tick < extent.end_tick <= end_tick for start_tick, end_tick in source.dropped)
+            if extent.end_tick == next_data_tick and next_data_tick not in source.readable_ticks and not is_end_dropped:
                 cause = f"they are recorded as {extent.gap_reason}, but were served in sequence with the next fragment"
                 log.add_violation(ViolationKind.HIDDEN, extent[:2], cause)
             else:
-                for tick_range in clip_ranges(source.produced, max(extent.start_tick, readable_tick), extent.end_tick):
+                held = subtract_ranges(source.produced, source.dropped)
+                for tick_range in clip_ranges(held, max(extent.start_tick, readable_tick), extent.end_tick):
                     cause = f"they are recorded as {extent.gap_reason}, but the ring still held them"
                     log.add_violation(ViolationKind.HIDDEN, tick_range, cause)
 

@@ -15,6 +15,7 @@ from runctl.model.formats import check_format_version
 from runctl.model.identifiers import SlotId
 from runctl.model.ticks import Tick
 from runctl.node.files import write_file_atomically
+from runctl.sim.frontend.faults import FaultPeriod, read_fault_periods
 from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, read_plan
 
 FORMAT_VERSION = 1
@@ -42,6 +43,7 @@ class Session(Struct, frozen=True):
 class Ledger(Struct, frozen=True):
     plan: FrontendPlan
     sessions: list[Session]
+    fault_periods: list[FaultPeriod] = []
 
 
 class SessionWriter:
@@ -55,7 +57,7 @@ class SessionWriter:
         self._header = memoryview(mmap.mmap(self._file.fileno(), HEADER.size)).cast("Q")
 
     def record_production(self, produced_tick: Tick) -> None:
-        self._header[2] = produced_tick
+        self._header[2] = max(self._header[2], produced_tick)
 
     def record_seek(self, seek: Seek) -> None:
         self._file.write(SEEK_RECORD.pack(*seek))
@@ -76,6 +78,6 @@ def read_session(path: Path) -> Session:
 def read_ledgers(directory: Path) -> list[Ledger]:
     """Return the ledger of every front-end under `directory`."""
     return [
-        Ledger(read_plan(plan_path.parent), [read_session(path) for path in list_session_files(plan_path.parent)])
-        for plan_path in sorted(directory.glob(f"*/{PLAN_FILE}"))
+        Ledger(read_plan(path), list(map(read_session, list_session_files(path))), read_fault_periods(path))
+        for path in sorted(plan_path.parent for plan_path in directory.glob(f"*/{PLAN_FILE}"))
     ]

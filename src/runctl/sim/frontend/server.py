@@ -2,7 +2,9 @@
 
 import asyncio
 import gc
+from functools import lru_cache
 from pathlib import Path
+from typing import cast
 
 import uvloop
 
@@ -13,10 +15,11 @@ from runctl.node.credentials import FRONTEND_KEY_FILE, read_keys
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
 from runctl.sim.frontend.clock import open_clock
+from runctl.sim.frontend.faults import FAULTS_FILE, FaultPeriod, build_faulty_reply, read_fault_periods
 from runctl.sim.frontend.ledger import Seek, SessionWriter, list_session_files
 from runctl.sim.frontend.read_ahead import ReadAheadGenerator
 from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, index_traffic, read_plan
-from runctl.transport.connection import Router
+from runctl.transport.connection import Connection, Router
 from runctl.transport.frames import MAX_FRAME_BYTES
 from runctl.transport.tcp import TcpNetwork
 
@@ -83,7 +86,18 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     history_ticks = 0 if list_session_files(frontend_directory) else plan.ring_depth_ticks
     start_tick = floor_to_grid(clock.get_present_tick() - history_ticks, plan.grid_ticks)
     rings = Rings(plan, SessionWriter(frontend_directory, start_tick))
-    router.add(ReadRings, lambda _, request: rings.read_rings(request.reads, clock.get_present_tick()))
+    faults_path = frontend_directory / FAULTS_FILE
+
+    @lru_cache(1)
+    def read_periods(*_file_version: int) -> list[FaultPeriod]:
+        return read_fault_periods(frontend_directory)
+
+    def serve_request(_: Connection, request: ReadRings) -> RingData:
+        status = faults_path.stat() if faults_path.exists() else None
+        periods = read_periods(status.st_ino, status.st_mtime_ns) if status else []
+        return cast(RingData, build_faulty_reply(rings.read_rings, request.reads, periods, clock.get_present_tick()))
+
+    router.add(ReadRings, serve_request)
     gc.freeze()
     plan_time = 0
     while True:

@@ -4,7 +4,8 @@ import itertools
 import signal
 import time
 from collections.abc import Callable, Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from runctl.api.errors import BadInputError
@@ -14,17 +15,22 @@ from runctl.sim.faults import (
     ALL_SERVERS,
     DISK_CALL_KINDS,
     DISK_CONTENT_KINDS,
+    FRONTEND_KINDS,
+    FRONTEND_REPLY_KINDS,
     HALTING_KINDS,
     NETWORK_KINDS,
     Fault,
     FaultKind,
 )
+from runctl.sim.frontend.settings import read_plan
 from runctl.sim.host import disk_contents
 from runctl.sim.host.disk import DiskFault
 from runctl.sim.host.firewall import add_drop_rules, delete_drop_rules
 from runctl.sim.host.flows import list_hosts, select_flows
+from runctl.sim.host.frontend_faults import begin_frontend_fault, end_frontend_fault
 from runctl.sim.host.init import Init
 from runctl.sim.host.machines import Machines, Selection
+from runctl.sim.host.throttle import Throttle
 from runctl.sim.processes import is_process_alive, kill_processes, signal_processes
 
 
@@ -35,6 +41,9 @@ class ActiveFault:
     selections: set[Selection]
     end_time: float | None = None
     firewall_table: str | None = None
+    throttle: Throttle | None = None
+    # For each front-end, the index of this fault in its list of fault periods.
+    period_indexes: dict[Selection, int] = field(default_factory=dict)
 
 
 class Injector:
@@ -48,11 +57,16 @@ class Injector:
         """Return the monotonic time at which the fault took effect."""
         selections = {selection for target in fault.targets for selection in self._resolve_target(target, fault.kind)}
         self._check_applicable(fault.kind, selections)
+        _check_slots(fault, selections)
         if fault.kind in DISK_CONTENT_KINDS:
             return self._change_disk_contents(fault.kind, selections)
         active = ActiveFault(fault, selections)
         if fault.kind in NETWORK_KINDS:
             self._update_firewall(active)
+        elif fault.kind in FRONTEND_REPLY_KINDS:
+            active.period_indexes = {item: begin_frontend_fault(item.directory, fault) for item in selections}
+        elif fault.kind is FaultKind.SLOW_CPU:
+            active.throttle = Throttle(fault.cpu_percent, partial(self._list_throttled_pids, active))
         self._active_faults.append(active)
         if fault.kind in HALTING_KINDS:
             effect_time = self._halt_processes(active)
@@ -85,10 +99,28 @@ class Injector:
             self._end_faults(lambda active, _: active in expired)
         return min(end_times.values()) - now if end_times else None
 
+    def switch_throttles(self) -> float | None:
+        """Return the time until a throttle must be switched again."""
+        return min((active.throttle.switch_if_due() for active in self._active_faults if active.throttle), default=None)
+
+    def continue_throttled_processes(self) -> None:
+        for active in self._active_faults:
+            if active.throttle:
+                active.throttle.continue_processes()
+
+    def _list_throttled_pids(self, active: ActiveFault) -> set[int]:
+        """A process under several `slow-cpu` faults belongs to the first one with the lowest share."""
+        throttled = sorted(
+            (other for other in self._active_faults if other.throttle), key=lambda other: other.fault.cpu_percent
+        )
+        excluded = self._select_affected(FaultKind.PAUSE, FaultKind.POWER_LOSS)
+        excluded.update(*(other.selections for other in throttled[: throttled.index(active)]))
+        return self._machines.list_pids(active.selections) - self._machines.list_pids(excluded)
+
     def _resolve_target(self, target: str, kind: FaultKind) -> list[Selection]:
         selections = self._machines.resolve_target(target)
         has_readout = any(item.machine.server and item.machine.server.slot_capacity for item in selections)
-        if kind is FaultKind.FRONTEND_DOWN and has_readout and (target == ALL_SERVERS or target.startswith("site/")):
+        if kind in FRONTEND_KINDS and has_readout and (target == ALL_SERVERS or target.startswith("site/")):
             return [Selection(frontend) for frontend in self._machines.frontends.values()]
         # Power, network and clock belong to the machine that runs a process.
         if kind in (*NETWORK_KINDS, FaultKind.CLOCK_STEP, FaultKind.POWER_LOSS):
@@ -100,7 +132,7 @@ class Injector:
             raise SimulationError(f"{kind} needs user and network namespaces, and this cluster runs without them")
         for selection in selections:
             machine, process_name = selection
-            if kind is FaultKind.FRONTEND_DOWN and machine.server:
+            if kind in FRONTEND_KINDS and machine.server:
                 raise BadInputError(f"{kind} applies to front-ends: use module/NAME, process/frontend-N or all")
             has_disk = machine.server and (not process_name or process_name in self._machines.spec.nodes_by_name)
             if kind in (*DISK_CALL_KINDS, *DISK_CONTENT_KINDS) and not has_disk:
@@ -143,6 +175,7 @@ class Injector:
             machine.call_init(Init.drop_unsynced_writes)
 
     def _end_faults(self, is_ended: Callable[[ActiveFault, Selection], bool]) -> None:
+        self.continue_throttled_processes()
         restored: set[Selection] = set()
         for active in list(self._active_faults):
             if not (ended := {selection for selection in active.selections if is_ended(active, selection)}):
@@ -155,6 +188,9 @@ class Injector:
                 self._update_firewall(active)
             elif active.fault.kind is FaultKind.POWER_LOSS:
                 self._cut_power(ended)
+            elif active.fault.kind in FRONTEND_REPLY_KINDS:
+                for selection in ended:
+                    end_frontend_fault(selection.directory, active.period_indexes[selection])
             self._update_devices(active.fault.kind, ended)
         self._resume_processes(restored)
 
@@ -244,6 +280,13 @@ class Injector:
             self._get_snapshot_path(Selection(selection.machine)) / relative_path,
         )
         return next(filter(Path.exists, candidates), None)
+
+
+def _check_slots(fault: Fault, selections: Iterable[Selection]) -> None:
+    if fault.slots:
+        served_slots = {traffic.slot for selection in selections for traffic in read_plan(selection.directory).streams}
+        if unknown_slots := set(fault.slots) - served_slots:
+            raise BadInputError(f"no front-end of {', '.join(fault.targets)} serves slot {min(unknown_slots)}")
 
 
 def _build_disk_fault(fault: Fault, selection: Selection) -> DiskFault:

@@ -63,10 +63,13 @@ class Supervisor:
                 print(*self._log_lines, sep="", end="", flush=True)
                 self._log_lines.clear()
                 if time.monotonic() > refresh_time:
+                    self._injector.continue_throttled_processes()
                     self._machines.refresh_process_table()
                     self._add_declared_hardware()
                     refresh_time = time.monotonic() + _REFRESH_INTERVAL_S
-            if wait([listener], _REFRESH_INTERVAL_S if expiry_timeout_s is None else expiry_timeout_s):
+            timeouts_s = (_REFRESH_INTERVAL_S, expiry_timeout_s, self._injector.switch_throttles())
+            if wait([listener], min(timeout_s for timeout_s in timeouts_s if timeout_s is not None)):
+                self._injector.continue_throttled_processes()
                 self._connection = Connection(listener.accept()[0].detach())
                 with self._connection, contextlib.suppress(EOFError, ConnectionError):
                     serve_call(self._connection, self)
