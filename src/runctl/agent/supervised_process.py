@@ -23,7 +23,7 @@ from runctl.agent.monitor_protocol import (
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import DesiredRunState
 from runctl.model.spec import PORT_OFFSETS, CheckSpec, ServerSpec
-from runctl.node.process_tree import signal_group
+from runctl.node.process_tree import open_pidfd, signal_group
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ProcessStatus
 
@@ -190,7 +190,7 @@ class SupervisedProcess:
 
         with contextlib.ExitStack() as stack:
             with contextlib.suppress(ProcessLookupError):
-                pidfd = os.pidfd_open(pid)
+                pidfd = open_pidfd(pid)
                 stack.callback(os.close, pidfd)
                 self._loop.add_reader(pidfd, report_exit)
                 stack.callback(self._loop.remove_reader, pidfd)

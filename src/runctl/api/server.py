@@ -47,4 +47,7 @@ async def serve_api(context: ApiContext, listener: socket.socket) -> None:
     finally:
         if server.started:
             server.force_exit = True
+            # From Python 3.12, the shutdown waits for each connection, and an idle client does not answer a TLS close.
+            for connection in list(server.server_state.connections):
+                connection.transport.abort()
             await server.shutdown([listener])

@@ -12,8 +12,10 @@ import psutil
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
+SYS_PIDFD_OPEN = 434
 
-_prctl = ctypes.CDLL(None).prctl
+_libc = ctypes.CDLL(None, use_errno=True)
+_prctl = _libc.prctl
 
 
 def fork_child(function: Callable[[], object]) -> int:
@@ -55,6 +57,14 @@ def exit_with_parent(parent_pid: int) -> None:
     _prctl(PR_SET_PDEATHSIG, int(signal.SIGKILL), 0, 0, 0)
     if os.getppid() != parent_pid:
         os._exit(1)
+
+
+def open_pidfd(pid: int) -> int:
+    """Return a descriptor that is readable once `pid` has exited. conda-forge's Python has no `os.pidfd_open`."""
+    descriptor: int = _libc.syscall(SYS_PIDFD_OPEN, pid, 0)
+    if descriptor < 0:
+        raise OSError(error_number := ctypes.get_errno(), os.strerror(error_number))
+    return descriptor
 
 
 def signal_group(group_id: int, signal_number: signal.Signals) -> None:

@@ -113,7 +113,8 @@ def _copy_sparse_file(source_path: Path, destination_path: Path, length: int) ->
         offset = 0
         while (offset := _find_data(source.fileno(), offset, length)) < length:
             end_offset = min(length, source.seek(offset, os.SEEK_HOLE))
-            offset += os.copy_file_range(source.fileno(), destination.fileno(), end_offset - offset, offset, offset)
+            destination.seek(offset)
+            offset += os.sendfile(destination.fileno(), source.fileno(), offset, end_offset - offset)
         destination.truncate(length)
     shutil.copymode(source_path, destination_path)
 
