@@ -70,10 +70,10 @@ class _ScriptedNetwork(TcpNetwork):
 
 
 class ApiHarness:
-    def __init__(self, directory, store):
+    def __init__(self, directory, store, config_text=CONFIG_TEXT):
         self.directory = directory
         self.store = store
-        self.spec = load_config(CONFIG_TEXT)
+        self.spec = load_config(config_text)
         self.credentials_directory = directory / "credentials"
         generate_credentials(self.credentials_directory, self.spec)
         self.ca_path = self.credentials_directory / CA_BUNDLE_FILE

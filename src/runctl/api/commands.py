@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from runctl.api.context import ApiContext
-from runctl.api.errors import ApiError, BadInputError, OutcomeUnknownError, UnavailableError
+from runctl.api.errors import ApiError, BadInputError, CommandRefusedError, OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
 from runctl.etcd.keys import EVENTS, build_event_key
@@ -21,6 +21,8 @@ ResponseT = TypeVar("ResponseT", bound=ResponseModel)
 
 MAX_ATTEMPT_COUNT = 20
 _BACKOFF_STEP_S = 0.005
+# Stored as the result of an abandoned request, so that no delayed attempt of it can commit.
+_ABANDONED_RECORD = CommandRecord(fingerprint="abandoned", response="")
 
 
 @dataclass(frozen=True)
@@ -42,12 +44,14 @@ async def commit_command(
     decide: Callable[[], Awaitable[Decision[ResponseT]]],
 ) -> ResponseT:
     """Commit what `decide` returns, and call it again whenever a compare fails. `kind` is the event's kind."""
-    key_part = hashlib.sha256(request.request_id.encode()).hexdigest()[:32]
+    key_part = _digest_request_id(request.request_id)
     key = COMMANDS.build_key(key_part)
     fingerprint = hashlib.sha256(f"{kind} {principal.name} {request.model_dump_json()}".encode()).hexdigest()
 
     async def read_first_response() -> ResponseT | None:
         record, _ = await context.read_record(COMMANDS, key_part)
+        if record == _ABANDONED_RECORD:
+            raise CommandRefusedError(f"request ID {request.request_id!r} was abandoned; use a new ID")
         if record and record.fingerprint != fingerprint:
             raise BadInputError(f"request ID {request.request_id!r} was used for a different command; use a new ID")
         return response_type.model_validate_json(record.response) if record else None
@@ -67,8 +71,7 @@ async def commit_command(
             raise UnavailableError(describe_store_outage(error)) from error
         now = time.time()
         record = CommandRecord(fingerprint, decision.response.model_dump_json())
-        puts = {**decision.puts, key: COMMANDS.encode(record)}
-        puts[COMMAND_INDEX.build_key(int(now * 1e6), key_part)] = COMMAND_INDEX.encode(kind)
+        puts = {**decision.puts, **_build_result_puts(key_part, kind, record)}
         if decision.event_message is not None:
             event = Event(time=now, kind=kind, actor=principal.name, message=decision.event_message)
             puts[build_event_key(event)] = EVENTS.encode(event)
@@ -80,6 +83,26 @@ async def commit_command(
             raise OutcomeUnknownError("etcd did not confirm the transaction")
         await asyncio.sleep(random.uniform(0, attempt_index * _BACKOFF_STEP_S))
     raise UnavailableError(f"concurrent commands changed the same record {MAX_ATTEMPT_COUNT} times; try again")
+
+
+async def abandon_command(context: ApiContext, request_id: str) -> bool:
+    """Make every later attempt with `request_id` fail. Return False if the request has a result already."""
+    key_part = _digest_request_id(request_id)
+    puts = _build_result_puts(key_part, "abandoned", _ABANDONED_RECORD)
+    await context.store.commit(Transaction({COMMANDS.build_key(key_part): ABSENT_REVISION}, puts))
+    record, _ = await context.read_record(COMMANDS, key_part)
+    if record is None:
+        raise OutcomeUnknownError("etcd did not confirm the transaction")
+    return record == _ABANDONED_RECORD
+
+
+def _digest_request_id(request_id: str) -> str:
+    return hashlib.sha256(request_id.encode()).hexdigest()[:32]
+
+
+def _build_result_puts(key_part: str, kind: str, record: CommandRecord) -> dict[str, bytes]:
+    index_key = COMMAND_INDEX.build_key(int(time.time() * 1e6), key_part)
+    return {COMMANDS.build_key(key_part): COMMANDS.encode(record), index_key: COMMAND_INDEX.encode(kind)}
 
 
 def describe_store_outage(error: StoreUnavailableError) -> str:

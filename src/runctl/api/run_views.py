@@ -22,7 +22,8 @@ def omit_max_tick(tick: Tick) -> Tick | None:
 
 
 def build_partition_info(control: ControlRecord, spec: PartitionSpec) -> PartitionInfo:
-    return PartitionInfo.model_validate(asdict(control.get_partition(spec.name)) | asdict(spec))
+    record = control.get_partition(spec.name)
+    return PartitionInfo.model_validate(asdict(record) | asdict(spec) | {"queue_digest": record.queue_digest})
 
 
 def build_run_info(run: RunRecord, missing: Iterable[LogGap] = ()) -> RunInfo:

@@ -11,7 +11,16 @@ from typing import Any
 from msgspec.structs import replace
 
 from runctl.etcd.keys import ARCHIVE_LOSSES, EVENTS, LOSSES, SPEC, Table, parse_log_key
-from runctl.etcd.shift_tables import ALARM_HISTORY, COMMAND_INDEX, COMMANDS, CONFIG_FILES, CONFIGS, LOGBOOK, TOKENS
+from runctl.etcd.shift_tables import (
+    ALARM_HISTORY,
+    COMMAND_INDEX,
+    COMMANDS,
+    CONFIG_FILES,
+    CONFIGS,
+    LOGBOOK,
+    SAMPLES,
+    TOKENS,
+)
 from runctl.etcd.store import ABSENT_REVISION, Store, Transaction
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
@@ -22,7 +31,7 @@ from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS
 
 RESTORED_TABLES: tuple[Table[Any], ...] = (
     *(SPEC, CONTROL, TOKENS, LOSSES, ARCHIVE_LOSSES, RUNS, DUMPS, ALERTS),
-    *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX),
+    *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX, SAMPLES),
 )
 
 

@@ -4,20 +4,30 @@ from typing import Annotated
 
 import typer
 
-from runctl.cli.options import RequestIdOption, SinceOption, create_client, parse_duration, parse_optional_time
+from runctl.cli.options import (
+    RequestIdOption,
+    SearchOption,
+    SinceOption,
+    create_client,
+    parse_duration,
+    parse_optional_time,
+)
 from runctl.cli.output import format_value, print_result, print_table
 
 _KeyArgument = Annotated[str, typer.Argument(help="The alarm's key, as `get alarms` shows it.")]
 
 
 def list_alarms(
-    history: Annotated[bool, typer.Option("--history", help="List past alarms. Implied by --since.")] = False,
+    history: Annotated[
+        bool, typer.Option("--history", help="List past alarms. Implied by --since and --search.")
+    ] = False,
     since: SinceOption = None,
+    search: SearchOption = None,
 ) -> None:
     """List the alarms with their causes and remedies."""
     client = create_client()
-    if history or since is not None:
-        alarms = client.list_alarm_history(parse_optional_time(since))
+    if history or since is not None or search is not None:
+        alarms = client.list_alarm_history(parse_optional_time(since), search=search)
         print_table(alarms, ["key", "severity", "raised_time", "cleared_time", "cause"])
     else:
         print_table(client.list_alarms(), ["key", "severity", "state", "raised_time", "cause", "remedy"])

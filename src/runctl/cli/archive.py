@@ -6,17 +6,18 @@ import typer
 
 from runctl.api.errors import CommandRefusedError
 from runctl.cli.data import DumpOption, RunOption
-from runctl.cli.options import create_client
+from runctl.cli.options import SearchOption, create_client
 from runctl.cli.output import format_bytes, print_result, print_table
 
 
 def list_files(
     run: RunOption = None,
     dump: DumpOption = None,
+    search: SearchOption = None,
     checksums: Annotated[bool, typer.Option("--checksums", help="Print the input of `sha256sum --check`.")] = False,
 ) -> None:
     """List the archive files at the surface."""
-    files = create_client().list_files(run_number=run, dump_number=dump)
+    files = create_client().list_files(run_number=run, dump_number=dump, search=search)
     if checksums:
         print_result(files, "\n".join(f"{file.sha256}  {file.name}" for file in files))
         return

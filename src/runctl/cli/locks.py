@@ -17,10 +17,15 @@ def acquire_lock(
     partition: PartitionOption = None,
     force: Annotated[bool, typer.Option("--force", help="Take the lock over from its holder.")] = False,
     reason: Annotated[str, typer.Option(help="Recorded in the event log. Required with --force.")] = "",
+    holder: Annotated[
+        str | None, typer.Option("--from", metavar="NAME", help="Refuse if anyone else holds it.")
+    ] = None,
     request_id: RequestIdOption = None,
 ) -> None:
     """Take a partition's control lock, so that other operators' commands are refused."""
-    lock = create_client().acquire_lock(partition, force=force, reason=reason, request_id=request_id)
+    lock = create_client().acquire_lock(
+        partition, force=force, reason=reason, expected_holder=holder, request_id=request_id
+    )
     print_result(lock, f"{lock.holder} holds the control lock of partition {lock.partition}.")
 
 

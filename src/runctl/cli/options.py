@@ -27,6 +27,8 @@ SinceOption = Annotated[
     str | None, typer.Option("--since", metavar="T", help="An ISO 8601 time (UTC by default), or an age such as 8h.")
 ]
 LimitOption = Annotated[int | None, typer.Option("--limit", metavar="N", help="Only the newest N.")]
+SearchOption = Annotated[str | None, typer.Option("--search", metavar="TEXT", help="Only those that have every word.")]
+BeforeNumberOption = Annotated[int | None, typer.Option("--before", metavar="N", help="Only numbers below N.")]
 PartitionOption = Annotated[
     str | None, typer.Option("--partition", metavar="NAME", help="Optional when there is only one partition.")
 ]

@@ -7,6 +7,7 @@ prefix of others, as in `lock` and `lock take`.
 COMMANDS = {
     # Status and configuration
     "status": "status:show_status",
+    "get samples": "samples:list_samples",
     "apply": "config:apply_config",
     "get config": "config:print_config",
     "config check": "config:check_config",
@@ -28,6 +29,7 @@ COMMANDS = {
     "run resume": "transitions:resume_run",
     "queue": "transitions:list_queues",
     "queue add": "transitions:enqueue_run",
+    "queue remove": "transitions:remove_queued_run",
     "queue clear": "transitions:clear_queue",
     "get partitions": "runs:list_partitions",
     "get runs": "runs:list_runs",
@@ -81,6 +83,7 @@ COMMANDS = {
     "lock": "locks:list_locks",
     "lock take": "locks:acquire_lock",
     "lock release": "locks:release_lock",
+    "abandon": "requests:abandon_request",
     "get tokens": "tokens:list_tokens",
     "token create": "tokens:create_token",
     "token revoke": "tokens:revoke_token",

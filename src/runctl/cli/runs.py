@@ -7,7 +7,7 @@ import typer
 from runctl.api.schemas.runs import ExclusionInfo, GapInfo, RunInfo, SlotLoss, UptimeInfo
 from runctl.api.targets import parse_slots_argument
 from runctl.cli.exclusions import EXCLUSION_COLUMNS
-from runctl.cli.options import create_client, parse_optional_tick
+from runctl.cli.options import BeforeNumberOption, SearchOption, create_client, parse_optional_tick
 from runctl.cli.output import Column, format_fields, format_table, format_value, print_notice, print_result, print_table
 from runctl.model.ticks import convert_tick_to_time, to_seconds
 
@@ -37,9 +37,11 @@ def list_partitions() -> None:
 def list_runs(
     partition: Annotated[str | None, typer.Option(metavar="NAME", help="Only this partition's runs.")] = None,
     limit: Annotated[int | None, typer.Option(metavar="N", min=1, help="Only the latest N runs.")] = None,
+    before: BeforeNumberOption = None,
+    search: SearchOption = None,
 ) -> None:
     """List the runs, oldest first."""
-    print_table(create_client().list_runs(partition, limit=limit), RUN_COLUMNS)
+    print_table(create_client().list_runs(partition, limit=limit, before=before, search=search), RUN_COLUMNS)
 
 
 def describe_run(number: int) -> None:
@@ -64,15 +66,16 @@ def list_gaps(
     slots: Annotated[str | None, typer.Option(metavar="S", help="Slot numbers and ranges, such as 0-3,7.")] = None,
     start: FromOption = None,
     end: ToOption = None,
+    is_grouped: Annotated[bool, typer.Option("--grouped", help="One row for slots that have the same gap.")] = False,
 ) -> None:
     """List the tick ranges that hold no saved data, each with its reason."""
-    gaps = create_client().list_gaps(
-        run,
-        dump,
-        slots=None if slots is None else parse_slots_argument(slots),
-        start_tick=parse_optional_tick(start),
-        end_tick=parse_optional_tick(end),
-    )
+    slot_ids = None if slots is None else parse_slots_argument(slots)
+    start_tick, end_tick = parse_optional_tick(start), parse_optional_tick(end)
+    if is_grouped:
+        groups = create_client().list_gap_groups(run, dump, slots=slot_ids, start_tick=start_tick, end_tick=end_tick)
+        print_table(groups, ["start_tick", "end_tick", "reason", "is_open", "streams", "slots"])
+        return
+    gaps = create_client().list_gaps(run, dump, slots=slot_ids, start_tick=start_tick, end_tick=end_tick)
     columns: list[Column[GapInfo]] = ["slot", "stream", "start_tick", "end_tick", "reason"]
     print_table(gaps, [*columns, ("length_s", lambda gap: to_seconds(gap.end_tick - gap.start_tick)), "is_open"])
     if (run, dump, start) == (None, None, None) and all(gap.start_tick for gap in gaps):

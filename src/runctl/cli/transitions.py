@@ -116,6 +116,16 @@ def enqueue_run(
     print_result(result, _format_queue(result))
 
 
+def remove_queued_run(
+    position: Annotated[int, typer.Argument(help="The run's position in `runctl queue`; the first is 1.")],
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+) -> None:
+    """Remove one queued run."""
+    result = create_client().remove_queued_run(position, partition, request_id=request_id)
+    print_result(result, _format_queue(result))
+
+
 def clear_queue(partition: PartitionOption = None, request_id: RequestIdOption = None) -> None:
     """Remove every queued run of a partition."""
     result = create_client().clear_queue(partition, request_id=request_id)

@@ -10,8 +10,16 @@ class AlarmMethods(ClientBase):
     def list_alarms(self) -> list[AlarmInfo]:
         return self.get("/alarms", list[AlarmInfo])
 
-    def list_alarm_history(self, since: datetime | None = None, *, limit: int | None = None) -> list[AlarmInfo]:
-        return self.get("/alarms/history", list[AlarmInfo], {"since": since, "limit": limit})
+    def list_alarm_history(
+        self,
+        since: datetime | None = None,
+        *,
+        limit: int | None = None,
+        before: str | None = None,
+        search: str | None = None,
+    ) -> list[AlarmInfo]:
+        selection = {"since": since, "limit": limit, "before": before, "search": search}
+        return self.get("/alarms/history", list[AlarmInfo], selection)
 
     def acknowledge_alarm(self, key: str, *, request_id: str | None = None) -> AlarmInfo:
         body = build_command(AlarmRequest, request_id, key=key)

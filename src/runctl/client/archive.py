@@ -7,9 +7,11 @@ from runctl.client.base import ClientBase
 
 
 class ArchiveMethods(ClientBase):
-    def list_files(self, *, run_number: int | None = None, dump_number: int | None = None) -> list[FileInfo]:
+    def list_files(
+        self, *, run_number: int | None = None, dump_number: int | None = None, search: str | None = None
+    ) -> list[FileInfo]:
         files: list[FileInfo] = []
-        selection = {"run": run_number, "dump": dump_number}
+        selection = {"run": run_number, "dump": dump_number, "search": search}
         while page := self.get("/files", list[FileInfo], {**selection, "after": files[-1].name if files else None}):
             files += page
         return files

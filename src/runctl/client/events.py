@@ -17,15 +17,24 @@ class EventMethods(ClientBase):
         slot: int | None = None,
         server: str | None = None,
         run_number: int | None = None,
+        before: str | None = None,
+        search: str | None = None,
     ) -> list[EventInfo]:
         """Return the newest `limit` events, oldest first. The default is all since `since`, or else 1,000."""
-        filters = {"kind": kind, "slot": slot, "server": server, "run": run_number}
+        filters = {"kind": kind, "slot": slot, "server": server, "run": run_number, "before": before, "search": search}
         return self.get("/events", list[EventInfo], {"since": since, "until": until, "limit": limit, **filters})
 
     def list_notes(
-        self, since: datetime | None = None, *, limit: int | None = None, run_number: int | None = None
+        self,
+        since: datetime | None = None,
+        *,
+        limit: int | None = None,
+        run_number: int | None = None,
+        before: str | None = None,
+        search: str | None = None,
     ) -> list[LogbookNote]:
-        return self.get("/logbook", list[LogbookNote], {"since": since, "limit": limit, "run": run_number})
+        filters = {"run": run_number, "before": before, "search": search}
+        return self.get("/logbook", list[LogbookNote], {"since": since, "limit": limit, **filters})
 
     def add_note(self, text: str, *, run_number: int | None = None, request_id: str | None = None) -> LogbookNote:
         body = build_command(AddNoteRequest, request_id, text=text, run_number=run_number)

@@ -9,9 +9,22 @@ class LockMethods(ClientBase):
         return self.get("/locks", list[ControlLock])
 
     def acquire_lock(
-        self, partition: str | None = None, *, force: bool = False, reason: str = "", request_id: str | None = None
+        self,
+        partition: str | None = None,
+        *,
+        force: bool = False,
+        reason: str = "",
+        expected_holder: str | None = None,
+        request_id: str | None = None,
     ) -> ControlLock:
-        body = build_command(AcquireLockRequest, request_id, partition=partition, force=force, reason=reason)
+        body = build_command(
+            AcquireLockRequest,
+            request_id,
+            partition=partition,
+            force=force,
+            reason=reason,
+            expected_holder=expected_holder,
+        )
         return self.post("/locks/acquire", ControlLock, body)
 
     def release_lock(self, partition: str | None = None, *, request_id: str | None = None) -> ControlLock:

@@ -5,15 +5,18 @@ from collections.abc import Iterable
 import msgspec
 
 from runctl.api.errors import OutcomeUnknownError
+from runctl.api.schemas.requests import AbandonRequest, AbandonResult
 from runctl.api.schemas.runs import (
     ExcludeRequest,
     ExclusionInfo,
     ExclusionList,
+    GapGroup,
     GapInfo,
     IncludeRequest,
     PartitionInfo,
     PartitionRequest,
     QueueRunRequest,
+    RemoveQueuedRunRequest,
     RunDescription,
     RunInfo,
     RunRequest,
@@ -38,6 +41,13 @@ def _send_transition(client: ClientBase, command: str, body: PartitionRequest, w
             f"see `runctl status`, and repeat the command with --request-id {body.request_id} to wait again"
         )
     return result
+
+
+def _build_gap_query(
+    run: int | None, dump: int | None, slots: Iterable[int] | None, start_tick: int | None, end_tick: int | None
+) -> dict[str, int | str | None]:
+    ranges = None if slots is None else format_slots(slots)
+    return {"run": run, "dump": dump, "slots": ranges, "start_tick": start_tick, "end_tick": end_tick}
 
 
 class RunTransition:
@@ -113,6 +123,10 @@ class RunMethods(ClientBase):
     def resume_run(self) -> RunTransition:
         return RunTransition(self, "resume")
 
+    def abandon_request(self, request_id: str) -> AbandonResult:
+        """Keep the command with `request_id` from being applied later."""
+        return self.post("/requests/abandon", AbandonResult, AbandonRequest(request_id=request_id), is_idempotent=True)
+
     def enqueue_run(
         self,
         duration_s: float,
@@ -128,12 +142,32 @@ class RunMethods(ClientBase):
         body = build_command(QueueRunRequest, request_id, partition=partition, comment=comment, **settings)
         return self.post("/queue", PartitionInfo, body)
 
+    def remove_queued_run(
+        self,
+        position: int,
+        partition: str | None = None,
+        *,
+        queue_digest: str | None = None,
+        request_id: str | None = None,
+    ) -> PartitionInfo:
+        """`position` counts from 1. With `queue_digest`, the command is refused if the queue has changed."""
+        fields = {"partition": partition, "position": position, "queue_digest": queue_digest}
+        return self.post("/queue/remove", PartitionInfo, build_command(RemoveQueuedRunRequest, request_id, **fields))
+
     def clear_queue(self, partition: str | None = None, *, request_id: str | None = None) -> PartitionInfo:
         body = build_command(PartitionRequest, request_id, partition=partition)
         return self.post("/queue/clear", PartitionInfo, body)
 
-    def list_runs(self, partition: str | None = None, *, limit: int | None = None) -> list[RunInfo]:
-        return self.get("/runs", list[RunInfo], {"partition": partition, "limit": limit})
+    def list_runs(
+        self,
+        partition: str | None = None,
+        *,
+        limit: int | None = None,
+        before: int | None = None,
+        search: str | None = None,
+    ) -> list[RunInfo]:
+        filters = {"partition": partition, "before": before, "search": search}
+        return self.get("/runs", list[RunInfo], {"limit": limit, **filters})
 
     def get_run(self, number: int) -> RunDescription:
         return self.get(f"/runs/{number}", RunDescription)
@@ -174,8 +208,20 @@ class RunMethods(ClientBase):
         start_tick: int | None = None,
         end_tick: int | None = None,
     ) -> list[GapInfo]:
-        filters = {"run": run_number, "dump": dump_number, "start_tick": start_tick, "end_tick": end_tick}
-        return self.get("/gaps", list[GapInfo], {**filters, "slots": None if slots is None else format_slots(slots)})
+        return self.get("/gaps", list[GapInfo], _build_gap_query(run_number, dump_number, slots, start_tick, end_tick))
+
+    def list_gap_groups(
+        self,
+        run_number: int | None = None,
+        dump_number: int | None = None,
+        *,
+        slots: Iterable[int] | None = None,
+        start_tick: int | None = None,
+        end_tick: int | None = None,
+    ) -> list[GapGroup]:
+        """Return the gaps of `list_gaps` with one row per fault instead of one per slot and stream."""
+        query = _build_gap_query(run_number, dump_number, slots, start_tick, end_tick)
+        return self.get("/gaps/groups", list[GapGroup], query)
 
     def report_uptime(self, start_tick: int | None = None, end_tick: int | None = None) -> UptimeReport:
         return self.get("/reports/uptime", UptimeReport, {"start_tick": start_tick, "end_tick": end_tick})

@@ -22,6 +22,7 @@ from runctl.controller.slots.leases import LeaseReconciler
 from runctl.controller.store.health import StoreHealthReconciler
 from runctl.controller.store.recovery import StoreRecovery
 from runctl.controller.store.witness import StoreWitness
+from runctl.controller.trends import TrendRecorder
 from runctl.protocol.membership import GetMarks, MarksReport
 
 
@@ -44,6 +45,7 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     ArchiveReconciler,
     StoreHealthReconciler,
     AlarmReconciler,
+    TrendRecorder,
     HistoryPruner,
 ]
 

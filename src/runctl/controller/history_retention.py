@@ -10,13 +10,18 @@ from typing import Any
 
 from runctl.controller.context import ActiveContext
 from runctl.etcd.keys import EVENTS, Table
-from runctl.etcd.shift_tables import ALARM_HISTORY, COMMAND_INDEX, COMMANDS
+from runctl.etcd.shift_tables import ALARM_HISTORY, COMMAND_INDEX, COMMANDS, SAMPLES
 from runctl.etcd.store import Entry, StoreUnavailableError, Transaction
 
 PRUNE_INTERVAL_S = 900.0
 PAGE_SIZE = 500
 PAGE_INTERVAL_S = 0.05
-MAX_RECORD_COUNTS: dict[Table[Any], int] = {EVENTS: 100_000, ALARM_HISTORY: 10_000, COMMAND_INDEX: 50_000}
+MAX_RECORD_COUNTS: dict[Table[Any], int] = {
+    EVENTS: 100_000,
+    ALARM_HISTORY: 10_000,
+    COMMAND_INDEX: 50_000,
+    SAMPLES: 20_000,
+}
 
 
 class HistoryPruner:

@@ -231,7 +231,7 @@ def _convert_grpc_errors(url: str) -> Iterator[None]:
     except GRPCError as error:
         raise GatewayError(f"{url} answered {error.message}") from error
     except (OSError, StreamTerminatedError, H2Error) as error:
-        raise NoAnswerError(f"{url} did not answer: {error!r}") from error
+        raise NoAnswerError(f"{url} did not answer: {str(error) or 'the request timed out'}") from error
 
 
 def _create_tls_context(credentials_directory: Path, protocol: str) -> ssl.SSLContext:

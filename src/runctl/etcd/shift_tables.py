@@ -41,6 +41,14 @@ class ConfigRecord(Struct, frozen=True, kw_only=True):
     changes: list[str]
 
 
+class SampleRecord(Struct, frozen=True):
+    # Detector time, in seconds since the Unix epoch.
+    time: float
+    bytes_per_s: float
+    # The lowest of any slot since the previous sample.
+    min_ring_headroom_s: float
+
+
 # Keyed by a digest of the request ID.
 COMMANDS = Table(HISTORY_PREFIX + "commands/", CommandRecord)
 # Keyed by time in microseconds and that digest, so that the oldest results can be found.
@@ -58,3 +66,5 @@ CONFIG_FILES = Table(HISTORY_PREFIX + "config-files/", bytes)
 ALARMS = Table(STATE_PREFIX + "alarms/", Alarm)
 # Keyed by the time of clearing in microseconds, and the condition's key.
 ALARM_HISTORY = Table(HISTORY_PREFIX + "alarms/", Alarm)
+# Keyed by detector time in microseconds.
+SAMPLES = Table(HISTORY_PREFIX + "samples/", SampleRecord)

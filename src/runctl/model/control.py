@@ -1,8 +1,9 @@
 """The control record, and the records of runs, dumps and alerts."""
 
+import hashlib
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, json
 
 from runctl.model.identifiers import DumpNumber, RunNumber, Stream
 from runctl.model.schedule import Exclusion, Window
@@ -144,6 +145,10 @@ class PartitionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The cause of the latest return from configuring to initial.
     configure_failure: str = ""
     queue: tuple[RunSettings, ...] = ()
+
+    @property
+    def queue_digest(self) -> str:
+        return hashlib.sha256(json.encode(self.queue)).hexdigest()[:16]
 
 
 class ControlRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -15,3 +15,5 @@ class Event(Struct, frozen=True, kw_only=True, omit_defaults=True):
     servers: tuple[str, ...] = ()
     run_number: int | None = None
     dump_number: int | None = None
+    # The lowest ring headroom of `slots` during a change of their owners.
+    min_ring_headroom_s: float | None = None

@@ -148,6 +148,21 @@ def enqueue_run(change: ControlChange, name: str, settings: RunSettings) -> None
     change.add_event("run_queued", f"queued a {settings.run_type} run of {settings.duration_s} s in partition {name}")
 
 
+def check_queue_digest(change: ControlChange, name: str, expected_digest: str | None) -> None:
+    if expected_digest not in (None, change.control.get_partition(name).queue_digest):
+        raise RefusedError(f"the queue of partition {name} has changed since it was read; see `runctl queue`")
+
+
+def remove_queued_run(change: ControlChange, name: str, position: int) -> None:
+    """The first queued run has `position=1`."""
+    queue = list(change.control.get_partition(name).queue)
+    if position > len(queue):
+        raise RefusedError(f"the queue of partition {name} has no position {position}; its length is {len(queue)}")
+    run_type = queue.pop(position - 1).run_type
+    change.update_partition(name, queue=tuple(queue))
+    change.add_event("run_dequeued", f"removed the {run_type} run at position {position} from the queue of {name}")
+
+
 def clear_queue(change: ControlChange, name: str) -> None:
     if change.control.get_partition(name).queue:
         change.update_partition(name, queue=())

@@ -10,7 +10,7 @@ from runctl.api.auth import Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import ApiContext, Context
 from runctl.api.errors import NotFoundError
-from runctl.api.history import HistoryQuery, read_history
+from runctl.api.history import HistoryQuery, read_history_with_ids
 from runctl.api.outage_alarm import OutageAlarm
 from runctl.api.schemas.alarms import AlarmInfo, AlarmRequest, ShelveAlarmRequest
 from runctl.api.schemas.base import PARTIAL_HEADER
@@ -26,6 +26,11 @@ SERVICES = [OutageAlarm]
 def _build_alarm_info(alarm: Alarm) -> AlarmInfo:
     derived = {"state": alarm.get_state(time.time()), "severity": get_severity(alarm.condition)}
     return AlarmInfo.model_validate(asdict(alarm) | asdict(alarm.condition) | derived)
+
+
+def _format_alarm(alarm: Alarm) -> str:
+    condition = alarm.condition
+    return f"{condition.key} {get_severity(condition)} {condition.cause} {alarm.acknowledged_by or ''}"
 
 
 @router.get("/alarms")
@@ -47,7 +52,8 @@ async def list_alarms(context: Context, _: Viewer, response: Response) -> list[A
 @router.get("/alarms/history")
 async def list_alarm_history(context: Context, _: Viewer, selection: HistoryQuery) -> list[AlarmInfo]:
     """List past alarms, in the order in which they cleared."""
-    return list(map(_build_alarm_info, await read_history(context.store, ALARM_HISTORY, selection)))
+    rows = await read_history_with_ids(context.store, ALARM_HISTORY, selection, format_record=_format_alarm)
+    return [_build_alarm_info(alarm).model_copy(update={"id": row_id}) for row_id, alarm in rows]
 
 
 @router.post("/alarms/acknowledge")

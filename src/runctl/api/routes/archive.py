@@ -8,8 +8,10 @@ from runctl.api.context import Context
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.archive import FileInfo, ReleaseRequest, ReleaseResult
 from runctl.api.schemas.runs import RecordNumber
+from runctl.api.search import SearchText, matches_search
 from runctl.model.archive import iterate_log_ranges
 from runctl.model.health import format_slots
+from runctl.model.ticks import to_seconds
 from runctl.protocol.archive import FileLocation, FileSelection, GetArchiveFiles, ReleaseArchiveFiles
 
 router = APIRouter()
@@ -24,15 +26,32 @@ def _describe_file(location: FileLocation) -> FileInfo:
     return FileInfo.model_validate(asdict(file) | {"slots": slots, "copies": location.copies})
 
 
+def _matches_file(search: str, file: FileInfo) -> bool:
+    words = [file.name, file.stream, file.sha256, *(copy.server for copy in file.copies)]
+    return matches_search(search, to_seconds(file.start_tick), " ".join(words))
+
+
 @router.get("/files")
 async def list_files(
-    context: Context, _: Viewer, run: RecordNumber | None = None, dump: RecordNumber | None = None, after: str = ""
+    context: Context,
+    _: Viewer,
+    run: RecordNumber | None = None,
+    dump: RecordNumber | None = None,
+    after: str = "",
+    limit: RecordNumber | None = None,
+    search: SearchText = "",
 ) -> list[FileInfo]:
     """List one page of the file catalogue, starting after the name `after`. The last page is empty."""
     run_numbers, dump_numbers = (() if number is None else (number,) for number in (run, dump))
     selection = FileSelection((), run_numbers, dump_numbers) if run_numbers or dump_numbers else None
-    page = await context.controller.call(GetArchiveFiles(selection, after), _LIST_TIMEOUT_S)
-    return list(map(_describe_file, page.files))
+    files: list[FileInfo] = []
+    while len(files) < (limit or 1):
+        page = await context.controller.call(GetArchiveFiles(selection, after), _LIST_TIMEOUT_S)
+        if not page.files:
+            break
+        files += (file for file in map(_describe_file, page.files) if _matches_file(search, file))
+        after = page.files[-1].file.name
+    return files[:limit]
 
 
 @router.post("/files/release")

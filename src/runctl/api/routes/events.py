@@ -4,11 +4,12 @@ import secrets
 import time
 
 from fastapi import APIRouter
+from msgspec.structs import asdict
 
 from runctl.api.auth import Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import Context
-from runctl.api.history import HistoryQuery, read_history
+from runctl.api.history import HistoryQuery, read_history_with_ids
 from runctl.api.schemas.base import NormalizedName
 from runctl.api.schemas.events import AddNoteRequest, EventInfo, LogbookNote
 from runctl.etcd.keys import EVENTS
@@ -39,14 +40,17 @@ async def list_events(
         )
 
     predicate = None if {kind, slot, server, run} == {None} else matches_filters
-    return list(map(EventInfo.model_validate, await read_history(context.store, EVENTS, selection, predicate)))
+    rows = await read_history_with_ids(context.store, EVENTS, selection, predicate, _format_event)
+    return [EventInfo(id=row_id, **asdict(event)) for row_id, event in rows]
 
 
 @router.get("/logbook")
 async def list_notes(context: Context, _: Viewer, selection: HistoryQuery, run: int | None = None) -> list[LogbookNote]:
     """List logbook notes, oldest first."""
-    records = await read_history(context.store, LOGBOOK, selection, lambda note: run in (None, note.run_number))
-    return list(map(LogbookNote.model_validate, records))
+    rows = await read_history_with_ids(
+        context.store, LOGBOOK, selection, lambda note: run in (None, note.run_number), _format_note
+    )
+    return [LogbookNote(id=row_id, **asdict(note)) for row_id, note in rows]
 
 
 @router.post("/logbook")
@@ -56,6 +60,16 @@ async def add_note(context: Context, principal: Operator, request: AddNoteReques
     async def decide_note() -> Decision[LogbookNote]:
         note = LogbookRecord(time=time.time(), author=principal.name, text=request.text, run_number=request.run_number)
         key = LOGBOOK.build_key(int(note.time * 1e6), secrets.token_hex(4))
-        return Decision(LogbookNote.model_validate(note), puts={key: LOGBOOK.encode(note)})
+        return Decision(
+            LogbookNote(id=key.removeprefix(LOGBOOK.prefix), **asdict(note)), puts={key: LOGBOOK.encode(note)}
+        )
 
     return await commit_command(context, principal, "logbook_note", request, LogbookNote, decide_note)
+
+
+def _format_event(event: Event) -> str:
+    return " ".join([event.kind, event.actor, event.message, *event.servers])
+
+
+def _format_note(note: LogbookRecord) -> str:
+    return f"{note.author} {note.text} {note.run_number or ''}"

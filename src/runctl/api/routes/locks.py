@@ -8,7 +8,7 @@ from msgspec.structs import asdict
 from runctl.api.auth import Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import Context
-from runctl.api.errors import BadInputError
+from runctl.api.errors import BadInputError, CommandRefusedError
 from runctl.api.locks import build_lock_refusal
 from runctl.api.schemas.locks import AcquireLockRequest, ControlLock, ReleaseLockRequest
 from runctl.api.targets import resolve_partition
@@ -44,6 +44,10 @@ async def acquire_lock(context: Context, principal: Operator, request: AcquireLo
             return Decision(_build_lock(name, previous), compares={key: revision})
         if previous and not request.force:
             raise build_lock_refusal(name, previous)
+        if previous and request.expected_holder not in (None, previous.holder):
+            raise CommandRefusedError(
+                f"{previous.holder} holds the control lock of partition {name}, not {request.expected_holder}"
+            )
         record = LockRecord(principal.name, time.time(), request.reason)
         message = f"took the control lock of partition {name}"
         message += f" over from {previous.holder}" if previous else ""

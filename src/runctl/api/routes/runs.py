@@ -3,12 +3,13 @@
 import asyncio
 from typing import Annotated
 
-from fastapi import APIRouter, Query
+from fastapi import APIRouter, Depends
 from pydantic import Field
 
 from runctl.api.auth import Viewer
 from runctl.api.context import ApiContext, Context
 from runctl.api.errors import BadInputError, TooLargeError
+from runctl.api.gap_groups import group_gaps
 from runctl.api.run_registry import RunRegistry, read_control, read_numbered_record, read_snapshot
 from runctl.api.run_views import (
     build_exclusion_info,
@@ -19,6 +20,7 @@ from runctl.api.run_views import (
 )
 from runctl.api.schemas.base import NormalizedName
 from runctl.api.schemas.runs import (
+    GapGroup,
     GapInfo,
     PartitionInfo,
     RecordNumber,
@@ -27,6 +29,7 @@ from runctl.api.schemas.runs import (
     StoredRecord,
     UptimeReport,
 )
+from runctl.api.search import RecordQuery
 from runctl.api.targets import parse_slots_argument, resolve_partition
 from runctl.model.control import CaptureRecord
 from runctl.model.gaps import clip_gaps
@@ -57,8 +60,8 @@ async def list_partitions(context: Context, _: Viewer) -> list[PartitionInfo]:
 async def list_runs(
     context: Context,
     _: Viewer,
+    selection: RecordQuery,
     partition: NormalizedName | None = None,
-    limit: Annotated[int | None, Query(ge=1)] = None,
 ) -> list[RunInfo]:
     """List all runs, or the latest `limit`, oldest first. The read is linearizable."""
     runs = await context.get_service(RunRegistry).list_runs()
@@ -67,7 +70,7 @@ async def list_runs(
         if not any(run.partition == partition for run in runs):
             partition = resolve_partition(context.spec, partition).name
         runs = [run for run in runs if run.partition == partition]
-    runs = runs[-limit:] if limit else runs
+    runs = selection.select_records(runs)
     snapshot = await read_snapshot(context, runs)
     return await asyncio.to_thread(lambda: [build_run_info(run, snapshot.iterate_missing(run)) for run in runs])
 
@@ -130,6 +133,12 @@ async def list_gaps(
         if (slot_ids is None or slot in slot_ids) and (unclipped.reason.is_loss or not losses_only)
         for gap in clip_gaps([unclipped], start_tick or MIN_TICK, end_tick)
     ]
+
+
+@router.get("/gaps/groups")
+async def list_gap_groups(_: Viewer, gaps: Annotated[list[GapInfo], Depends(list_gaps)]) -> list[GapGroup]:
+    """List the ranges of `GET /gaps`, with one row for the slots whose gaps agree to the second."""
+    return await asyncio.to_thread(group_gaps, gaps)
 
 
 @router.get("/reports/uptime")

@@ -1,12 +1,17 @@
 """The cluster's status."""
 
 from fastapi import APIRouter, Response
+from msgspec.structs import asdict
 
 from runctl.api.auth import Viewer
 from runctl.api.context import Context
+from runctl.api.control_commands import fetch_present_tick
+from runctl.api.history import HistoryQuery, read_history
 from runctl.api.schemas.base import PARTIAL_HEADER
 from runctl.api.schemas.status import ClusterStatus, StatusSample
 from runctl.api.status_cache import StatusCache
+from runctl.etcd.shift_tables import SAMPLES
+from runctl.model.ticks import MIN_TICK, to_seconds
 
 router = APIRouter()
 SERVICES = [StatusCache]
@@ -21,6 +26,8 @@ async def get_status(context: Context, _: Viewer) -> Response:
 
 
 @router.get("/status/history")
-async def list_status_samples(context: Context, _: Viewer) -> list[StatusSample]:
-    """List this API server's samples of data rate and ring headroom from the last few minutes, oldest first."""
-    return context.get_service(StatusCache).list_samples()
+async def list_status_samples(context: Context, _: Viewer, selection: HistoryQuery) -> list[StatusSample]:
+    """List the samples of the data rate and the lowest ring headroom, oldest first."""
+    samples = await read_history(context.store, SAMPLES, selection)
+    present_s = to_seconds(await fetch_present_tick(context) or MIN_TICK)
+    return [StatusSample(age_s=max(0.0, present_s - sample.time), **asdict(sample)) for sample in samples]

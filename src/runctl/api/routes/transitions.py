@@ -15,9 +15,11 @@ from runctl.api.run_registry import read_numbered_record, read_snapshot
 from runctl.api.run_views import build_partition_info, build_run_info, count_missing_ticks
 from runctl.api.schemas.base import ResponseModel
 from runctl.api.schemas.runs import (
+    NextRunRequest,
     PartitionInfo,
     PartitionRequest,
     QueueRunRequest,
+    RemoveQueuedRunRequest,
     RunInfo,
     RunRequest,
     RunResult,
@@ -90,6 +92,17 @@ async def enqueue_run(context: Context, principal: Operator, request: QueueRunRe
     return outcome.partition
 
 
+@router.post("/queue/remove")
+async def remove_queued_run(context: Context, principal: Operator, request: RemoveQueuedRunRequest) -> PartitionInfo:
+    """Remove the queued run at `position`, which counts from 1."""
+
+    def apply_removal(change: ControlChange, name: str) -> None:
+        transitions.check_queue_digest(change, name, request.queue_digest)
+        transitions.remove_queued_run(change, name, request.position)
+
+    return (await _change_partition(context, principal, "dequeue", request, apply_removal)).partition
+
+
 @router.post("/queue/clear")
 async def clear_queue(context: Context, principal: Operator, request: PartitionRequest) -> PartitionInfo:
     """Remove every queued run."""
@@ -106,6 +119,7 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
     may_configure = True
 
     def apply_start(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
+        transitions.check_queue_digest(change, name, request.queue_digest)
         try:
             return transitions.start_run(change, name, None if request.from_queue else settings, conditions)
         except RefusedError as error:
@@ -126,11 +140,14 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
 
 
 @router.post("/runs/next")
-async def start_next_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
+async def start_next_run(
+    context: Context, principal: Operator, request: NextRunRequest, wait: bool = True
+) -> RunResult:
     """End the current run and start another at the same tick. The response is the new run."""
     name = (await _resolve_run_partition(context, request)).name
 
     def apply_next(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
+        transitions.check_queue_digest(change, name, request.queue_digest)
         return transitions.start_next_run(change, name, request.run_number, conditions)
 
     outcome = await _change_run(context, principal, "next", request, name, apply_next, needs_health=True)

@@ -4,13 +4,14 @@ from datetime import datetime
 
 from pydantic import Field
 
-from runctl.api.schemas.base import CommandRequest, NonBlankText, ResponseModel
+from runctl.api.schemas.base import CommandRequest, NonBlankText
+from runctl.api.schemas.events import HistoryRow
 from runctl.model.identifiers import SlotId
 
 MAX_SHELVE_DURATION_S = 30 * 86400
 
 
-class AlarmInfo(ResponseModel):
+class AlarmInfo(HistoryRow):
     """`state` is active, acknowledged, shelved or cleared. `severity` is notice, warning or critical."""
 
     key: str

@@ -26,6 +26,8 @@ NormalizedName = Annotated[str, AfterValidator(lambda name: normalize("NFC", nam
 # A comment or a reason.
 UserText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH)]
 NonBlankText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH, pattern=r"\S")]
+# A precondition of a command. It is left out when null, so a request without one has the same body in every version.
+ExpectedValue = Annotated[NormalizedName | None, Field(exclude_if=lambda value: value is None)]
 
 
 def generate_request_id() -> str:

@@ -10,7 +10,12 @@ DEFAULT_ROW_LIMIT = 1000
 MAX_ROW_LIMIT = 100_000
 
 
-class EventInfo(ResponseModel):
+class HistoryRow(ResponseModel):
+    # Set in a listing. Pass it as `before` to get the older rows.
+    id: str | None = None
+
+
+class EventInfo(HistoryRow):
     time: datetime
     kind: str
     actor: str
@@ -19,9 +24,10 @@ class EventInfo(ResponseModel):
     servers: list[str]
     run_number: int | None
     dump_number: int | None
+    min_ring_headroom_s: float | None = None
 
 
-class LogbookNote(ResponseModel):
+class LogbookNote(HistoryRow):
     time: datetime
     author: str
     text: str

@@ -2,7 +2,7 @@
 
 from datetime import datetime
 
-from runctl.api.schemas.base import CommandRequest, ResponseModel, UserText
+from runctl.api.schemas.base import CommandRequest, ExpectedValue, ResponseModel, UserText
 
 
 class ControlLock(ResponseModel):
@@ -19,7 +19,11 @@ class ReleaseLockRequest(CommandRequest):
 
 
 class AcquireLockRequest(ReleaseLockRequest):
-    """`force` takes the lock over from another holder, and requires a `reason`."""
+    """`force` takes the lock over from another holder, and requires a `reason`.
+
+    With `expected_holder`, the takeover is refused if anyone else holds the lock.
+    """
 
     force: bool = False
     reason: UserText = ""
+    expected_holder: ExpectedValue = None

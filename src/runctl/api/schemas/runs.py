@@ -7,6 +7,7 @@ from pydantic import Field
 
 from runctl.api.schemas.base import (
     CommandRequest,
+    ExpectedValue,
     JsonTick,
     JsonTickCount,
     Name,
@@ -40,13 +41,27 @@ class RunRequest(PartitionRequest):
     run_number: RecordNumber | None = None
 
 
+class QueueRequest(PartitionRequest):
+    """The command is refused unless `queue_digest`, if given, is the partition's current one."""
+
+    queue_digest: ExpectedValue = None
+
+
+class NextRunRequest(QueueRequest, RunRequest):
+    pass
+
+
+class RemoveQueuedRunRequest(QueueRequest):
+    position: int = Field(ge=1)
+
+
 class RunSettingsRequest(PartitionRequest):
     run_type: Name = DEFAULT_RUN_TYPE
     is_raw: bool = False
     comment: str = Field(default="", max_length=MAX_COMMENT_LENGTH)
 
 
-class StartRunRequest(RunSettingsRequest):
+class StartRunRequest(QueueRequest, RunSettingsRequest):
     """With `from_queue`, the settings are those of the first queued run."""
 
     duration_s: RunDuration | None = None
@@ -86,6 +101,7 @@ class PartitionInfo(ResponseModel):
     modules: list[str]
     configure_failure: str
     queue: list[RunSettingsInfo]
+    queue_digest: str | None = None
 
 
 class RunInfo(RunSettingsInfo):
@@ -152,6 +168,22 @@ class GapInfo(ResponseModel):
     end_tick: JsonTick
     reason: GapReason
     is_open: bool
+
+
+class GapGroup(ResponseModel):
+    """The gaps that have one reason, and that start and end within the same seconds.
+
+    A loss `is_open` while nothing after it is saved.
+    """
+
+    reason: GapReason
+    start_tick: JsonTick
+    end_tick: JsonTick
+    is_open: bool
+    # Range notation, such as "0-3,7".
+    slots: str
+    slot_count: int
+    streams: list[Stream]
 
 
 class StoredRecord(ResponseModel):

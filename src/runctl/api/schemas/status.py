@@ -1,5 +1,7 @@
 """The cluster's status."""
 
+from datetime import datetime
+
 from runctl.api.schemas.base import JsonTick, ResponseModel
 from runctl.model.health import Health
 from runctl.model.identifiers import SlotId
@@ -30,6 +32,16 @@ class PartitionStatus(ResponseModel):
     modules: list[str]
 
 
+class OpenDump(ResponseModel):
+    """A dump or drill whose window has not ended. `number` is null until etcd records it."""
+
+    number: int | None = None
+    is_drill: bool
+    start_tick: JsonTick
+    stop_tick: JsonTick
+    cancelled_by: str = ""
+
+
 class ClusterStatus(ResponseModel):
     """`health` is the worst partition's. `reasons` are the `conditions` that lower it, as sentences.
 
@@ -44,6 +56,7 @@ class ClusterStatus(ResponseModel):
     exclusions: list[ExclusionStatus]
     partitions: list[PartitionStatus]
     dump_number: int | None
+    open_dumps: list[OpenDump] = []
     active_controller: str | None
     store_leader: str | None
     is_store_available: bool
@@ -60,8 +73,9 @@ class ClusterStatus(ResponseModel):
 
 
 class StatusSample(ResponseModel):
-    """`age_s` is the time from the sample to the response, so it does not depend on any wall clock."""
+    """`time` and `age_s` are by the detector clock. The headroom is the lowest since the previous sample."""
 
+    time: datetime | None = None
     age_s: float
     bytes_per_s: float
     min_ring_headroom_s: float
@@ -71,3 +85,4 @@ class ConsoleSettings(ResponseModel):
     endpoints: list[str]
     ring_depth_s: float
     slot_count: int
+    server_count: int

@@ -1,0 +1,17 @@
+"""Abandoning a command whose outcome is unknown."""
+
+from pydantic import Field
+
+from runctl.api.schemas.base import RequestModel, ResponseModel
+
+
+class AbandonRequest(RequestModel):
+    """`request_id` is that of the command to abandon."""
+
+    request_id: str = Field(min_length=1, max_length=200)
+
+
+class AbandonResult(ResponseModel):
+    """`is_abandoned` is false if the command has a result already, which repeating the command returns."""
+
+    is_abandoned: bool

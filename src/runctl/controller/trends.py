@@ -1,0 +1,73 @@
+"""Stores samples of the data rate and the ring headroom, and an event with the lowest headroom of each failover."""
+
+import asyncio
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.failovers import Failover
+from runctl.controller.queries import estimate_lag
+from runctl.etcd.shift_tables import SAMPLES, SampleRecord
+from runctl.etcd.store import ABSENT_REVISION, Transaction
+from runctl.model.health import format_slots
+from runctl.model.segments import SlotRecord
+from runctl.model.ticks import to_seconds
+from runctl.protocol.leases import SlotProgress
+
+SAMPLE_INTERVAL_S = 5.0
+
+
+class TrendRecorder:
+    def __init__(self, context: ActiveContext) -> None:
+        self._context = context
+        self._min_headroom_s = float("inf")
+        self._failover: Failover | None = None
+        context.slots.listeners.append(self._observe_owner)
+        context.progress.listeners.append(self._observe_reports)
+
+    async def run(self) -> None:
+        context = self._context
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            self._store_sample()
+            # By then, a slot that has not recovered has no headroom left.
+            if self._failover and context.membership.clock.time - self._failover.start_time > context.spec.ring_depth_s:
+                self._record_failover(self._failover)
+
+    def _observe_owner(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
+        if old and new and old.owner and new.owner and old.owner != new.owner:
+            spec = self._context.spec
+            self._failover = self._failover or Failover(self._context.membership.clock.time, spec.ring_depth_s)
+            nodes = filter(None, map(spec.nodes_by_name.get, (old.owner.node, new.owner.node)))
+            self._failover.record_move(new.slot, new.epoch, [node.server.name for node in nodes])
+
+    def _observe_reports(self, reports: list[SlotProgress]) -> None:
+        # A replaced owner that wakes reports its own lag, which is not the slot's.
+        accepted = self._context.progress.reports
+        for report in (report for report in reports if accepted.get(report.slot) is report):
+            self._min_headroom_s = min(self._min_headroom_s, report.ring_headroom_s)
+            if self._failover:
+                self._failover.record_report(report)
+        if self._failover and not self._failover.unfinished_epochs:
+            self._record_failover(self._failover)
+
+    def _record_failover(self, failover: Failover) -> None:
+        self._failover = None
+        unfinished = failover.unfinished_epochs
+        headroom_s = min(failover.min_ring_headroom_s, estimate_lag(self._context, unfinished)[1])
+        message = f"slots {format_slots(failover.slots)} changed owner; the lowest ring headroom was {headroom_s:.2f} s"
+        self._context.record_event(
+            "failover",
+            message + (f"; slots {format_slots(unfinished)} have not recovered yet" if unfinished else ""),
+            slots=tuple(sorted(failover.slots)),
+            servers=tuple(sorted(failover.servers)),
+            min_ring_headroom_s=headroom_s,
+        )
+
+    def _store_sample(self) -> None:
+        """While nothing can be stored, the minimum carries over to the next sample."""
+        context, slots = self._context, self._context.spec.slots_by_id
+        self._min_headroom_s = min(self._min_headroom_s, estimate_lag(context, slots)[1])
+        if context.is_store_reachable and (tick := context.clock.get_present_tick()):
+            sample = SampleRecord(to_seconds(tick), sum(map(context.progress.get_rate, slots)), self._min_headroom_s)
+            key = SAMPLES.build_key(int(sample.time * 1e6))
+            context.batches.submit(Transaction({key: ABSENT_REVISION}, {key: SAMPLES.encode(sample)}))
+            self._min_headroom_s = float("inf")
