@@ -190,6 +190,7 @@ class ConfigFile(Section):
     name: Name
     ring_depth_s: Seconds = 10.0
     grid_ticks: int = Field(1_250_000, ge=6_250, le=62_500_000)
+    utc_offset_s: int = Field(0, ge=-1000, le=1000)
     replica_count: int = Field(2, ge=1, le=5)
     dump: DumpSection = Field(default_factory=DumpSection)
     archive: ArchiveSection = Field(default_factory=ArchiveSection)

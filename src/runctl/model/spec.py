@@ -1,11 +1,13 @@
 """The declared state in resolved form: what `runctl.config` makes of a validated file."""
 
 from collections.abc import Iterator
+from datetime import datetime
 from functools import cached_property
 
 from msgspec import Struct
 
 from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, SlotId, Stream, format_url
+from runctl.model.ticks import Tick, convert_tick_to_time, convert_time_to_tick
 
 # Offsets from `ServerSpec.base_port`. Readout process N listens at its offset plus N.
 PORT_OFFSETS = {
@@ -137,6 +139,8 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     generation: int = 0
     ring_depth_s: float = 10.0
     grid_ticks: int = 1_250_000
+    # The detector's time scale minus UTC.
+    utc_offset_s: int = 0
     replica_count: int = 2
     dump: DumpSpec = DumpSpec()
     archive: ArchiveSpec = ArchiveSpec()
@@ -167,6 +171,12 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         """Each storage node's share of two dumps at the declared rates (S8)."""
         dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
         return round(2 * dump_bytes * self.replica_count / max(1, len(self.list_nodes(NodeKind.STORAGE))))
+
+    def convert_time_to_tick(self, time: datetime) -> Tick:
+        return convert_time_to_tick(time, self.utc_offset_s)
+
+    def convert_tick_to_time(self, tick: int) -> datetime:
+        return convert_tick_to_time(tick, self.utc_offset_s)
 
     def list_api_endpoints(self) -> list[str]:
         return [format_url(node.address) for node in self.list_nodes(NodeKind.API)]

@@ -22,14 +22,14 @@ def to_seconds(tick_count: int) -> float:
     return tick_count / TICKS_PER_SECOND
 
 
-def convert_time_to_tick(time: datetime) -> Tick:
-    """A `time` outside the range of ticks gives MIN_TICK or MAX_TICK."""
-    microseconds = (time - _UNIX_EPOCH) // timedelta(microseconds=1)
+def convert_time_to_tick(time: datetime, utc_offset_s: int = 0) -> Tick:
+    """`utc_offset_s` is the detector time minus UTC. A `time` outside the range of ticks gives MIN_TICK or MAX_TICK."""
+    microseconds = (time - _UNIX_EPOCH) // timedelta(microseconds=1) + utc_offset_s * 10**6
     return Tick(min(max(microseconds * TICKS_PER_SECOND // 10**6, MIN_TICK), MAX_TICK))
 
 
-def convert_tick_to_time(tick: int) -> datetime:
-    return _UNIX_EPOCH + timedelta(microseconds=tick * 10**6 // TICKS_PER_SECOND)
+def convert_tick_to_time(tick: int, utc_offset_s: int = 0) -> datetime:
+    return _UNIX_EPOCH + timedelta(seconds=-utc_offset_s, microseconds=tick * 10**6 // TICKS_PER_SECOND)
 
 
 def floor_to_grid(tick: int, grid_ticks: int) -> Tick:

@@ -4,6 +4,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, Epoch, Incarnation, SlotId, Stream
 from runctl.model.segments import Segment, SlotRecord
@@ -107,6 +108,7 @@ class SlotProgress(Struct, array_like=True, gc=False):
     unsaved_age_s: float
     ring_headroom_s: float
     streams: list[StreamProgress]
+    frontend_fault: FrontendFault | None = None
 
 
 class ReportProgress(Request[Done]):
