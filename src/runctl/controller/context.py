@@ -9,10 +9,11 @@ from typing import Any
 
 from runctl.controller.batching import BatchCommitter
 from runctl.controller.processes.transition_reports import TransitionReports
-from runctl.controller.segments.log_index import LogIndex, LossIndex
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.slots.progress import ProgressTable
-from runctl.etcd.keys import DIRECTIVES, EVENTS, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TRIMS, build_event_key
+from runctl.controller.slots.requests import RequestIndex
+from runctl.controller.slots.table import SlotTable
+from runctl.etcd.keys import DIRECTIVES, EVENTS, SPEC, TERM, build_event_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult
 from runctl.frontend.clock import DetectorClock
@@ -22,7 +23,6 @@ from runctl.model.events import Event
 from runctl.model.health import Condition
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.schedule import Schedule
-from runctl.model.segments import SlotRecord
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MIN_TICK, Tick, TickRange
 from runctl.model.timing import Timing
@@ -68,13 +68,9 @@ class ActiveContext:
         # Receives every request and notification that reaches this controller.
         self.router = TermRouter()
         self.batches = BatchCommitter(self.commit)
-        self.slots = mirror.get_view(SLOTS)
-        self.slot_records: dict[SlotId, SlotRecord] = {}
-        # The slots whose record names a readout node, in any of its incarnations.
-        self.slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
-        self.segments = LogIndex(mirror.get_view(SEGMENTS))
-        self.losses = LossIndex(mirror.get_view(LOSSES))
-        self.progress = ProgressTable(self.slot_records, self.losses, self.batches, membership.clock)
+        self.slots = SlotTable(mirror, self.batches)
+        self.progress = ProgressTable(self.slots, membership)
+        self.requests = RequestIndex(membership.spec)
         self.transitions = TransitionReports()
         # None until the first `publish_schedule` of this term.
         self.schedule: Schedule | None = None
@@ -97,10 +93,7 @@ class ActiveContext:
         self.wait_for_witness: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self._term_revision = mirror.get_view(TERM).get_revision()
         self._has_seen_higher_term = False
-        self.slots.listeners.append(self._index_slot_record)
-        for key, record in self.slots.values.items():
-            self._index_slot_record(key, None, record)
-        mirror.get_view(SPEC).listeners.append(lambda *_: self.greet_members())
+        mirror.get_view(SPEC).listeners.append(self._apply_spec)
         self.router.add(ReportProgress, self.progress.handle_report)
         self.router.add(GetLeadership, lambda *_: self._build_leadership())
 
@@ -134,8 +127,7 @@ class ActiveContext:
         self.batches.submit(Transaction({key: ABSENT_REVISION}, {key: EVENTS.encode(event)}))
 
     def find_owner(self, slot: SlotId) -> Member | None:
-        record = self.slot_records.get(slot)
-        return self.membership.members.get(record.owner.node) if record and record.owner else None
+        return self.membership.find_writer_member(self.slots.get_record(slot).owner)
 
     def list_conditions(self) -> list[Condition]:
         return [condition for source in self.condition_sources for condition in source()]
@@ -143,12 +135,10 @@ class ActiveContext:
     def list_drain_blockers(self, server: str) -> list[str]:
         return [blocker for source in self.drain_blocker_sources for blocker in source(server)]
 
-    def get_trimmed_tick(self, slot: SlotId, stream: Stream) -> Tick:
-        return self.mirror.get_view(TRIMS).get(slot, stream) or MIN_TICK
-
     def publish_schedule(self, schedule: Schedule) -> None:
         if schedule != self.schedule:
             self.schedule = schedule
+            self.requests.set_inputs(schedule, self.spec, self.membership.clock.time)
             update = ScheduleUpdate(schedule, self.clock.get_present_tick(), self.control)
             for kind in SCHEDULE_RECEIVERS:
                 self.broadcast(kind, update)
@@ -223,14 +213,6 @@ class ActiveContext:
         controllers = self.membership.list_members(NodeKind.CONTROLLER)
         return Leadership(self.term, self.timing, [member.node.address for member in controllers])
 
-    def _index_slot_record(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
-        if old:
-            del self.slot_records[old.slot]
-            if old.owner:
-                self.slots_by_node[old.owner.node].discard(old.slot)
-        if new:
-            self.slot_records[new.slot] = new
-            if new.owner:
-                self.slots_by_node[new.owner.node].add(new.slot)
-        if record := new or old:
-            self.progress.index_state(record.slot)
+    def _apply_spec(self, *_: object) -> None:
+        self.requests.set_inputs(self.requests.schedule, self.spec, self.membership.clock.time)
+        self.greet_members()

@@ -10,7 +10,7 @@ from runctl.controller.election import HANDICAP_S, Election, PeerReport
 from runctl.controller.servers.membership import Membership
 from runctl.controller.store.witness import WITNESS_FILE, StoreWitness, WitnessState, load_witness_state
 from runctl.etcd.client import open_store
-from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TermRecord
+from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, EXTENTS, SLOTS, SPEC, TERM, TermRecord
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Store, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
@@ -27,9 +27,8 @@ from runctl.transport.network import DatagramListener
 
 logger = logging.getLogger(__name__)
 
-# Heartbeats are timestamped by the check that reads them, so the check interval adds to the detection time.
-ACTIVE_CHECKS_PER_HEARTBEAT = 3
-MAX_ACTIVE_CHECK_INTERVAL_S = 0.02
+# Heartbeats are timestamped by the check that reads them, so this adds to the detection time.
+CHECK_INTERVAL_S = 0.025
 MESSAGES_PER_HEARTBEAT = 64
 
 
@@ -52,7 +51,7 @@ class Controller(Router):
         self.active: ActiveContext | None = None
         # A standby decodes the large tables as they change, so that taking over does not have to.
         self._mirror.get_view(SLOTS)
-        self._mirror.get_view(SEGMENTS)
+        self._mirror.get_view(EXTENTS)
         self._mirror.get_view(LOSSES)
         self._reset_listeners()
         self.add(Register, self._register_member)
@@ -120,9 +119,6 @@ class Controller(Router):
         heartbeat_time = 0.0
         while True:
             interval_s = membership.timing.heartbeat_interval_s
-            check_interval_s = interval_s
-            if self.active:
-                check_interval_s = min(interval_s / ACTIVE_CHECKS_PER_HEARTBEAT, MAX_ACTIVE_CHECK_INTERVAL_S)
             membership.clock.advance(asyncio.get_running_loop().time(), max_step_s=1.5 * interval_s)
             for message in datagrams.receive_datagrams():
                 if isinstance(message, Heartbeat):
@@ -130,10 +126,10 @@ class Controller(Router):
             membership.expire_silent_members()
             self.witness.has_seen_active_controller |= self._election.heard_term > 0
             if membership.clock.time >= heartbeat_time:
-                heartbeat_time = membership.clock.time + interval_s - check_interval_s / 2
+                heartbeat_time = membership.clock.time + interval_s - CHECK_INTERVAL_S / 2
                 self._send_heartbeat()
             self._checked.notify()
-            await asyncio.sleep(check_interval_s)
+            await asyncio.sleep(CHECK_INTERVAL_S)
 
     def _record_message(self) -> None:
         """With thousands of members, one iteration of the event loop can delay the heartbeat timer past the timeout."""
@@ -181,7 +177,7 @@ class Controller(Router):
             record,
             peers,
             membership.alive_count,
-            membership.get_failure_timeout(record.node if record else None) + (HANDICAP_S if is_handicapped else 0),
+            membership.timing.failure_timeout_s + (HANDICAP_S if is_handicapped else 0),
             is_active_server_down=record is not None and membership.is_server_down(record.node),
         )
 

@@ -4,7 +4,11 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+<<<<<<< HEAD
 from runctl.model.extents import Extent
+=======
+from runctl.model.frontend_faults import FrontendFault
+>>>>>>> main
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, Epoch, SlotId, Stream
 from runctl.model.leases import Lease, Writer
@@ -65,6 +69,7 @@ class SlotProgress(Struct, array_like=True, gc=False):
     unsaved_age_s: float
     ring_headroom_s: float
     streams: list[StreamProgress]
+    frontend_fault: FrontendFault | None = None
 
 
 class PeerReport(Message, array_like=True):

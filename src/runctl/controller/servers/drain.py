@@ -10,14 +10,15 @@ from msgspec.structs import replace
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_live_servers
-from runctl.controller.segments.replication import count_writable_domains
-from runctl.controller.slots.assignments import build_storage_map
-from runctl.controller.slots.capacity import CapacitySnapshot, list_captured_slots
+from runctl.controller.storage.replication import count_writable_domains
+from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.slots.capacity import CapacitySnapshot, list_role_slots
 from runctl.controller.slots.placement import place_slots
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
+from runctl.model.leases import Role
 from runctl.model.spec import compute_quorum, iterate_server_nodes
 from runctl.node.signals import Signal
 from runctl.protocol.maintenance import CheckDrain, DrainState, DrainStatus, GetDrainStatus
@@ -62,12 +63,12 @@ def _list_readout_hazards(context: ActiveContext, server_name: str, removed_serv
         slot: member.node.server.name
         for member in context.membership.list_members(NodeKind.READOUT)
         if member.node.server.name in removed_servers
-        for slot in list_captured_slots(context, member)
+        for slot in list_role_slots(context.slots, member, Role.OWNER) if slot in context.spec.slots_by_id
     }
     if server_name in owners.values():
-        snapshot = CapacitySnapshot(context)
-        candidates = [candidate for candidate in snapshot.list_candidates() if candidate.server not in removed_servers]
-        placement = place_slots([snapshot.build_demand(slot) for slot in owners], candidates)
+        snapshot = CapacitySnapshot(context.slots, context.progress, context.membership, {*removed_servers, *context.directives.draining_servers})
+        candidates = list(snapshot.candidates.values())
+        placement = place_slots([snapshot.build_load(slot) for slot in owners], candidates)
         if unplaced := [slot for slot in owners if slot not in placement]:
             yield f"no other server has capacity for slots {format_slots(unplaced)}"
 
@@ -76,7 +77,7 @@ def _list_storage_hazards(context: ActiveContext, removed_servers: set[str]) -> 
     members = context.membership.list_members(NodeKind.STORAGE)
     removed_nodes = {member.node.name for member in members if member.node.server.name in removed_servers}
     domain_count = count_writable_domains(
-        node for node in build_storage_map(context).nodes if node.name not in removed_nodes
+        node for node in list_storage_nodes(context.membership, context.directives) if node.name not in removed_nodes
     )
     if domain_count < context.spec.replica_count:
         yield f"storage would remain in {domain_count} racks, and replica_count is {context.spec.replica_count}"
@@ -134,8 +135,8 @@ class DrainReconciler:
     def _list_role_blockers(self, server: str) -> Iterator[str]:
         context = self._context
         nodes = iterate_server_nodes(context.spec.servers_by_name[server])
-        if slots := [slot for node in nodes for slot in context.slots_by_node.get(node.name, ())]:
-            yield f"it owns slots {format_slots(slots)}"
+        if slots := [slot for node in nodes for slot in context.slots.slots_by_node.get(node.name, ())]:
+            yield f"it owns or stands by for slots {format_slots(slots)}"
         if context.node.node.server.name == server:
             yield "it runs the active controller"
         if context.store.get_leader_server() == server:

@@ -2,22 +2,21 @@
 
 import logging
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from statistics import median_low
 
 from runctl.controller.servers.detector import ObserverClock, Probation, SilenceDetector
 from runctl.model.identifiers import Incarnation, NodeKind
+from runctl.model.leases import Writer
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.model.timing import CAPTURE_KINDS, derive_timing
+from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.membership import Heartbeat, HighWaterMarks, NodeExit, Register, StorageReport
-from runctl.protocol.storage import WriterStatus
 from runctl.transport.connection import Connection
+from runctl.transport.errors import UnreachableError
 
 logger = logging.getLogger(__name__)
-
-# The failure timeout allows for two lost heartbeats. With this many servers, so does the shorter rack timeout.
-MIN_RACK_SERVER_COUNT = 3
 
 
 @dataclass(eq=False, slots=True)
@@ -33,9 +32,13 @@ class Member:
     storage_report: StorageReport | None = None
     heartbeat: Heartbeat | None = None
     heard_time: float = 0.0
-    # Until this time, its silence may be due to a partition that had cut off this controller.
-    reconnection_deadline: float = 0.0
+    # When it was last heard again after it had counted as down.
+    return_time: float = 0.0
     past_incarnations: deque[Incarnation | None] = field(default_factory=lambda: deque(maxlen=8))
+
+    @property
+    def writer(self) -> Writer | None:
+        return None if self.incarnation is None else Writer(self.node.name, self.incarnation)
 
     @property
     def is_reachable(self) -> bool:
@@ -57,12 +60,7 @@ class Membership:
         self.change_listeners: list[Callable[[Member], None]] = []
         self._lag_times: dict[str, float] = {}
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
-        self._rack_detector = SilenceDetector()
-        self._silent_racks: set[str] = set()
-        self._reconnection_check_time = 0.0
         self._members_by_connection: dict[Connection, Member] = {}
-        # For each writer, when a storage node last admitted its appends, and the status that they carried.
-        self._writer_activity: dict[Incarnation | None, tuple[float, WriterStatus]] = {}
         self.set_spec(spec)
 
     def set_spec(self, spec: ClusterSpec) -> None:
@@ -71,13 +69,10 @@ class Membership:
         self.members = {name: self.members.get(name) or Member(node) for name, node in spec.nodes_by_name.items()}
         self._members_by_kind: dict[NodeKind, list[Member]] = {kind: [] for kind in NodeKind}
         self._members_by_server: defaultdict[str, list[Member]] = defaultdict(list)
-        self._capture_members_by_rack: defaultdict[str, list[Member]] = defaultdict(list)
         for name, member in self.members.items():
             member.node = spec.nodes_by_name[name]
             self._members_by_kind[member.node.kind].append(member)
             self._members_by_server[member.node.server.name].append(member)
-            if member.node.kind in CAPTURE_KINDS:
-                self._capture_members_by_rack[member.node.server.rack].append(member)
         # The server of each member that is alive, by the member's name.
         self.alive_nodes = {name: member.node.server.name for name, member in self.members.items() if member.is_alive}
 
@@ -90,6 +85,20 @@ class Membership:
 
     def find_member(self, connection: Connection) -> Member | None:
         return self._members_by_connection.get(connection)
+
+    def find_writer_member(self, writer: Writer | None) -> Member | None:
+        return self.members.get(writer.node) if writer else None
+
+    def has_exited(self, writer: Writer | None) -> bool:
+        """Return whether `writer` is known to have ended, or has left the configuration."""
+        member = self.find_writer_member(writer)
+        return not writer or not member or member.has_exited or member.incarnation not in (writer.incarnation, None)
+
+    def call_member(self, name: str, request: Request[ReplyT], timeout_s: float) -> Awaitable[ReplyT]:
+        member = self.members.get(name)
+        if member is None or member.connection is None:
+            raise UnreachableError(f"{name} has not registered with this controller")
+        return member.connection.call(request, timeout_s)
 
     def is_on_probation(self, server: str) -> bool:
         return self.probations[server].is_active(self.clock.time)
@@ -108,40 +117,21 @@ class Membership:
         """Servers that fail together can expire a few milliseconds apart, and none should get another's slots."""
         return self.clock.time - member.heard_time > self.timing.failure_timeout_s / 2
 
-    def is_reconnecting(self, member: Member) -> bool:
-        return self.clock.time < member.reconnection_deadline
-
     def hears_majority(self) -> bool:
         """If this is false, it may be this controller that is cut off."""
         members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
 
-    def get_failure_timeout(self, node: str | None) -> float:
-        """Return the silence after which the readout process, storage node or controller `node` has failed."""
-        is_rack_silent = node in self.members and self.members[node].node.server.rack in self._silent_racks
-        return self.timing.rack_timeout_s if is_rack_silent else self.timing.failure_timeout_s
-
     def is_server_down(self, node: str) -> bool:
         """Return whether every daemon on the server of `node` is silent, while most others are heard."""
         members = self._members_by_server[self.members[node].node.server.name] if node in self.members else []
-        silent_time = self.clock.time - self.get_failure_timeout(node)
+        silent_time = self.clock.time - self.timing.failure_timeout_s
         return all(member.heard_time < silent_time for member in members) and self.hears_majority()
 
     def compute_typical_sync_latency(self) -> float:
         """Return the median over the storage nodes that have synced recently."""
         reports = [member.storage_report for member in self.list_members(NodeKind.STORAGE)]
         return median_low([report.sync_latency_s for report in reports if report and report.sync_latency_s] or [0.0])
-
-    def is_writing(self, member: Member, schedule_version: int, after_time: float) -> bool:
-        """Return whether storage has seen `member` keep up with `schedule_version`, recently and after `after_time`."""
-        if member.has_exited or member.incarnation not in self._writer_activity:
-            return False
-        time, status = self._writer_activity[member.incarnation]
-        # However late storage relays it, an append says nothing unless it followed a heartbeat that was lost.
-        if not member.is_alive and member.heartbeat and status.heartbeat_sequence <= member.heartbeat.sequence:
-            return False
-        is_recent = self.clock.time - time < self.timing.failure_timeout_s + self.timing.flush_interval_s
-        return is_recent and time > after_time and status.schedule_version == schedule_version
 
     def record_registration(self, connection: Connection, registration: Register) -> Member | None:
         member = self.members.get(registration.node)
@@ -166,10 +156,6 @@ class Membership:
         if member.heartbeat and heartbeat.sequence <= member.heartbeat.sequence:
             return
         member.heartbeat = heartbeat
-        for writer in heartbeat.writers:
-            previous = self._writer_activity.get(writer.incarnation)
-            if previous is None or previous[1].heartbeat_sequence <= writer.heartbeat_sequence:
-                self._writer_activity[writer.incarnation] = (self.clock.time, writer)
         self._mark_heard(member)
 
     def record_exit(self, _: Connection, report: NodeExit) -> None:
@@ -186,11 +172,6 @@ class Membership:
 
     def expire_silent_members(self) -> None:
         silent_members = []
-        for rack in self._rack_detector.expire_senders(self.clock.time, self.timing.rack_timeout_s):
-            members = [member for member in self._capture_members_by_rack[rack] if member.is_alive]
-            if len({member.node.server.name for member in members}) >= MIN_RACK_SERVER_COUNT:
-                self._silent_racks.add(rack)
-                silent_members += members
         for kind, detector in self._detectors.items():
             names = detector.expire_senders(self.clock.time, self.timing.get_failure_timeout(kind))
             silent_members += [self.members[name] for name in names if name in self.members]
@@ -212,7 +193,6 @@ class Membership:
         if member.is_alive:
             self._mark_failed(member)
         self._disconnect(member)
-        self._writer_activity.pop(member.incarnation, None)
         member.past_incarnations.append(member.incarnation)
         member.incarnation, member.has_exited = incarnation, False
         member.pid = member.heartbeat = member.storage_report = None
@@ -224,31 +204,11 @@ class Membership:
             member.connection.close()
             member.connection = None
 
-    def _extend_reconnection_deadlines(self, silence_start_time: float) -> None:
-        """If a member returns while most are silent, give those that went silent with it a new failure timeout.
-
-        Members that were silent well before `silence_start_time` get none, so a flapping member cannot block healing.
-        """
-        # The cost is linear in the number of members, so it is paid once per clock step.
-        if self._reconnection_check_time == self.clock.time:
-            return
-        self._reconnection_check_time = self.clock.time
-        if self.hears_majority():
-            return
-        timeout_s = self.timing.failure_timeout_s
-        for member in self.list_members(NodeKind.READOUT):
-            if self.is_suspected(member) and member.heard_time > silence_start_time - timeout_s / 2:
-                member.reconnection_deadline = self.clock.time + timeout_s
-
     def _mark_heard(self, member: Member) -> None:
-        if member.node.kind in CAPTURE_KINDS and self.is_suspected(member):
-            self._extend_reconnection_deadlines(member.heard_time)
         member.heard_time = self.clock.time
         self._detectors[member.node.kind].record_heartbeat(member.node.name, member.heard_time)
-        self._rack_detector.record_heartbeat(member.node.server.rack, member.heard_time)
-        self._silent_racks.discard(member.node.server.rack)
         if not member.is_alive:
-            member.is_alive = True
+            member.is_alive, member.return_time = True, self.clock.time
             self.alive_nodes[member.node.name] = member.node.server.name
             if member.node.kind is NodeKind.READOUT:
                 self.probations[member.node.server.name].record_return(self.clock.time)
