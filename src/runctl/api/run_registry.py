@@ -109,8 +109,10 @@ def expand_archive_losses(losses: Iterable[ArchiveLoss]) -> list[LogGap]:
     """Return the gaps of each log. Consecutive files are joined first, so the cost is not files times slots."""
     gaps_by_group: defaultdict[tuple[SlotRanges, Stream], list[Gap]] = defaultdict(list)
     for loss in losses:
-        for extent in loss.extents:
-            gaps_by_group[extent.slot_ranges, loss.stream].append(Gap(extent.start_tick, extent.end_tick, loss.reason))
+        for file_range in loss.ranges:
+            gaps_by_group[file_range.slot_ranges, loss.stream].append(
+                Gap(file_range.start_tick, file_range.end_tick, loss.reason)
+            )
     gaps_by_log: defaultdict[LogId, list[Gap]] = defaultdict(list)
     for (slot_ranges, stream), gaps in gaps_by_group.items():
         merged = merge_gaps(gaps)

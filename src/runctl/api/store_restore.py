@@ -1,6 +1,6 @@
 """Merges the keys of a backup into the store. Nothing that the store holds is replaced by an older version.
 
-Slots, segments, trims and the catalogue are left out, because the controller rebuilds them from the disks. So are
+Leases, extents, trims and the catalogue are left out, because the controller rebuilds them from the disks. So are
 locks, alarms and directives, which describe a past moment.
 """
 

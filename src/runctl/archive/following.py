@@ -16,13 +16,18 @@ class SavedTickWatcher:
 
     def __init__(self, source: DataSource) -> None:
         self.source = source
-        self._waiters: dict[asyncio.Future[SavedLog], LogRange] = {}
+        self._waiters: dict[asyncio.Future[SavedLog], tuple[LogRange, bool]] = {}
         self._waiter_added = Signal()
 
-    async def wait_for_data(self, log_range: LogRange, timeout_s: float) -> SavedLog | None:
-        """Return the log once the start of `log_range` is saved, or None after `timeout_s`."""
+    async def wait_for_data(
+        self, log_range: LogRange, timeout_s: float, include_pending: bool = False
+    ) -> SavedLog | None:
+        """Return the log once the start of `log_range` is saved, or None after `timeout_s`.
+
+        With `include_pending`, the start may also be pending, if a later tick is saved.
+        """
         future: asyncio.Future[SavedLog] = asyncio.get_running_loop().create_future()
-        self._waiters[future] = log_range
+        self._waiters[future] = log_range, include_pending
         self._waiter_added.notify()
         try:
             await asyncio.wait([future], timeout=timeout_s)
@@ -36,9 +41,12 @@ class SavedTickWatcher:
                 await self._waiter_added.wait()
             waiters = dict(self._waiters)
             with contextlib.suppress(TransportError):
-                logs = await self.source.open_logs(list(waiters.values()))
-                for future, (slot, stream, start_tick, _) in waiters.items():
-                    log = logs.get((slot, stream))
-                    if log and log.layout.find_readable_end(start_tick) > start_tick and not future.done():
-                        future.set_result(log)
+                logs = await self.source.open_logs([log_range for log_range, _ in waiters.values()])
+                for future, ((slot, stream, start_tick, _), include_pending) in waiters.items():
+                    if log := logs.get((slot, stream)):
+                        end_tick = (
+                            log.layout.saved_tick if include_pending else log.layout.find_readable_end(start_tick)
+                        )
+                        if end_tick > start_tick and not future.done():
+                            future.set_result(log)
             await asyncio.sleep(_POLL_INTERVAL_S)

@@ -6,6 +6,8 @@ A range is trimmed only after it is catalogued, so a read that loses the race wi
 from collections.abc import Sequence
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from runctl.archive.tables import convert_chunks
 from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, UnreadableRangeError
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, compute_blocks_checksum, mark_overruns
@@ -61,22 +63,24 @@ class DataSource:
             end_tick=max(item.end_tick for item in ranges),
         )
         layouts = await self.controller.call(request, QUERY_TIMEOUT_S)
-        return {(layout.slot, layout.stream): SavedLog(self, layouts, layout) for layout in layouts.layouts}
+        return {(layout.slot, layout.stream): SavedLog(self, request, layouts, layout) for layout in layouts.layouts}
 
 
 class SavedLog:
-    def __init__(self, source: DataSource, layouts: LogLayoutList, layout: LogLayout) -> None:
+    def __init__(self, source: DataSource, request: GetLogLayouts, layouts: LogLayoutList, layout: LogLayout) -> None:
         self._source = source
+        # Readers share this object, so a later layout must cover the same ticks.
+        self._request = replace(request, slots=[layout.slot], stream=layout.stream)
         self._layouts = layouts
         self._last_location: FileLocation | None = None
         self.layout = layout
 
     def has_available_replica(self, tick: Tick) -> bool:
-        """Return False only if the controller reported every replica of the segment at `tick` as unavailable."""
+        """Return False only if the controller reported every replica of the extent at `tick` as unavailable."""
         if any(gap.start_tick <= tick < gap.end_tick for gap in self.layout.losses):
             return True
-        segments = [segment for segment in self.layout.segments if segment.start_tick <= tick < segment.end_tick]
-        nodes = {node for segment in segments for node in segment.list_nodes()}
+        extents = [extent for extent in self.layout.extents if extent.start_tick <= tick < extent.end_tick]
+        nodes = {replica.node for extent in extents for replica in extent.replicas}
         return not nodes or not nodes.issubset(self._layouts.unavailable_nodes)
 
     async def read_blocks(self, start_tick: Tick, end_tick: Tick) -> list[Block]:
@@ -89,8 +93,7 @@ class SavedLog:
             return await self._read_any_copy(log_range)
         except UnreadableRangeError:
             # A trim or a repair may have moved the data since the layout was read.
-            request = GetLogLayouts(slots=[log_range.slot], stream=log_range.stream, start_tick=log_range.start_tick)
-            self._layouts = await self._source.controller.call(request, QUERY_TIMEOUT_S)
+            self._layouts = await self._source.controller.call(self._request, QUERY_TIMEOUT_S)
             self.layout = next(iter(self._layouts.layouts), self.layout)
         return await self._read_any_copy(log_range)
 
@@ -113,8 +116,8 @@ class SavedLog:
         location, self._last_location = self._last_location, None
         if (
             location
-            and (extent := location.file.find_extent(slot))
-            and extent.start_tick <= start_tick < extent.end_tick
+            and (file_range := location.file.find_range(slot))
+            and file_range.start_tick <= start_tick < file_range.end_tick
         ):
             return location
         located = await self._source.controller.call(LocateArchivedTick(slot, stream, start_tick), QUERY_TIMEOUT_S)

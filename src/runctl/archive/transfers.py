@@ -19,7 +19,7 @@ from runctl.archive.repository import FileRepository
 from runctl.archive.source import READ_BYTES, DataSource
 from runctl.archive.tables import get_fragment_table
 from runctl.log.reader import READ_TIMEOUT_S, UnreadableRangeError
-from runctl.model.archive import ArchiveFile, build_extents, iterate_log_ranges
+from runctl.model.archive import ArchiveFile, build_file_ranges, iterate_log_ranges
 from runctl.model.blocks import Block, LogRange
 from runctl.model.gaps import Gap, list_skipped_ranges, merge_gaps
 from runctl.model.ticks import TickRange, subtract_ranges
@@ -65,7 +65,7 @@ class Transfer:
         self._limiter = limiter
         self._written_bytes = 0
         self._synced_bytes = 0
-        # The cause for which the file lacks a part of its task's extents, unless that cause is `max_bytes`.
+        # The cause for which the file lacks a part of its task's ranges, unless that cause is `max_bytes`.
         self.read_error: Exception | None = None
 
     async def stage_file(self, task: WriteTask | CopyTask, free_bytes: float = math.inf) -> None:
@@ -103,7 +103,7 @@ class Transfer:
         return ArchiveFile(
             name=task.name,
             stream=task.stream,
-            extents=build_extents(digest.range for digest in digests),
+            ranges=build_file_ranges(digest.range for digest in digests),
             start_tick=start_tick,
             stop_tick=stop_tick,
             size_bytes=path.stat().st_size,
@@ -113,7 +113,7 @@ class Transfer:
         )
 
     async def _write_logs(self, task: WriteTask, path: Path, writer: Hdf5Writer) -> list[LogDigest]:
-        ranges = sorted(iterate_log_ranges(task.stream, task.extents))
+        ranges = sorted(iterate_log_ranges(task.stream, task.ranges))
         logs = await self._source.open_logs(ranges)
         digests = []
         # The size of the file, which exceeds that of its blocks by metadata and by partly filled HDF5 chunks.

@@ -1,6 +1,8 @@
 """Client methods that read saved data."""
 
 import logging
+import math
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -8,9 +10,9 @@ from runctl.api.errors import UnavailableError
 from runctl.api.schemas.data import DataSelection, ExportReport, LogPosition, ReadPlan, VerificationReport
 from runctl.client.base import ClientBase
 from runctl.model.blocks import Block, LogRange, SavedFragment, decode_blocks, iterate_records
-from runctl.model.gaps import Gap
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_slots
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.ticks import MAX_TICK
 
 logger = logging.getLogger(__name__)
@@ -22,6 +24,8 @@ _MIN_SLOTS_PER_REQUEST = 100
 _MAX_VERIFICATION_REQUESTS = 50
 _VERIFICATION_TIMEOUT_S = 86_400.0
 _FOLLOW_WAIT_S = 5.0
+# Longer than a failover or a look-back keeps a range pending.
+_LIVE_PENDING_TIMEOUT_S = 15.0
 # After a page of this size, more data is probably saved already.
 _BACKLOG_PAGE_BYTES = 2**20
 
@@ -30,11 +34,15 @@ class DataMethods(ClientBase):
     def plan_export(self, selection: DataSelection) -> ReadPlan:
         return self.get("/export", ReadPlan, selection.model_dump())
 
-    def read_log(self, log_range: LogRange, wait_s: float = 0.0) -> list[Block]:
-        """Return a saved prefix of `log_range`. It is empty if nothing is saved within `wait_s`."""
+    def read_log(self, log_range: LogRange, wait_s: float = 0.0, include_pending: bool = False) -> list[Block]:
+        """Return a saved prefix of `log_range`. It is empty if nothing is saved within `wait_s`.
+
+        With `include_pending`, the prefix is one `pending` block if its start is pending and a later tick is saved.
+        """
         slot, stream, start_tick, end_tick = log_range
         parameters = {"stream": stream.value, "start_tick": str(start_tick), "end_tick": str(end_tick)}
-        return list(decode_blocks(self.get_bytes(f"/slots/{slot}/log", {**parameters, "wait_s": wait_s})))
+        options = {"wait_s": wait_s, "include_pending": include_pending}
+        return list(decode_blocks(self.get_bytes(f"/slots/{slot}/log", {**parameters, **options})))
 
     def verify_data(self, selection: DataSelection, on_progress: ProgressCallback | None = None) -> VerificationReport:
         """Have the API server read and check every stored byte of `selection`."""
@@ -60,24 +68,52 @@ class DataMethods(ClientBase):
         return export.write_files(selection, Path(output_directory))
 
     def follow_slot(
-        self, slot: int, stream: Stream = Stream.REDUCED, start_tick: int | None = None
+        self,
+        slot: int,
+        stream: Stream = Stream.REDUCED,
+        start_tick: int | None = None,
+        pending_timeout_s: float | None = None,
     ) -> Iterator[SavedFragment | Gap]:
         """Yield each saved fragment and gap record once and in order, from `start_tick` or else from now.
 
-        The iterator never ends, and waits through outages. It reads only as fast as it is consumed.
+        The iterator never ends, and waits through outages. It reads only as fast as it is consumed. A range that
+        has held up saved data for `pending_timeout_s` is yielded as a `pending` gap and skipped. The default is 15 s
+        without `start_tick`, and no limit with it.
         """
         position = self.get(f"/slots/{slot}/position", LogPosition, {"stream": str(stream), "tick": start_tick})
-        return self._follow_log(LogRange(SlotId(slot), position.stream, position.tick, MAX_TICK))
+        if pending_timeout_s is None:
+            pending_timeout_s = _LIVE_PENDING_TIMEOUT_S if start_tick is None else math.inf
+        log_range = LogRange(SlotId(slot), position.stream, position.tick, MAX_TICK)
+        return _iterate_followed_records(self._follow_log(log_range, pending_timeout_s))
 
-    def _follow_log(self, remaining: LogRange) -> Iterator[SavedFragment | Gap]:
+    def _follow_log(self, remaining: LogRange, pending_timeout_s: float) -> Iterator[Block]:
         page_bytes = 0
+        # Set while the next tick is pending: the time at which it is skipped.
+        skip_time: float | None = None
         while True:
+            wait_s = _FOLLOW_WAIT_S if page_bytes < _BACKLOG_PAGE_BYTES else 0.0
+            pending_wait_s = 0.0 if skip_time is None else min(_FOLLOW_WAIT_S, max(0.0, skip_time - time.monotonic()))
             try:
-                blocks = self.read_log(remaining, _FOLLOW_WAIT_S if page_bytes < _BACKLOG_PAGE_BYTES else 0.0)
+                blocks = self.read_log(remaining, pending_wait_s or wait_s, include_pending=not pending_wait_s)
             except UnavailableError as error:
                 logger.warning("still following slot=%d: %s", remaining.slot, error)
                 continue
+            if blocks and blocks[0].gap_reason is GapReason.PENDING and skip_time is None:
+                skip_time = time.monotonic() + pending_timeout_s
+                continue
             page_bytes = sum(block.size_bytes for block in blocks)
             for block in blocks:
-                yield from iterate_records(block)
-                remaining = remaining._replace(start_tick=block.end_tick)
+                yield block
+                remaining, skip_time = remaining._replace(start_tick=block.end_tick), None
+
+
+def _iterate_followed_records(blocks: Iterator[Block]) -> Iterator[SavedFragment | Gap]:
+    """Until a duplicated tick is committed, either writer's epoch may be shown for it, so the highest is kept here."""
+    epoch = Epoch(0)
+    for block in blocks:
+        for record in iterate_records(block):
+            if isinstance(record, SavedFragment):
+                epoch = max(epoch, record.epoch)
+                yield record if record.epoch == epoch else record._replace(epoch=epoch)
+            else:
+                yield record

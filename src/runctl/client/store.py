@@ -43,14 +43,18 @@ class StoreMethods(ClientBase):
 
     def restore_store(self, path: Path, *, dry_run: bool = False) -> RestoreResult:
         """Add the records of the backup `path` that the store lacks. An interrupted restore can be repeated."""
+        from runctl.etcd.migration import migrate_backup
+
         try:
             backup = decode_backup(path.read_bytes(), str(path))
+            # The API server migrates each page too, but one slot's keys can span pages.
+            values = migrate_backup(backup.values)
         except (OSError, ValueError, UnsupportedFormatError) as error:
             raise BadInputError(str(error)) from error
 
         def send_pages(is_dry_run: bool) -> RestoreResult:
             key_count = 0
-            for page in _split_pages(backup.values):
+            for page in _split_pages(values):
                 body = RestoreRequest(
                     format_version=backup.format_version,
                     cluster=backup.cluster,

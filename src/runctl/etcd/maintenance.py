@@ -9,7 +9,7 @@ from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.gateway import Response, StatusResponse
 from runctl.etcd.process import MemberSettings
 from runctl.etcd.requests import RECEIPT_PREFIX
-from runctl.etcd.store import ABSENT_REVISION, MAX_OPERATION_COUNT, Transaction, compute_prefix_end
+from runctl.etcd.store import MAX_OPERATION_COUNT, Transaction, compute_prefix_end
 from runctl.model.spec import ServerSpec, compute_quorum
 
 logger = logging.getLogger(__name__)
@@ -72,8 +72,9 @@ class Maintenance:
 
     async def _write_format_version(self) -> None:
         key = FORMAT.build_key()
-        if (await self._store.get_keys([key])).entries[0].value is None:
-            await self._store.commit(Transaction({key: ABSENT_REVISION}, {key: FORMAT.encode(FORMAT_VERSION)}))
+        _, value, revision = (await self._store.get_keys([key])).entries[0]
+        if value is None or FORMAT.decode(value) < FORMAT_VERSION:
+            await self._store.commit(Transaction({key: revision}, {key: FORMAT.encode(FORMAT_VERSION)}))
 
     async def _delete_expired_receipts(self) -> None:
         """Delete the receipts that have not changed since the previous scan. Each exited client leaves some."""

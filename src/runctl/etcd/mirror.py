@@ -80,6 +80,9 @@ class Mirror:
                     view.apply_entry(entry)
         return self._views[table.prefix]
 
+    def list_entries(self) -> list[Entry]:
+        return list(self._entries.values())
+
     def clear_listeners(self) -> None:
         for view in self._views.values():
             view.listeners.clear()

@@ -15,7 +15,7 @@ from runctl.model.ticks import Tick, TickRange
 SlotRanges = tuple[tuple[int, int], ...]
 
 
-class Extent(Struct, frozen=True, array_like=True, gc=False):
+class FileRange(Struct, frozen=True, array_like=True, gc=False):
     """The same tick range of several slots' logs."""
 
     start_tick: Tick
@@ -32,12 +32,12 @@ class FileState(StrEnum):
 
 
 class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
-    """One immutable HDF5 file, which holds every log record in its extents."""
+    """One immutable HDF5 file, which holds every log record in its ranges."""
 
     name: str
     stream: Stream
-    extents: tuple[Extent, ...]
-    # The bounds of its data and losses. An extent can reach further with a `not_requested` record.
+    ranges: tuple[FileRange, ...]
+    # The bounds of its data and losses. A range can reach further with a `not_requested` record.
     start_tick: Tick
     stop_tick: Tick
     size_bytes: int
@@ -48,23 +48,25 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
 
     @property
     def end_tick(self) -> Tick:
-        return max(extent.end_tick for extent in self.extents)
+        return max(file_range.end_tick for file_range in self.ranges)
 
-    def find_extent(self, slot: SlotId) -> Extent | None:
-        return find_extent(self.extents, slot)
+    def find_range(self, slot: SlotId) -> FileRange | None:
+        return find_file_range(self.ranges, slot)
 
 
 class ArchiveLoss(Struct, frozen=True):
     """The ticks of a file that are trimmed underground and have no intact copy at the surface."""
 
     stream: Stream
-    extents: tuple[Extent, ...]
+    ranges: tuple[FileRange, ...]
     # `pending` or `storage_lost`.
     reason: GapReason
 
 
-def find_extent(extents: Iterable[Extent], slot: SlotId) -> Extent | None:
-    return next((extent for extent in extents for first, last in extent.slot_ranges if first <= slot <= last), None)
+def find_file_range(ranges: Iterable[FileRange], slot: SlotId) -> FileRange | None:
+    return next(
+        (file_range for file_range in ranges for first, last in file_range.slot_ranges if first <= slot <= last), None
+    )
 
 
 def compress_slots(slots: Iterable[int]) -> SlotRanges:
@@ -79,14 +81,14 @@ def expand_slots(slot_ranges: SlotRanges) -> list[SlotId]:
     return [SlotId(slot) for first, last in slot_ranges for slot in range(first, last + 1)]
 
 
-def build_extents(ranges: Iterable[LogRange]) -> tuple[Extent, ...]:
+def build_file_ranges(ranges: Iterable[LogRange]) -> tuple[FileRange, ...]:
     slots: dict[TickRange, list[SlotId]] = defaultdict(list)
     for slot, _, start_tick, end_tick in ranges:
         slots[start_tick, end_tick].append(slot)
-    return tuple(Extent(*ticks, compress_slots(slots[ticks])) for ticks in sorted(slots))
+    return tuple(FileRange(*ticks, compress_slots(slots[ticks])) for ticks in sorted(slots))
 
 
-def iterate_log_ranges(stream: Stream, extents: Iterable[Extent]) -> Iterator[LogRange]:
-    for extent in extents:
-        for slot in expand_slots(extent.slot_ranges):
-            yield LogRange(slot, stream, extent.start_tick, extent.end_tick)
+def iterate_log_ranges(stream: Stream, ranges: Iterable[FileRange]) -> Iterator[LogRange]:
+    for file_range in ranges:
+        for slot in expand_slots(file_range.slot_ranges):
+            yield LogRange(slot, stream, file_range.start_tick, file_range.end_tick)

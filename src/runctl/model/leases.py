@@ -3,13 +3,17 @@
 from enum import StrEnum
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from runctl.model.extents import Replica
-from runctl.model.identifiers import Epoch, Incarnation, SlotId, Stream
+from runctl.model.identifiers import Epoch, Incarnation, NodeKind, SlotId, Stream
+from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MIN_TICK, Tick, TickRange
 
 # No storage node has this boot ID, so a lease whose nodeset names it is fenced only when all its nodes have answered.
 UNKNOWN_BOOT_ID = Incarnation(0)
+# A writer may hold an epoch that neither etcd nor any storage node remembers, so a recovery skips this many.
+SKIPPED_EPOCH_COUNT = 1000
 
 # Half-open.
 EpochRange = tuple[Epoch, Epoch]
@@ -92,3 +96,10 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
         valid = [lease.epoch for lease in self.list_valid_leases()]
         bounds = zip([0, *(epoch + 1 for epoch in valid)], [*valid, self.last_epoch + 1], strict=True)
         return [(Epoch(first), Epoch(end)) for first, end in bounds if first < end]
+
+
+def build_recovered_record(record: SlotRecord, spec: ClusterSpec) -> SlotRecord:
+    """Replace all leases, known or forgotten, with one retired lease that may have written to any storage node."""
+    epoch = Epoch(record.last_epoch + SKIPPED_EPOCH_COUNT)
+    nodeset = tuple(Replica(node.name, UNKNOWN_BOOT_ID, node.server.rack) for node in spec.list_nodes(NodeKind.STORAGE))
+    return replace(record, last_epoch=epoch, leases=(Lease(epoch, Role.RETIRED, None, nodeset, spec.replica_count),))

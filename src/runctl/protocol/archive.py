@@ -8,7 +8,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from runctl.model.archive import ArchiveFile, Extent
+from runctl.model.archive import ArchiveFile, FileRange
 from runctl.model.blocks import Block, LogRange
 from runctl.model.chunks import Blob
 from runctl.model.gaps import Gap
@@ -30,11 +30,11 @@ class FileCopy(Struct, frozen=True, array_like=True):
 
 
 class WriteTask(Struct, frozen=True, kw_only=True, tag=True):
-    """Write `extents` to a new file. The archiver leaves out what is unreadable or exceeds `max_bytes`."""
+    """Write `ranges` to a new file. The archiver leaves out what is unreadable or exceeds `max_bytes`."""
 
     name: str
     stream: Stream
-    extents: tuple[Extent, ...]
+    ranges: tuple[FileRange, ...]
     run_numbers: tuple[int, ...]
     dump_numbers: tuple[int, ...]
     max_bytes: int

@@ -20,7 +20,7 @@ _RELEASE_TIMEOUT_S = 30.0
 
 def _describe_file(location: FileLocation) -> FileInfo:
     file = location.file
-    slots = format_slots(item.slot for item in iterate_log_ranges(file.stream, file.extents))
+    slots = format_slots(item.slot for item in iterate_log_ranges(file.stream, file.ranges))
     return FileInfo.model_validate(asdict(file) | {"slots": slots, "copies": location.copies})
 
 

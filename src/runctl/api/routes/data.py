@@ -18,10 +18,11 @@ from runctl.archive.following import SavedTickWatcher
 from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError, SavedLog
 from runctl.archive.verification import LogVerification, verify_log
 from runctl.log.reader import UnreadableRangeError
-from runctl.model.blocks import Block, LogRange, encode_blocks
+from runctl.model.blocks import Block, LogRange, build_gap_block, encode_blocks
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, Stream, StreamName
 from runctl.model.names import MAX_SLOT_ID
-from runctl.model.ticks import MAX_TICK, Tick, floor_to_grid
+from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, floor_to_grid
 
 router = APIRouter()
 
@@ -97,19 +98,24 @@ async def read_log(
     end_tick: Annotated[Tick, _TICK_QUERY] = MAX_TICK,
     stream: StreamName = "reduced",
     wait_s: Annotated[float, Query(ge=0, le=30)] = 0,
+    include_pending: bool = False,
 ) -> Response:
     """Return a saved prefix of the range as blocks. The body is empty if nothing is saved within `wait_s`.
 
-    `start_tick` must be on the grid, or the end of a block that an earlier request returned.
+    `start_tick` must be on the grid, or the end of a block that an earlier request returned. With
+    `include_pending`, a pending range at `start_tick` that has saved data after it is returned as one `pending` block.
     """
     if end_tick != MAX_TICK and end_tick % context.spec.grid_ticks:
         raise BadInputError(f"end_tick={end_tick} is not a multiple of grid_ticks={context.spec.grid_ticks}")
     log_range = LogRange(slot, Stream(stream), start_tick, end_tick)
     if wait_s and slot in context.spec.slots_by_id:
-        log = await context.get_service(DataService).wait_for_data(log_range, wait_s)
+        log = await context.get_service(DataService).wait_for_data(log_range, wait_s, include_pending)
     else:
         log = await _open_log(context, log_range)
     blocks = await _read_page(log, start_tick, min(end_tick, log.layout.find_readable_end(start_tick))) if log else []
+    if log and include_pending and not blocks:
+        pending = clip_ranges(log.layout.pending, start_tick, end_tick)[:1]
+        blocks = [build_gap_block(slot, log_range.stream, Gap(*ticks, GapReason.PENDING)) for ticks in pending]
     return Response(b"".join(encode_blocks(blocks)), media_type=_BINARY_MEDIA_TYPE)
 
 

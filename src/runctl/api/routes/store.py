@@ -16,6 +16,7 @@ from runctl.etcd.backup import Backup, encode_backup
 from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.keys import ROOT_PREFIX
 from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
+from runctl.etcd.migration import migrate_backup
 from runctl.etcd.store import Outcome, compute_prefix_end
 from runctl.model.formats import UnsupportedFormatError, check_format_version
 from runctl.model.health import format_names
@@ -86,7 +87,7 @@ async def restore_keys(context: Context, principal: Expert, request: RestoreRequ
         check_format_version(request.format_version, FORMAT_VERSION, "the backup")
         if sum(len((key + value).encode()) for key, value in request.values.items()) > MAX_RESTORED_BYTES:
             raise TooLargeError(f"the keys and values of one request exceed the limit of {MAX_RESTORED_BYTES} bytes")
-        records = decode_restored_values(request.values)
+        records = decode_restored_values(migrate_backup(request.values))
     except (UnsupportedFormatError, ValueError) as error:
         raise BadInputError(str(error)) from error
     for _ in range(MAX_ATTEMPT_COUNT):

@@ -84,11 +84,11 @@ class Catalogue:
         next_tick = MAX_TICK
         for _, name in self._names_by_end_tick[bisect_left(self._names_by_end_tick, (tick + 1, "")) :]:
             file = self.files[name]
-            extent = file.find_extent(slot) if file.stream is stream and file.state is FileState.STORED else None
-            if extent and extent.end_tick > tick:
-                if extent.start_tick <= tick:
+            file_range = file.find_range(slot) if file.stream is stream and file.state is FileState.STORED else None
+            if file_range and file_range.end_tick > tick:
+                if file_range.start_tick <= tick:
                     return file, tick
-                next_tick = min(next_tick, extent.start_tick)
+                next_tick = min(next_tick, file_range.start_tick)
         return None, next_tick
 
     def _apply_entry(self, entry: Entry) -> None:

@@ -95,12 +95,10 @@ class CopyReconciler:
     def _list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
         if not self._catalogue.loaded.is_set():
             return None
-        if stream is Stream.BACKFILL:
-            stream = self._context.slot_records[slot].dump_stream
         ranges = [(MIN_TICK, self.trimmed_ticks.get((slot, stream), MIN_TICK))]
         for file in self._catalogue.list_untrimmed_files():
-            if file.stream is stream and (extent := file.find_extent(slot)):
-                ranges.append((extent.start_tick, extent.end_tick))
+            if file.stream is stream and (file_range := file.find_range(slot)):
+                ranges.append((file_range.start_tick, file_range.end_tick))
         return clip_ranges(merge_ranges(ranges), *ticks)
 
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
@@ -115,11 +113,11 @@ class CopyReconciler:
         archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
         return self.is_partly_trimmed(file) or any(
             clip_ranges(archived.get((slot, stream), ()), start_tick, end_tick)
-            for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.extents)
+            for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges)
         )
 
     def is_partly_trimmed(self, file: ArchiveFile) -> bool:
-        ranges = iterate_log_ranges(file.stream, file.extents)
+        ranges = iterate_log_ranges(file.stream, file.ranges)
         return any(start < self.trimmed_ticks.get((slot, stream), MIN_TICK) for slot, stream, start, _ in ranges)
 
     def _reconcile_stored_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> bool:

@@ -35,7 +35,7 @@ class ArchiveHealth:
     def _list_disks(self) -> Iterator[DiskStatus]:
         context = self._context
         members = context.membership.list_members(NodeKind.ARCHIVER)
-        capture_rate = sum(map(context.progress.get_rate, context.slot_records))
+        capture_rate = sum(map(context.progress.get_rate, context.slots.records))
         for member in members:
             server, view = member.node.server, self._pool.views.get(member.node.name)
             report = view.report if view else None

@@ -1,7 +1,7 @@
 """Records the trimmed ticks of archive files that have no intact copy, so that views of runs and dumps list them (P1).
 
 The ticks are `storage_lost` once every archiver has reported that it has no copy, or an operator has released the file.
-A damaged copy or a silent archiver proves nothing (S4), so until then they are `pending`. The records are kept apart
+A damaged copy or a silent archiver proves nothing, so until then they are `pending`. The records are kept apart
 from the loss index, because an intact copy that returns, on a disk that is mounted again, cancels them.
 """
 
@@ -16,7 +16,14 @@ from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.context import ActiveContext
 from runctl.etcd.keys import ARCHIVE_LOSSES
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.archive import ArchiveFile, ArchiveLoss, FileState, build_extents, find_extent, iterate_log_ranges
+from runctl.model.archive import (
+    ArchiveFile,
+    ArchiveLoss,
+    FileState,
+    build_file_ranges,
+    find_file_range,
+    iterate_log_ranges,
+)
 from runctl.model.blocks import LogRange
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names
@@ -49,9 +56,9 @@ class ArchiveLossRecorder:
     def find_next_loss(self, slot: SlotId, stream: Stream, tick: Tick) -> Gap | None:
         """Return the log's first `storage_lost` range that ends after `tick`."""
         gaps = (
-            Gap(extent.start_tick, extent.end_tick, loss.reason)
+            Gap(file_range.start_tick, file_range.end_tick, loss.reason)
             for loss in self._view.values.values()
-            if loss.stream is stream and loss.reason.is_loss and (extent := find_extent(loss.extents, slot))
+            if loss.stream is stream and loss.reason.is_loss and (file_range := find_file_range(loss.ranges, slot))
         )
         return min((gap for gap in gaps if gap.end_tick > tick), default=None)
 
@@ -66,7 +73,7 @@ class ArchiveLossRecorder:
         if any(view.is_current for view in self._pool.list_holders(file)):
             return None
         if loss is None and self._copies.is_partly_trimmed(file):
-            loss = ArchiveLoss(file.stream, build_extents(self._iterate_trimmed_ranges(file)), GapReason.PENDING)
+            loss = ArchiveLoss(file.stream, build_file_ranges(self._iterate_trimmed_ranges(file)), GapReason.PENDING)
         is_absent = self._pool.has_all_inventories() and all(
             view.is_current and name not in view.copies and not (view.task and view.task.name == name)
             for view in self._pool.views.values()
@@ -74,7 +81,7 @@ class ArchiveLossRecorder:
         return replace(loss, reason=GapReason.STORAGE_LOST) if loss and is_absent else loss
 
     def _iterate_trimmed_ranges(self, file: ArchiveFile) -> Iterator[LogRange]:
-        for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.extents):
+        for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
             if start_tick < (trimmed_tick := self._copies.trimmed_ticks.get((slot, stream), MIN_TICK)):
                 yield LogRange(slot, stream, start_tick, min(end_tick, trimmed_tick))
 

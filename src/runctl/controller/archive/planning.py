@@ -11,10 +11,9 @@ from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from runctl.model.archive import ArchiveFile, Extent, SlotRanges, build_extents, expand_slots
+from runctl.model.archive import ArchiveFile, FileRange, SlotRanges, build_file_ranges, expand_slots
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.control import CaptureRecord, DumpRecord, SlotGroup
-from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import (
     MAX_TICK,
@@ -53,8 +52,8 @@ class LogBacklog(NamedTuple):
     unassigned: list[TickRange]
     # The saved ranges that lack verified copies at the surface.
     unprotected: list[TickRange]
-    # Recent `not_requested` records.
-    skipped: list[Gap]
+    # Recent `not_requested` ranges.
+    skipped: Sequence[TickRange]
 
 
 class FileKey(NamedTuple):
@@ -68,7 +67,7 @@ class FileKey(NamedTuple):
 
 class PlannedFile(NamedTuple):
     key: FileKey
-    extents: tuple[Extent, ...]
+    ranges: tuple[FileRange, ...]
     estimated_bytes: float
 
 
@@ -96,7 +95,7 @@ def list_overlapping_spans(file: ArchiveFile, spans: Iterable[Span]) -> list[Spa
         if span.start_tick < file.stop_tick
         and file.start_tick < span.stop_tick
         and span.stream is file.stream
-        and any(not span.slots.isdisjoint(expand_slots(extent.slot_ranges)) for extent in file.extents)
+        and any(not span.slots.isdisjoint(expand_slots(file_range.slot_ranges)) for file_range in file.ranges)
     ]
 
 
@@ -104,8 +103,8 @@ def collect_log_ranges(holders: Iterable[ArchiveFile | WriteTask]) -> dict[LogId
     """Return the ranges of each log that `holders` cover. They may overlap and are not sorted."""
     grouped: dict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
     for holder in holders:
-        for extent in holder.extents:
-            grouped[holder.stream, extent.slot_ranges].append((extent.start_tick, extent.end_tick))
+        for file_range in holder.ranges:
+            grouped[holder.stream, file_range.slot_ranges].append((file_range.start_tick, file_range.end_tick))
     ranges_by_log: dict[LogId, list[TickRange]] = defaultdict(list)
     for (stream, slot_ranges), ranges in grouped.items():
         merged = merge_ranges(ranges)
@@ -194,7 +193,7 @@ class FilePlanner:
 
 
 def _skip_unrequested(log: LogBacklog, tick: Tick) -> Tick:
-    return max((gap.end_tick for gap in log.skipped if gap.start_tick <= tick < gap.end_tick), default=tick)
+    return max((end_tick for start_tick, end_tick in log.skipped if start_tick <= tick < end_tick), default=tick)
 
 
 def _split_pieces(key: FileKey, pieces: list[tuple[LogRange, float]], file_bytes: float) -> list[PlannedFile]:
@@ -204,6 +203,8 @@ def _split_pieces(key: FileKey, pieces: list[tuple[LogRange, float]], file_bytes
         parts[int((offset + piece[1] / 2) / (file_bytes + 1))].append(piece)
         offset += piece[1]
     return [
-        PlannedFile(key, build_extents(log_range for log_range, _ in part), sum(byte_count for _, byte_count in part))
+        PlannedFile(
+            key, build_file_ranges(log_range for log_range, _ in part), sum(byte_count for _, byte_count in part)
+        )
         for part in parts.values()
     ]

@@ -1,7 +1,8 @@
 """Archives saved data at the surface, and trims it underground.
 
 Invariant: a log's trimmed tick passes only ticks that are in a catalogued file, which either has verified copies on
-`replica_count` archivers that are answering, or was released by an operator.
+`replica_count` archivers that are answering, or was released by an operator. Only ticks before the log's final tick
+are archived (F8).
 """
 
 import asyncio
@@ -12,14 +13,14 @@ import math
 from runctl.controller.archive.archivers import ArchiverPool
 from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
 from runctl.controller.archive.copies import CopyReconciler
+from runctl.controller.archive.finality import FinalityGate
 from runctl.controller.archive.health import ArchiveHealth
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import FilePlanner, LogBacklog, collect_log_ranges
 from runctl.controller.archive.requests import CatalogueService
 from runctl.controller.archive.tasks import TaskAssigner
-from runctl.controller.backfill import list_pending_ranges, list_unindexed_gaps, persist_skipped
 from runctl.controller.context import ActiveContext
-from runctl.controller.segments.storage_health import classify_disk
+from runctl.controller.storage.health import classify_disk
 from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
@@ -34,6 +35,8 @@ from runctl.protocol.membership import StorageReport
 # A new controller first deals with the failure that made it active.
 _START_DELAY_S = 1.0
 _PASS_INTERVAL_S = 1.0
+# A hole in a log closes this long after it has left the ring, at the latest, unless storage nodes are missing.
+_HOLE_CLOSING_TIMEOUT_S = 5.0
 _PLANNED_LOGS_PER_S = 1200
 _LOGS_PER_STEP = 100
 # A commit takes about ten iterations of the event loop, which must not each wait for a step.
@@ -65,7 +68,8 @@ class ArchiveReconciler:
             context, self._catalogue, self._history, self._pool, self._copies, self._losses
         )
         self._pacer = FailoverPacer()
-        context.slots.listeners.append(lambda *_: self._pacer.record_failover())
+        self._gate = FinalityGate(lambda slot, stream: context.slots.get_log_state(slot, stream).final_tick)
+        context.slots.lease_listeners.append(lambda *_: self._pacer.record_failover())
         # The last non-zero rate of each log that declares none.
         self._measured_rates: dict[LogId, float] = {}
 
@@ -87,7 +91,7 @@ class ArchiveReconciler:
                     await self._copies.reconcile_copies()
                     await self._losses.reconcile_losses()
                     if loop.time() >= next_planning_time:
-                        next_planning_time = loop.time() + 2 * len(self._context.slot_records) / _PLANNED_LOGS_PER_S
+                        next_planning_time = loop.time() + 2 * len(self._context.slots.records) / _PLANNED_LOGS_PER_S
                         await self._commit_trims(await self._plan_files())
                         self._forget_trimmed_files()
                         self._pool.max_bytes_per_s = self._compute_rate_limit()
@@ -106,6 +110,7 @@ class ArchiveReconciler:
         settled_tick = floor_to_grid(
             present_tick - to_ticks(1 + 2 * context.timing.progress_interval_s), spec.grid_ticks
         )
+        settled_tick = self._gate.start_pass(settled_tick, to_ticks(spec.ring_depth_s + _HOLE_CLOSING_TIMEOUT_S))
         file_ticks = ceil_to_grid(to_ticks(spec.archive.file_duration_s), spec.grid_ticks)
         planner = FilePlanner(self._history.spans, settled_tick, file_ticks, self._compute_file_bytes())
         assigned = collect_log_ranges(self._list_assigned())
@@ -113,7 +118,7 @@ class ArchiveReconciler:
         protected = collect_log_ranges(file for file in untrimmed_files if self._copies.is_protected(file))
         trims = {}
         is_yielding = self._is_yielding_to_dump()
-        logs = [(slot, stream) for slot, record in context.slot_records.items() for stream in record.chains]
+        logs = [(slot, stream) for slot in context.slots.records for stream in Stream]
         for index, log in enumerate(logs):
             if index % _LOGS_PER_STEP == 0:
                 await asyncio.sleep(_STEP_INTERVAL_S)
@@ -125,20 +130,19 @@ class ArchiveReconciler:
             )
             if saved_tick <= trimmed_tick:
                 continue
-            if log[1] is Stream.BACKFILL:
-                # Its records are archived as part of the dump stream.
-                dump_log = log[0], context.slot_records[log[0]].dump_stream
-                saved_tick = min(saved_tick, self._copies.trimmed_ticks.get(dump_log, MIN_TICK))
-                protected[log] = [(MIN_TICK, saved_tick)]
+            state = context.slots.get_log_state(*log)
             unprotected = subtract_ranges([(trimmed_tick, saved_tick)], protected.get(log, ()))
-            protected_tick = unprotected[0][0] if unprotected else saved_tick
-            if persist_skipped(context, log, protected_tick, present_tick) and protected_tick > trimmed_tick:
+            protected_tick = min(state.final_tick, unprotected[0][0] if unprotected else saved_tick)
+            if protected_tick > trimmed_tick:
                 trims[log] = protected_tick
             if unprotected:
-                unassigned = subtract_ranges(unprotected, [*assigned.get(log, ()), *list_pending_ranges(context, *log)])
-                skipped = list_unindexed_gaps(context, *log)
-                planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, skipped))
-        self._assigner.planned_files = planner.list_due_files()
+                unassigned = subtract_ranges(
+                    unprotected, [*assigned.get(log, ()), *self._gate.list_stalled_ranges(log)]
+                )
+                planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, state.skipped))
+        self._assigner.planned_files, awaited_slots = self._gate.select_final_files(planner.list_due_files())
+        if awaited_slots:
+            context.slots.request_commit(awaited_slots)
         self._health.set_backlog(planner.backlog_bytes, present_tick - planner.oldest_backlog_tick)
         return trims
 
@@ -171,7 +175,10 @@ class ArchiveReconciler:
             return min(self._copies.trimmed_ticks.get((slot, stream), MIN_TICK) for slot in expand_slots(slot_ranges))
 
         for file in list(self._catalogue.untrimmed_files.values()):
-            if all(extent.end_tick <= get_lowest_trim(file.stream, extent.slot_ranges) for extent in file.extents):
+            if all(
+                file_range.end_tick <= get_lowest_trim(file.stream, file_range.slot_ranges)
+                for file_range in file.ranges
+            ):
                 del self._catalogue.untrimmed_files[file.name]
 
     def _estimate_rate(self, slot: SlotId, stream: Stream) -> float:
@@ -210,7 +217,7 @@ class ArchiveReconciler:
 
     def _compute_rate_limit(self) -> float:
         context = self._context
-        capture_rate = sum(map(context.progress.get_rate, context.slot_records))
+        capture_rate = sum(map(context.progress.get_rate, context.slots.records))
         if self._is_yielding_to_dump():
             return context.spec.replica_count * max(_DUMP_MIN_BYTES_PER_S, _DUMP_RATE_FACTOR * capture_rate)
         rate = context.spec.archive.max_bytes_per_s or max(_MIN_BYTES_PER_S, _RATE_FACTOR * capture_rate)

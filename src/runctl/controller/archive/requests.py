@@ -10,11 +10,9 @@ from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue,
 from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import Span, collect_log_ranges, list_overlapping_spans
-from runctl.controller.backfill import list_unindexed_gaps
 from runctl.controller.context import ActiveContext
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
-from runctl.model.gaps import list_skipped_ranges
 from runctl.model.schedule import compute_max_lookback_s
 from runctl.model.ticks import MIN_TICK, subtract_ranges, to_seconds
 from runctl.protocol.archive import (
@@ -138,7 +136,7 @@ class CatalogueService:
             log = (slot, span.stream)
             start_tick = max(span.start_tick, self._copies.trimmed_ticks.get(log, MIN_TICK))
             end_tick = min(span.stop_tick, self._context.progress.get_saved_tick(*log))
-            skipped = list_skipped_ranges(list_unindexed_gaps(self._context, *log))
+            skipped = self._context.slots.get_log_state(*log).skipped
             if start_tick < end_tick and subtract_ranges([(start_tick, end_tick)], [*archived.get(log, ()), *skipped]):
                 raise RefusedError(
                     f"slot {slot} of {label} is not archived yet; see `runctl get storage`, and try again"
@@ -152,7 +150,7 @@ class CatalogueService:
         spec = self._context.spec
         present_tick = self._context.clock.get_present_tick() or file.stop_tick
         remaining_s = compute_max_lookback_s(spec) - to_seconds(present_tick - file.stop_tick)
-        slots = (spec.slots_by_id.get(item.slot) for item in iterate_log_ranges(file.stream, file.extents))
+        slots = (spec.slots_by_id.get(item.slot) for item in iterate_log_ranges(file.stream, file.ranges))
         if remaining_s > 0 and any(slot and slot.dump_stream is file.stream for slot in slots):
             return f"the look-back of a late alert can reach it for another {math.ceil(remaining_s)} s"
         return ""

@@ -43,7 +43,7 @@ class TaskAssigner:
         at_risk_names = {file.name for file in at_risk_files}
         work.sort(key=lambda item: self._compute_sort_key(item, at_risk_names))
         for item in work:
-            key = (item.key.stream, item.extents) if isinstance(item, PlannedFile) else item.name
+            key = (item.key.stream, item.ranges) if isinstance(item, PlannedFile) else item.name
             if not idle:
                 return
             if key in self._retry_times:
@@ -63,7 +63,7 @@ class TaskAssigner:
 
     def _assign_write(self, planned: PlannedFile, idle: list[ArchiverView], file_bytes: float) -> ArchiverView | None:
         view = idle[0]
-        log_count = sum(len(expand_slots(extent.slot_ranges)) for extent in planned.extents)
+        log_count = sum(len(expand_slots(file_range.slot_ranges)) for file_range in planned.ranges)
         available_bytes = view.free_bytes - _READ_MARGIN_BYTES - log_count * _METADATA_BYTES_PER_LOG
         if available_bytes <= min(planned.estimated_bytes, file_bytes):
             return None
@@ -74,7 +74,7 @@ class TaskAssigner:
             # The term makes the name unique even after etcd is restored from a backup.
             name=f"{label}_{stream}_{self._term:04d}-{next(self._sequence_numbers):06d}.hdf5",
             stream=stream,
-            extents=planned.extents,
+            ranges=planned.ranges,
             run_numbers=run_numbers,
             dump_numbers=dump_numbers,
             max_bytes=int(min(available_bytes, _MAX_SIZE_FACTOR * file_bytes)),

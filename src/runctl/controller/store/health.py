@@ -29,7 +29,7 @@ class StoreHealthReconciler:
             if evidence := await find_unrecorded_epoch(self._context, members):
                 puts = {RECOVERY.prefix: RECOVERY.encode(evidence)}
                 await self._context.commit(Transaction({RECOVERY.prefix: ABSENT_REVISION}, puts))
-                self._context.is_store_older = True
+                self._context.is_store_rolled_back = True
 
     def _check_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.STORAGE and member.is_reachable:

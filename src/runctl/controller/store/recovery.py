@@ -1,41 +1,37 @@
 """Repairs a store that is older than the cluster, before any reconciler of the term acts on it.
 
-Invariant: no number or epoch is used twice, and every stored tick ends up in a chain. The counters are raised first.
-Every slot is then fenced on the storage nodes, so their inventories are final and no earlier owner can save more. The
-RECOVERY key exists from the first write to the last, so a successor repeats a recovery that was interrupted.
+Invariant: no number or epoch is used twice, and every stored tick ends up in a log. The counters are raised first. Each
+slot then gets one retired lease on all storage nodes, and the log reconciler rebuilds its logs as after any failover.
+The RECOVERY key exists from the first write to the last, so a successor repeats a recovery that was interrupted.
 """
 
 import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
 from runctl.controller.batching import merge_transactions
 from runctl.controller.context import SCHEDULE_RECEIVERS, ActiveContext
 from runctl.controller.servers.membership import Member
-from runctl.controller.store.chain_rebuilder import ChainRebuilder
-from runctl.controller.store.witness import StoreWitness
-from runctl.etcd.keys import (
-    DIRECTIVES,
-    SPEC,
-    STATE_PREFIX,
-    Table,
-)
+from runctl.controller.store.rollback_detector import RollbackDetector
+from runctl.etcd.keys import DIRECTIVES, LOSSES, SPEC, STATE_PREFIX, Table, parse_log_key
 from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
+from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
+from runctl.model.leases import build_recovered_record
 from runctl.model.run_memory import RecordT, merge_records
-from runctl.model.segments import SegmentId
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.protocol.membership import GetRunMemory
-from runctl.protocol.storage import Fence, FenceEntry, GetInventory, Inventory
+from runctl.protocol.storage import GetInventory
 from runctl.runs.change import ControlChange
 from runctl.runs.restoration import settle_record, skip_used_numbers
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
@@ -46,15 +42,14 @@ logger = logging.getLogger(__name__)
 
 # The evidence that the store is older.
 RECOVERY = Table(STATE_PREFIX + "recovery", str)
-# An owner may hold an epoch that no storage node has seen, so this many are skipped.
-SKIPPED_EPOCH_COUNT = 1000
+# A controller that is down may have seen later versions of a slot's record, so this many are skipped.
+SKIPPED_VERSION_COUNT = 2**20
 QUERY_TIMEOUT_S = 1.0
-STORAGE_CALL_TIMEOUT_S = 10.0
 # etcd can be slow while its members rejoin, and a repeated read would be no faster.
 REGISTRY_READ_TIMEOUT_S = 10.0
 # All daemons remember about the same run state, so only this many are asked for it.
 MAX_MEMORY_SOURCE_COUNT = 32
-# How long a rebuild waits for storage nodes that it could do without.
+# How long the recovery waits for the epochs of storage nodes that it could do without.
 ABSENT_STORAGE_TIMEOUT_S = 3.0
 RETRY_INTERVAL_S = 0.1
 
@@ -76,24 +71,24 @@ async def find_unrecorded_epoch(context: ActiveContext, members: Iterable[Member
     """Name an epoch that one of `members` has seen and the store has not granted."""
     for node, inventory in (await call_members(members, GetInventory([]), QUERY_TIMEOUT_S)).items():
         for slot, epoch in inventory.epochs.items():
-            stored_epoch = record.epoch if (record := context.slot_records.get(slot)) else 0
+            stored_epoch = context.slots.get_record(slot).last_epoch
             if epoch > stored_epoch:
                 return f"it has epoch {stored_epoch} of slot {slot}, but {node} has seen {epoch}"
     return None
 
 
 class StoreRecovery:
-    def __init__(self, context: ActiveContext, witness: StoreWitness) -> None:
+    def __init__(self, context: ActiveContext, detector: RollbackDetector) -> None:
         self._context = context
-        self._witness = witness
+        self._detector = detector
         self._marker = context.mirror.get_view(RECOVERY)
         self._evidence: str | None = None
 
-    async def recover_if_older(self, activate: Callable[[], None]) -> None:
+    async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
         context = self._context
-        self._evidence = self._marker.get() or self._witness.describe_regression()
-        if self._evidence is None and self._witness.has_seen_active_controller:
+        self._evidence = self._marker.get() or self._detector.describe_regression()
+        if self._evidence is None and self._detector.has_seen_active_controller:
             return
         context.condition_sources.append(self._list_conditions)
         context.router.add(CheckDeclareLost, self._check_declaration)
@@ -106,17 +101,15 @@ class StoreRecovery:
                 await asyncio.sleep(RETRY_INTERVAL_S)
             context.record_event("store_older", f"etcd is older than the cluster: {evidence}")
             deadline = asyncio.get_running_loop().time() + ABSENT_STORAGE_TIMEOUT_S
-            while not await self._rebuild_chains(deadline):
+            while not await self._retire_leases(deadline):
                 await asyncio.sleep(RETRY_INTERVAL_S)
             while self._marker.get():
                 await context.commit(
                     Transaction({RECOVERY.prefix: self._marker.get_revision()}, deletes=[RECOVERY.prefix])
                 )
-            context.record_event(
-                "store_recovered", "raised all numbers and epochs, and rebuilt the chains from storage"
-            )
+            context.record_event("store_recovered", "raised all numbers and epochs; the logs are rebuilt from storage")
         context.condition_sources.remove(self._list_conditions)
-        self._witness.has_seen_active_controller = True
+        self._detector.has_seen_active_controller = True
 
     async def _collect_run_memories(self) -> None:
         """This controller may have been down, or its disk may have gone back together with etcd's."""
@@ -126,11 +119,11 @@ class StoreRecovery:
             key=lambda item: (item.is_reachable, item.marks.schedule_version, item.node.kind is NodeKind.AGENT)
         )
         reports = await call_members(members[-MAX_MEMORY_SOURCE_COUNT:], GetRunMemory(), QUERY_TIMEOUT_S)
-        self._witness.add_run_memories(report.memory for report in reports.values())
+        self._detector.add_run_memories(report.memory for report in reports.values())
 
     async def _restore_control(self, evidence: str) -> bool:
         """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""
-        context, seen = self._context, self._witness.state
+        context, seen = self._context, self._detector.state
         stored = context.control
         revisions = context.mirror.get_view(CONTROL).get_revision(), context.mirror.get_view(SPEC).get_revision()
         change = ControlChange(stored, context.spec, None, context.node.node.name)
@@ -166,7 +159,7 @@ class StoreRecovery:
 
     def _build_spec_puts(self) -> dict[str, bytes]:
         """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
-        spec, seen_generation = self._context.spec, self._witness.state.marks.spec_generation
+        spec, seen_generation = self._context.spec, self._detector.state.marks.spec_generation
         stored = self._context.mirror.get_view(SPEC).get()
         if (stored.generation if stored else 0) >= seen_generation:
             return {}
@@ -199,46 +192,44 @@ class StoreRecovery:
         return [member.node.name for member in self._list_storage_members() if member.is_serving_storage]
 
     def _list_absent_members(self, present_nodes: Iterable[str]) -> list[Member]:
-        excused = {*present_nodes, *self._context.directives.lost_nodes}
-        return [member for member in self._list_storage_members() if member.node.name not in excused]
+        excluded_nodes = {*present_nodes, *self._context.directives.lost_nodes}
+        return [member for member in self._list_storage_members() if member.node.name not in excluded_nodes]
 
-    def _hold_every_segment(self, nodes: Iterable[str]) -> bool:
-        """A segment's replicas are in distinct racks, so one is present if fewer racks than that have absent nodes."""
+    def _intersects_every_copyset(self, nodes: Iterable[str]) -> bool:
+        """A copyset's nodes are in distinct racks, so one is present if fewer racks than that have absent nodes."""
         absent_racks = {member.node.server.rack for member in self._list_absent_members(nodes)}
         return bool(nodes) and len(absent_racks) < self._context.spec.replica_count
 
-    async def _rebuild_chains(self, deadline: float) -> bool:
-        context, members, serving_nodes = self._context, self._list_storage_members(), self._list_serving_nodes()
-        is_early = asyncio.get_running_loop().time() < deadline
-        # Owners capture until they are fenced, so the fence is sent only when the rebuild can be expected to finish.
-        if not self._hold_every_segment(serving_nodes) or (is_early and self._list_absent_members(serving_nodes)):
+    async def _retire_leases(self, deadline: float) -> bool:
+        """Writers save under their old leases until this has succeeded and the reconcilers start."""
+        spec, slots, seen = self._context.spec, self._context.slots, self._detector.state
+        if asyncio.get_running_loop().time() < deadline and self._list_absent_members(self._list_serving_nodes()):
             return False
-        epochs = {slot: Epoch(SKIPPED_EPOCH_COUNT) for slot in context.spec.slots_by_id}
-        reports = await call_members(members, GetInventory([]), STORAGE_CALL_TIMEOUT_S)
-        stored_epochs = {slot: record.epoch for slot, record in context.slot_records.items()}
-        for known_epochs in (stored_epochs, *(report.epochs for report in reports.values())):
-            for slot, epoch in known_epochs.items():
-                epochs[slot] = Epoch(max(epochs.get(slot, 0), epoch + SKIPPED_EPOCH_COUNT))
-        fence = Fence([FenceEntry(SegmentId(slot, Stream.RAW, epoch, 0), epoch) for slot, epoch in epochs.items()])
-        fenced = await call_members(
-            (item for item in members if item.node.name in reports), fence, STORAGE_CALL_TIMEOUT_S
-        )
-        members = [member for member in members if member.node.name in fenced]
-        inventories = await call_members(members, GetInventory(), STORAGE_CALL_TIMEOUT_S)
-        return self._hold_every_segment(inventories) and await self._commit_chains(epochs, inventories)
-
-    async def _commit_chains(self, epochs: Mapping[SlotId, Epoch], inventories: Mapping[str, Inventory]) -> bool:
-        rebuilder = ChainRebuilder(self._context, inventories, self._witness.state)
+        inventories = await call_members(self._list_storage_members(), GetInventory([]), QUERY_TIMEOUT_S)
+        epochs = dict.fromkeys(spec.slots_by_id, Epoch(0))
+        epochs |= {slot: record.last_epoch for slot, record in slots.records.items()}
+        for inventory in inventories.values():
+            epochs |= {slot: max(epoch, epochs.get(slot, epoch)) for slot, epoch in inventory.epochs.items()}
+        if not self._intersects_every_copyset(inventories) or any(map(slots.is_busy, epochs)):
+            return False
+        losses: defaultdict[SlotId, dict[Stream, list[Gap]]] = defaultdict(dict)
+        for key, loss in seen.losses.items():
+            slot, stream = parse_log_key(LOSSES, key)
+            losses[slot].setdefault(stream, []).append(loss)
+        version_deficit = seen.marks.slot_version - sum(record.version for record in slots.records.values())
         commits = []
         for slot, epoch in sorted(epochs.items()):
-            commits.append(self._context.batches.submit(rebuilder.build_transaction(slot, epoch)))
+            record = slots.get_record(slot)
+            version = record.version + version_deficit // len(epochs) + SKIPPED_VERSION_COUNT
+            record = build_recovered_record(replace(record, version=version, last_epoch=epoch), spec)
+            commits.append(slots.commit_change(record, losses=losses[slot]))
             await asyncio.sleep(0)
         return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
 
     def _list_conditions(self) -> list[Condition]:
         cause, remedy = "etcd is being compared with storage after a cold start", "none; this takes a few seconds"
         if self._evidence:
-            cause = f"etcd is older than the cluster ({self._evidence}), so its chains are being rebuilt from storage"
+            cause = f"etcd is older than the cluster ({self._evidence}), so it is being recovered from storage"
             if absent := [member.node.server.name for member in self._list_absent_members(self._list_serving_nodes())]:
                 remedy = f"restore the storage servers {format_names(absent)}, or `runctl declare-lost` them"
         return [Condition(key="store_recovery", health=Health.DEGRADED, cause=cause, remedy=remedy)]

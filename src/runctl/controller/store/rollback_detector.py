@@ -7,21 +7,25 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from runctl.etcd.format import FORMAT_VERSION
-from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, SPEC, TERM, TRIMS, Table, TermRecord
+from runctl.etcd.keys import LOSSES, SLOTS, SPEC, TERM, Table, TermRecord
+from runctl.etcd.migration import is_obsolete_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
 from runctl.model.formats import decode_versioned
 from runctl.model.gaps import Gap
+from runctl.model.leases import SlotRecord
 from runctl.model.run_memory import RecordT, RunMemory, merge_records
-from runctl.model.segments import Segment, SlotRecord
+from runctl.model.schedule import Schedule
 from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import MAX_TICK
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.membership import HighWaterMarks
+from runctl.runs.coverage import derive_schedule
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
 logger = logging.getLogger(__name__)
@@ -29,20 +33,17 @@ logger = logging.getLogger(__name__)
 KeyT = TypeVar("KeyT")
 ValueT = TypeVar("ValueT")
 
-WITNESS_FILE = "witness.json"
+STATE_FILE = "witness.json"
 MAX_RECORD_COUNT = 500
-# These keep the encoding of the file to a few milliseconds.
+# This keeps the encoding of the file to a few milliseconds.
 MAX_LOSS_COUNT = 10_000
-MAX_SEGMENT_COUNT = 5000
 SAVE_INTERVAL_S = 0.2
 # The longest that a slow disk of the active controller delays a step of a transition.
 SAVE_TIMEOUT_S = 0.25
 REGISTRY_READ_INTERVAL_S = 0.1
-# Exceeds the number of segments that one owner creates.
-VERSIONS_PER_EPOCH = 2**20
 
 
-class WitnessState(msgspec.Struct):
+class ObservedState(msgspec.Struct):
     format_version: int = FORMAT_VERSION
     marks: HighWaterMarks = HighWaterMarks()
     control: ControlRecord = ControlRecord()
@@ -50,23 +51,12 @@ class WitnessState(msgspec.Struct):
     runs: dict[int, RunRecord] = {}
     dumps: dict[int, DumpRecord] = {}
     losses: dict[str, Gap] = {}
-    # The most recent sealed segments that are not trimmed.
-    segments: dict[str, Segment] = {}
 
 
-def compute_slot_version(record: SlotRecord | None) -> int:
-    """Return a number that increases with every grant and every new segment of the slot."""
-    if record is None:
-        return 0
-    segment_ids = [chain.open_segment.id for chain in record.chains.values()]
-    segment_count = max((item.sequence + 1 for item in segment_ids if item.epoch == record.epoch), default=0)
-    return record.epoch * VERSIONS_PER_EPOCH + segment_count
-
-
-class StoreWitness:
-    def __init__(self, mirror: Mirror, state: WitnessState) -> None:
+class RollbackDetector:
+    def __init__(self, mirror: Mirror, state: ObservedState) -> None:
         self._mirror = mirror
-        self._chain_version = 0
+        self._slot_version = 0
         self._changed = Signal()
         self._control_changed = Signal()
         self._run_state_changed = Signal()
@@ -83,7 +73,6 @@ class StoreWitness:
         self._mirror.get_view(CONTROL).listeners.append(self._observe_control)
         self._mirror.get_view(SLOTS).listeners.append(self._observe_slot)
         self._mirror.get_view(LOSSES).listeners.append(self._observe_loss)
-        self._mirror.get_view(SEGMENTS).listeners.append(self._observe_segment)
 
     def add_marks(self, marks: Iterable[HighWaterMarks]) -> bool:
         """Return whether any mark has risen."""
@@ -101,7 +90,7 @@ class StoreWitness:
             ("run number", marks.run_number, control.last_run_number),
             ("dump number", marks.dump_number, control.last_dump_number),
             ("schedule version", marks.schedule_version, control.schedule_version),
-            ("chain version", marks.chain_version, self._chain_version),
+            ("slot version", marks.slot_version, self._slot_version),
             ("configuration generation", marks.spec_generation, spec.generation if spec else 0),
         ):
             if seen > stored:
@@ -119,6 +108,17 @@ class StoreWitness:
             self._remember_records(memory.runs.values(), memory.dumps.values())
             if memory.control.schedule_version > self.state.control.schedule_version:
                 self._observe_control(CONTROL.prefix, None, memory.control)
+
+    def build_history_schedule(self) -> Schedule:
+        """Return what the remembered runs and dumps requested, so that a rebuilt log lists their holes as losses."""
+        runs = {run.number: run for run in self.state.runs.values() if run.stop_tick != MAX_TICK}
+        history = ControlRecord(runs=runs, dumps={dump.number: dump for dump in self.state.dumps.values()})
+        exclusions = tuple(
+            replace(exclusion, stop_tick=min(exclusion.stop_tick, record.stop_tick))
+            for record in history.list_records()
+            for exclusion in record.exclusions
+        )
+        return derive_schedule(replace(history, exclusions=exclusions))
 
     async def wait_until_saved(self) -> None:
         version = self.state.control.schedule_version
@@ -183,30 +183,23 @@ class StoreWitness:
         self.add_marks([HighWaterMarks(0, control.schedule_version, control.last_run_number, control.last_dump_number)])
 
     def _observe_slot(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
-        self._chain_version += compute_slot_version(new) - compute_slot_version(old)
-        self.add_marks([HighWaterMarks(chain_version=self._chain_version)])
+        self._slot_version += (new.version if new else 0) - (old.version if old else 0)
+        self.add_marks([HighWaterMarks(slot_version=self._slot_version)])
 
     def _observe_loss(self, key: str, _old: Gap | None, loss: Gap | None) -> None:
-        if loss:
-            _remember_values(self.state.losses, [(key, loss)], MAX_LOSS_COUNT)
+        losses = self.state.losses
+        if loss and not is_obsolete_key(key):
+            losses[key] = loss
+            if len(losses) > MAX_LOSS_COUNT:
+                del losses[next(iter(losses))]
             self._changed.notify()
 
-    def _observe_segment(self, key: str, old: Segment | None, segment: Segment | None) -> None:
-        if segment:
-            _remember_values(self.state.segments, [(key, segment)], MAX_SEGMENT_COUNT)
-        elif old and old.end_tick <= (self._mirror.get_view(TRIMS).get(old.id.slot, old.id.stream) or 0):
-            self.state.segments.pop(key, None)
 
-
-def load_witness_state(path: Path) -> WitnessState:
+def load_observed_state(path: Path) -> ObservedState:
     try:
-        return decode_versioned(path.read_bytes(), WitnessState, FORMAT_VERSION, path)
+        state = decode_versioned(path.read_bytes(), ObservedState, FORMAT_VERSION, path)
     except (OSError, ValueError) as error:
         logger.info("starting without a record of the store: %s", error)
-        return WitnessState()
-
-
-def _remember_values(values: dict[KeyT, ValueT], updates: Iterable[tuple[KeyT, ValueT]], max_count: int) -> None:
-    values.update(updates)
-    while len(values) > max_count:
-        del values[next(iter(values))]
+        return ObservedState()
+    losses = {key: loss for key, loss in state.losses.items() if not is_obsolete_key(key)}
+    return replace(state, format_version=FORMAT_VERSION, losses=losses)

@@ -1,18 +1,13 @@
-"""The state of each storage disk, and the conditions about disks and copies. One cause gives one condition."""
+"""The state of each storage disk, and the conditions about disks. One cause gives one condition."""
 
-import asyncio
 from collections.abc import Iterator
 
-from msgspec.structs import replace
-
 from runctl.controller.context import ActiveContext
-from runctl.controller.segments.inventory import InventoryTracker
-from runctl.controller.segments.replication import Replication, count_writable_domains
 from runctl.controller.servers.membership import Member
-from runctl.controller.slots.assignments import build_storage_map
-from runctl.model.health import Condition, Health, format_names, format_slots
+from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.storage.replication import count_writable_domains
+from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
-from runctl.model.segments import SegmentId
 from runctl.protocol.maintenance import DiskState, DiskStatus, DiskStatusList
 from runctl.protocol.membership import StorageReport
 from runctl.protocol.storage import Priority
@@ -21,7 +16,6 @@ from runctl.protocol.storage import Priority
 FILLING_USED_FRACTION = 0.75
 # or when other programs have left less than this fraction of the capacity.
 FILLING_FREE_FRACTION = 0.02
-REUSE_S_PER_SEGMENT = 0.0002
 SPACE_REMEDY = "restore archiving or add disk space; see `runctl get storage`"
 DISK_CONDITIONS = {
     DiskState.FAILED: (
@@ -82,7 +76,7 @@ def list_disks(context: ActiveContext) -> DiskStatusList:
 
 def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
     spec, members = context.spec, context.membership.list_members(NodeKind.STORAGE)
-    domain_count = count_writable_domains(build_storage_map(context).nodes)
+    domain_count = count_writable_domains(list_storage_nodes(context.membership, context.directives))
     if domain_count < spec.replica_count:
         yield Condition(
             key="storage_insufficient",
@@ -107,60 +101,3 @@ def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
             cause=f"the storage disks of servers {format_names(undersized_servers)} cannot reserve room for two dumps",
             remedy=f"give each at least {2 * spec.dump_reserve_bytes} bytes, or add storage servers",
         )
-
-
-class CopyConditionCache:
-    """The conditions are reused for a time proportional to the number of segments that they had to examine."""
-
-    def __init__(self, context: ActiveContext, tracker: InventoryTracker) -> None:
-        self._context = context
-        self._tracker = tracker
-        self._conditions: list[Condition] = []
-        self._expiry_time = 0.0
-
-    def list_conditions(self) -> list[Condition]:
-        now = asyncio.get_running_loop().time()
-        # An empty list is never reused, so a missing copy shows at once.
-        if now >= self._expiry_time or not self._conditions:
-            self._conditions = list(_list_copy_conditions(self._context, self._tracker))
-            self._expiry_time = now + REUSE_S_PER_SEGMENT * self._tracker.count_unsettled_segments()
-        return self._conditions
-
-
-def _list_copy_conditions(context: ActiveContext, tracker: InventoryTracker) -> Iterator[Condition]:
-    if unavailable := [item for item in tracker.unsettled.values() if item.unavailable]:
-        condition = Condition(
-            key="storage_unreadable",
-            health=Health.AT_RISK,
-            cause="have ticks with no readable copy",
-            remedy="restore those servers; if their data is gone for good, `runctl declare-lost` them",
-        )
-        yield _add_affected_segments(context, condition, unavailable, [])
-    incomplete = [item for item in tracker.unsettled.values() if item.is_copy_missing and not item.unavailable]
-    unverified = tracker.list_unverified_copies()
-    if incomplete or unverified:
-        condition = Condition(
-            key="storage_copy_missing",
-            health=Health.AT_RISK,
-            cause="lack a copy",
-            remedy="none while the count falls: repair is automatic if another rack has storage space",
-        )
-        yield _add_affected_segments(context, condition, incomplete, unverified)
-
-
-def _add_affected_segments(
-    context: ActiveContext,
-    condition: Condition,
-    replications: list[Replication],
-    unverified: list[tuple[SegmentId, str]],
-) -> Condition:
-    """Return `condition` with the affected segments, slots and servers added."""
-    segment_ids = {item.segment.id for item in replications} | {segment_id for segment_id, _ in unverified}
-    nodes = {copy.replica.node for item in replications for copy in item.copies if copy not in item.intact_copies}
-    nodes |= {node for _, node in unverified}
-    slots = tuple(sorted({segment_id.slot for segment_id in segment_ids}))
-    modules = {spec.module for slot in slots if (spec := context.spec.slots_by_id.get(slot))}
-    cause = f"{len(segment_ids)} segments of slots {format_slots(slots)} {condition.cause}"
-    if servers := sorted(node.removeprefix(f"{NodeKind.STORAGE}-") for node in nodes):
-        cause += f": the copies on servers {format_names(servers)} are unreachable, incomplete or damaged"
-    return replace(condition, cause=cause, modules=tuple(sorted(modules)), slots=slots)

@@ -1,1 +1,0 @@
-"""Repairs and trims the sealed segments on the storage nodes."""

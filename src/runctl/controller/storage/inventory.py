@@ -1,0 +1,191 @@
+"""Compares what the storage nodes hold with the committed extents.
+
+A node's answers count only for the boot that gave them, so a wiped or rolled-back disk is found when it returns.
+"""
+
+import asyncio
+import logging
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Collection, Iterable
+
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.storage.replication import NodeAnswer, Replication, StorageSnapshot
+from runctl.etcd.keys import DIRECTIVES, EXTENTS, SPEC, parse_log_key
+from runctl.etcd.mirror import Mirror
+from runctl.model.blocks import LogId
+from runctl.model.directives import Directives
+from runctl.model.extents import Extent, Replica, list_extent_ranges, select_extents
+from runctl.model.gaps import GapReason
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import MIN_TICK, TickRange, merge_ranges, subtract_ranges
+from runctl.protocol.storage import GetInventory
+from runctl.transport.errors import TransportError
+
+logger = logging.getLogger(__name__)
+
+INVENTORY_TIMEOUT_S = 2.0
+# The logs assessed in one iteration of the event loop.
+SLICE_SIZE = 32
+SLICE_INTERVAL_S = 0.005
+
+
+class InventoryTracker:
+    def __init__(self, mirror: Mirror, membership: Membership, slots: SlotTable) -> None:
+        self._directives = mirror.get_view(DIRECTIVES)
+        self._membership = membership
+        self._slots = slots
+        self._snapshot: StorageSnapshot | None = None
+        self._answers: dict[LogId, dict[str, NodeAnswer]] = {}
+        # The logs that a node has received ticks of during this refresh. Its inventory may predate them.
+        self._copied: set[tuple[LogId, str]] = set()
+        self._logs_by_copyset: dict[tuple[Replica, ...], Counter[LogId]] = {}
+        self._unchecked_copysets: set[tuple[Replica, ...]] = set()
+        self._refreshing_copysets: set[tuple[Replica, ...]] = set()
+        # What needed attention at the latest `refresh_replications`.
+        self.unsettled: dict[LogId, list[Replication]] = {}
+        for key, extent in slots.extents.view.values.items():
+            self._index_extent(key, None, extent)
+        slots.extents.view.listeners.append(self._index_extent)
+        membership.change_listeners.append(self._check_member)
+        mirror.get_view(SPEC).listeners.append(self._check_all_copysets)
+        self._directives.listeners.append(self._check_all_copysets)
+
+    @property
+    def snapshot(self) -> StorageSnapshot:
+        if self._snapshot is None:
+            membership = self._membership
+            nodes = list_storage_nodes(membership, self._directives.get() or Directives())
+            responding_nodes = [node for node in nodes if membership.members[node.name].is_alive]
+            self._snapshot = StorageSnapshot(responding_nodes, membership.spec.replica_count)
+        return self._snapshot
+
+    def assess_log(self, log: LogId) -> list[Replication]:
+        snapshot, members = self.snapshot, self._membership.members
+        answers = {
+            node: answer
+            for node, answer in self._answers.get(log, {}).items()
+            if node in snapshot.nodes and members[node].incarnation == answer.replica.boot_id
+        }
+        return [part for extent in self._list_required_extents(log) for part in snapshot.assess_extent(extent, answers)]
+
+    def record_copy(self, log: LogId, replica: Replica, ranges: list[TickRange]) -> None:
+        answers = self._answers.setdefault(log, {})
+        old = answers.get(replica.node)
+        _, held, missing = old if old and old.replica == replica else NodeAnswer(replica, [], [])
+        answers[replica.node] = NodeAnswer(replica, merge_ranges(held + ranges), subtract_ranges(missing, ranges))
+        self._copied.add((log, replica.node))
+
+    def count_required_extents(self, node: str) -> int:
+        """Count the committed extents that list `node` and are neither trimmed nor lost."""
+        copysets = {copyset for copyset in self._logs_by_copyset if any(replica.node == node for replica in copyset)}
+        logs = self._collect_logs(copysets)
+        return sum(extent.replicas in copysets for log in logs for extent in self._list_required_extents(log))
+
+    def list_unverified_copies(self) -> list[tuple[LogId, str]]:
+        """Return the copies on failed or restarted nodes that no refresh has assessed yet, so health need not wait."""
+        return [
+            (log, replica.node)
+            for copyset in self._unchecked_copysets | self._refreshing_copysets
+            for replica in copyset
+            if not self.snapshot.is_working(replica)
+            for log in self._logs_by_copyset.get(copyset, ())
+        ]
+
+    async def refresh_replications(self) -> None:
+        self._refreshing_copysets, self._unchecked_copysets, self._copied = self._unchecked_copysets, set(), set()
+        invalid = [copyset for copyset in self._refreshing_copysets if not self.snapshot.is_valid_copyset(copyset)]
+        reports = [self._membership.members[node].storage_report for node in self.snapshot.nodes]
+        logs = self._collect_logs(invalid).union(self.unsettled, *(report.damaged_logs for report in reports if report))
+        await self._fetch_inventories({log: self._collect_known_holders(log) async for log in _iterate_in_slices(logs)})
+        unsettled = await self._find_unsettled(logs)
+        # A replica that was replaced while it was down still has its copy, and another node may have a duplicate.
+        unreadable_logs = [log for log, parts in unsettled.items() if any(part.is_unreadable for part in parts)]
+        await self._fetch_inventories(dict.fromkeys(unreadable_logs, self.snapshot.nodes))
+        unsettled |= await self._find_unsettled(unreadable_logs)
+        self.unsettled, self._refreshing_copysets = {log: parts for log, parts in unsettled.items() if parts}, set()
+        self._answers = {log: answers for log, answers in self._answers.items() if log in self.unsettled}
+
+    async def _find_unsettled(self, logs: Iterable[LogId]) -> dict[LogId, list[Replication]]:
+        return {
+            log: [part for part in self.assess_log(log) if not part.is_settled]
+            async for log in _iterate_in_slices(logs)
+        }
+
+    async def _fetch_inventories(self, nodes_by_log: dict[LogId, Collection[str]]) -> None:
+        logs_by_node: defaultdict[str, list[LogId]] = defaultdict(list)
+        for log, nodes in nodes_by_log.items():
+            for node in sorted(nodes):
+                logs_by_node[node].append(log)
+        await asyncio.gather(*(self._fetch_inventory(node, logs) for node, logs in logs_by_node.items()))
+
+    async def _fetch_inventory(self, node: str, logs: list[LogId]) -> None:
+        member = self._membership.members.get(node)
+        if not (member and member.connection and member.is_reachable):
+            return
+        # Ticks that are committed during the call may have been synced after the node answered.
+        committed = {log: list_extent_ranges(self._slots.extents.list_values(*log)) for log in logs}
+        try:
+            reply = await member.connection.call(GetInventory(logs), INVENTORY_TIMEOUT_S)
+        except TransportError as error:
+            logger.warning("node=%s gave no inventory: %s", node, error)
+            return
+        held: defaultdict[LogId, list[TickRange]] = defaultdict(list)
+        for inventory in reply.logs:
+            log = inventory.slot, inventory.stream
+            # A node can learn of a trim before a rolled-back store does.
+            ranges = [
+                (MIN_TICK, inventory.trimmed_tick),
+                *((part.start_tick, part.end_tick) for part in inventory.held),
+            ]
+            held[log] = merge_ranges(ranges)
+            final_range = MIN_TICK, self._slots.get_log_state(*log).final_tick
+            if subtract_ranges(inventory.damaged, [final_range, *committed[log]]):
+                self._slots.request_commit([inventory.slot])
+        replica = Replica(node, reply.boot_id, member.node.server.rack)
+        for log in logs:
+            if (log, node) not in self._copied:
+                answer = NodeAnswer(replica, held[log], subtract_ranges(committed[log], held[log]))
+                self._answers.setdefault(log, {})[node] = answer
+
+    def _list_required_extents(self, log: LogId) -> list[Extent]:
+        slots = self._slots
+        losses = [gap for gap in slots.losses.list_values(*log) if gap.reason is GapReason.STORAGE_LOST]
+        excluded = [(MIN_TICK, slots.get_trimmed_tick(*log)), *((gap.start_tick, gap.end_tick) for gap in losses)]
+        return [part for extent in slots.extents.list_values(*log) for part in select_extents([extent], excluded)]
+
+    def _collect_known_holders(self, log: LogId) -> Collection[str]:
+        listed = {replica.node for extent in self._slots.extents.list_values(*log) for replica in extent.replicas}
+        return listed.union(self._answers.get(log, ()))
+
+    def _collect_logs(self, copysets: Iterable[tuple[Replica, ...]]) -> set[LogId]:
+        return {log for copyset in copysets for log in self._logs_by_copyset.get(copyset, ())}
+
+    def _index_extent(self, key: str, old: Extent | None, new: Extent | None) -> None:
+        log = parse_log_key(EXTENTS, key)
+        if new:
+            self._logs_by_copyset.setdefault(new.replicas, Counter())[log] += 1
+            self._unchecked_copysets.add(new.replicas)
+        if old:
+            counts = self._logs_by_copyset[old.replicas]
+            counts[log] -= 1
+            if not counts[log]:
+                del counts[log]
+            if not counts:
+                del self._logs_by_copyset[old.replicas]
+
+    def _check_member(self, member: Member) -> None:
+        if member.node.kind is NodeKind.STORAGE:
+            self._check_all_copysets()
+
+    def _check_all_copysets(self, *_: object) -> None:
+        self._snapshot = None
+        self._unchecked_copysets.update(self._logs_by_copyset)
+
+
+async def _iterate_in_slices(logs: Iterable[LogId]) -> AsyncIterator[LogId]:
+    for index, log in enumerate(sorted(logs)):
+        if index % SLICE_SIZE == 0:
+            await asyncio.sleep(SLICE_INTERVAL_S)
+        yield log

@@ -1,0 +1,125 @@
+"""Applies `declare-lost` to committed extents. The log reconciler applies it to fences (F3)."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+
+from msgspec.structs import replace
+
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.storage.inventory import InventoryTracker
+from runctl.controller.storage.replication import count_writable_domains
+from runctl.etcd.keys import DIRECTIVES
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import Outcome, Transaction, TransactionResult
+from runctl.model.directives import Directives
+from runctl.model.extents import select_extents
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.health import format_names, format_slots
+from runctl.model.identifiers import NodeKind, SlotId, Stream
+from runctl.model.leases import Role
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges
+from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
+
+Committer = Callable[[Transaction], Awaitable[TransactionResult]]
+# Returns the ticks of a range of one log that the archive holds, or None while that is not known.
+ArchiveLookup = Callable[[SlotId, Stream, TickRange], list[TickRange] | None]
+
+
+class LostNodeHandler:
+    def __init__(
+        self,
+        mirror: Mirror,
+        membership: Membership,
+        slots: SlotTable,
+        tracker: InventoryTracker,
+        commit: Committer,
+        record_event: Callable[..., None],
+        list_archived_ranges: ArchiveLookup,
+    ) -> None:
+        self._view = mirror.get_view(DIRECTIVES)
+        self._membership = membership
+        self._slots = slots
+        self._tracker = tracker
+        self._commit = commit
+        self._record_event = record_event
+        self._list_archived_ranges = list_archived_ranges
+
+    @property
+    def directives(self) -> Directives:
+        return self._view.get() or Directives()
+
+    def check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
+        spec, node = self._membership.spec, f"{NodeKind.STORAGE}-{request.server}"
+        slots = {
+            slot
+            for (slot, _stream), parts in self._tracker.unsettled.items()
+            if any(part.is_unreadable and copy.replica.node == node for part in parts for copy in part.copies)
+        }
+        if not self._is_serving(node):
+            slots.update(self._list_undecided_slots(node))
+        if not slots and node not in spec.nodes_by_name:
+            names = format_names([other.server.name for other in spec.list_nodes(NodeKind.STORAGE)])
+            raise RefusedError(f"{request.server!r} is not a storage server; expected one of {names}", "not_found")
+        if not slots and self._is_serving(node):
+            raise RefusedError(
+                f"the storage node of server {request.server} works, and none of its data is without a copy; "
+                f"to retire it, use `runctl drain {request.server}`"
+            )
+        return LossEstimate(node, sorted(slots))
+
+    async def apply_declarations(self, assessed_nodes: Sequence[str]) -> None:
+        """`assessed_nodes` are those that were declared lost before the tracker's latest refresh began."""
+        lost_nodes = [node for node in assessed_nodes if node in self.directives.lost_nodes]
+        if lost_nodes and await self._record_losses(lost_nodes):
+            await self._readmit_nodes([node for node in lost_nodes if self._can_readmit(node)])
+
+    async def _record_losses(self, lost_nodes: list[str]) -> bool:
+        """Return whether every loss was in the loss index already."""
+        slots, is_complete = self._slots, True
+        commits: dict[SlotId, asyncio.Future[Outcome]] = {}
+        for (slot, stream), parts in self._tracker.unsettled.items():
+            lost = [(part.extent.start_tick, part.extent.end_tick) for part in parts if part.is_lost(lost_nodes)]
+            archived = self._list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK)) if lost else []
+            if lost := subtract_ranges(lost, archived or []):
+                is_complete = False
+            if lost and archived is not None and not slots.is_busy(slot):
+                extents = select_extents(slots.extents.list_values(slot, stream), lost)
+                gaps = [Gap(*lost_range, GapReason.STORAGE_LOST) for lost_range in lost]
+                commits[slot] = slots.commit_change(slots.get_record(slot), {stream: extents}, {stream: gaps})
+        if applied := [slot for slot, commit in commits.items() if await commit is Outcome.APPLIED]:
+            message = f"saved data of slots {format_slots(applied)} was lost with {format_names(lost_nodes)}"
+            self._record_event("storage_lost", message, slots=tuple(applied))
+        return is_complete
+
+    def _is_serving(self, node: str) -> bool:
+        member = self._membership.members.get(node)
+        return member is not None and member.is_serving_storage
+
+    def _list_undecided_slots(self, node: str) -> list[SlotId]:
+        return [
+            slot
+            for slot, record in self._slots.records.items()
+            for lease in record.leases
+            if lease.role is Role.RETIRED and any(replica.node == node for replica in lease.nodeset)
+        ]
+
+    def _can_readmit(self, node: str) -> bool:
+        copies = [copy for parts in self._tracker.unsettled.values() for part in parts for copy in part.copies]
+        if not self._is_serving(node) or any(copy.is_held is None for copy in copies if copy.replica.node == node):
+            return False
+        # With too few other nodes, what a fence has found cannot be copied (F7), so its lease would never be decided.
+        is_needed = count_writable_domains(self._tracker.snapshot.nodes.values()) < self._membership.spec.replica_count
+        return is_needed or not self._list_undecided_slots(node)
+
+    async def _readmit_nodes(self, nodes: list[str]) -> None:
+        """A declaration ends when its node works again, so that it never applies to a later, ordinary outage."""
+        if not nodes:
+            return
+        key = DIRECTIVES.build_key()
+        remaining = tuple(node for node in self.directives.lost_nodes if node not in nodes)
+        puts = {key: DIRECTIVES.encode(replace(self.directives, lost_nodes=remaining))}
+        if (await self._commit(Transaction({key: self._view.get_revision()}, puts))).outcome is Outcome.APPLIED:
+            self._record_event("storage_readmitted", f"{format_names(nodes)} works and is no longer declared lost")

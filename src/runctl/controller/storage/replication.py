@@ -1,0 +1,169 @@
+"""What an extent needs in order to have `replica_count` copies: pure functions of a snapshot.
+
+Invariant: a node becomes a replica only for ticks that it has reported to hold, and leaves an extent only when
+`replica_count` others have.
+"""
+
+import hashlib
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from runctl.controller.slots.nodesets import StorageNode
+from runctl.model.extents import Extent, Replica
+from runctl.model.ticks import Tick, TickRange, clip_ranges
+from runctl.protocol.storage import Priority
+
+
+def get_failure_domain(node: StorageNode, separates_rows: bool) -> tuple[str, str]:
+    return ("row", node.row) if node.row and separates_rows else ("rack", node.rack)
+
+
+def can_keep_copies(node: StorageNode) -> bool:
+    return node.boot_id is not None and not node.is_draining and not node.is_declared_lost
+
+
+def can_receive_copies(node: StorageNode) -> bool:
+    return can_keep_copies(node) and node.min_priority is Priority.RUN
+
+
+def count_writable_domains(nodes: Iterable[StorageNode], separates_rows: bool = False) -> int:
+    return len({get_failure_domain(node, separates_rows) for node in nodes if can_receive_copies(node)})
+
+
+class NodeAnswer(NamedTuple):
+    """What one boot of a node has reported about one log. It says nothing about other ticks."""
+
+    replica: Replica
+    held: list[TickRange]
+    missing: list[TickRange]
+
+
+class Copy(NamedTuple):
+    replica: Replica
+    # None if the node does not respond or has left the configuration.
+    node: StorageNode | None
+    # None until the node's current boot has answered.
+    is_held: bool | None
+
+
+@dataclass(frozen=True)
+class Replication:
+    """A part of an extent, of which each node holds all or nothing."""
+
+    extent: Extent
+    copies: list[Copy]
+    replica_count: int
+    # False while too few power rows have storage. Copies are then only in distinct racks.
+    separates_rows: bool = True
+
+    @property
+    def is_unreadable(self) -> bool:
+        """This is false while a responding node has yet to answer."""
+        return all(copy.node is None or copy.is_held is False for copy in self.copies)
+
+    @property
+    def intact_copies(self) -> list[Copy]:
+        """A node that has not restarted since it synced its copy is presumed intact until it answers."""
+        return [
+            copy
+            for copy in self.copies
+            if copy.node and copy.node.boot_id == copy.replica.boot_id and copy.is_held is not False
+        ]
+
+    @property
+    def is_copy_missing(self) -> bool:
+        return len(self.intact_copies) < self.replica_count
+
+    @property
+    def is_replicated(self) -> bool:
+        return len(self._select_final_replicas()) == self.replica_count
+
+    @property
+    def is_settled(self) -> bool:
+        return self.is_replicated and self.build_extent() == self.extent
+
+    def list_sources(self) -> list[StorageNode]:
+        return [copy.node for copy in self.copies if copy.node and copy.is_held]
+
+    def list_incomplete_nodes(self) -> list[StorageNode]:
+        return [copy.node for copy in self.copies if copy.node and copy.is_held is False]
+
+    def select_target(self, candidates: Iterable[StorageNode], seed: str) -> StorageNode | None:
+        """Return a node for one more copy, if one is needed. It depends on `seed`, so an interrupted copy resumes."""
+        used_domains = {
+            get_failure_domain(copy.node, self.separates_rows)
+            for copy in self.copies
+            if copy.node and can_keep_copies(copy.node) and copy.is_held is not False
+        }
+        if len(used_domains) >= self.replica_count or not self.list_sources():
+            return None
+        return min(
+            (
+                node
+                for node in candidates
+                if can_receive_copies(node) and get_failure_domain(node, self.separates_rows) not in used_domains
+            ),
+            key=lambda node: hashlib.sha256(f"{seed} {node.name}".encode()).digest(),
+            default=None,
+        )
+
+    def build_extent(self) -> Extent:
+        """Return the extent with the replicas that etcd should list."""
+        replicas = self._select_final_replicas() if self.is_replicated else [copy.replica for copy in self.copies]
+        return replace(self.extent, replicas=tuple(replicas))
+
+    def is_lost(self, lost_nodes: Collection[str]) -> bool:
+        """Ticks are lost only by an operator's declaration, and only once no silent or failed node could hold them."""
+        undeclared = [copy for copy in self.copies if copy.replica.node not in lost_nodes]
+        is_certain = all(copy.node and copy.node.boot_id is not None for copy in undeclared)
+        return self.is_unreadable and is_certain and len(undeclared) < len(self.copies)
+
+    def _select_final_replicas(self) -> list[Replica]:
+        by_domain: dict[tuple[str, str], Replica] = {}
+        for copy in self.copies:
+            if copy.node and can_keep_copies(copy.node) and copy.is_held:
+                by_domain.setdefault(get_failure_domain(copy.node, self.separates_rows), copy.replica)
+        return list(by_domain.values())[: self.replica_count]
+
+
+class StorageSnapshot:
+    def __init__(self, responding_nodes: Iterable[StorageNode], replica_count: int) -> None:
+        # It includes the nodes with a failed disk, which still serve reads.
+        self.nodes = {node.name: node for node in responding_nodes}
+        self._replica_count = replica_count
+        self._separates_rows = count_writable_domains(self.nodes.values(), True) >= replica_count
+
+    def is_working(self, replica: Replica) -> bool:
+        return replica.node in self.nodes and self.nodes[replica.node].boot_id == replica.boot_id
+
+    def is_valid_copyset(self, replicas: Collection[Replica]) -> bool:
+        nodes = [self.nodes[replica.node] for replica in replicas if self.is_working(replica)]
+        domains = {get_failure_domain(node, self._separates_rows) for node in nodes if can_keep_copies(node)}
+        return len(domains) == len(replicas) == self._replica_count
+
+    def assess_extent(self, extent: Extent, answers: Mapping[str, NodeAnswer]) -> list[Replication]:
+        """Split `extent` wherever its holders change. `answers` must be from the current boots of responding nodes."""
+        bounds = extent.start_tick, extent.end_tick
+        ranges = clip_ranges((part for answer in answers.values() for part in answer.held + answer.missing), *bounds)
+        return [
+            Replication(
+                replace(extent, start_tick=start_tick, end_tick=end_tick),
+                self._list_copies(extent, start_tick, answers),
+                self._replica_count,
+                self._separates_rows,
+            )
+            for start_tick, end_tick in pairwise(sorted({*bounds}.union(*ranges)))
+        ]
+
+    def _list_copies(self, extent: Extent, tick: Tick, answers: Mapping[str, NodeAnswer]) -> list[Copy]:
+        copies = {replica.node: Copy(replica, self.nodes.get(replica.node), None) for replica in extent.replicas}
+        for name, answer in answers.items():
+            if any(start <= tick < end for start, end in answer.held):
+                copies[name] = Copy(answer.replica, self.nodes[name], True)
+            elif name in copies and any(start <= tick < end for start, end in answer.missing):
+                copies[name] = copies[name]._replace(is_held=False)
+        return list(copies.values())
