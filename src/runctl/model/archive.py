@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from runctl.model.blocks import LogRange
 from runctl.model.gaps import GapReason
@@ -36,7 +36,7 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
 
     name: str
     stream: Stream
-    ranges: tuple[FileRange, ...]
+    ranges: tuple[FileRange, ...] = field(name="extents")
     # The bounds of its data and losses. A range can reach further with a `not_requested` record.
     start_tick: Tick
     stop_tick: Tick
@@ -58,7 +58,7 @@ class ArchiveLoss(Struct, frozen=True):
     """The ticks of a file that are trimmed underground and have no intact copy at the surface."""
 
     stream: Stream
-    ranges: tuple[FileRange, ...]
+    ranges: tuple[FileRange, ...] = field(name="extents")
     # `pending` or `storage_lost`.
     reason: GapReason
 
