@@ -189,6 +189,7 @@ class ConfigFile(Section):
 
     name: Name
     ring_depth_s: Seconds = 10.0
+    flush_interval_s: float = Field(0.1, ge=0.01, le=0.5)
     grid_ticks: int = Field(1_250_000, ge=6_250, le=62_500_000)
     utc_offset_s: int = Field(0, ge=-1000, le=1000)
     replica_count: int = Field(2, ge=1, le=5)

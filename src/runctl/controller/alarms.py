@@ -44,7 +44,7 @@ class AlarmReconciler:
                 await self._reconcile_alarms()
 
     async def _wait_for_first_boot(self) -> None:
-        if not self._context.slot_records:
+        if not self._context.slots.records:
             for _ in range(round(FIRST_BOOT_TIMEOUT_S / POLL_INTERVAL_S)):
                 await asyncio.sleep(POLL_INTERVAL_S)
                 if self._context.progress.reports.keys() >= self._context.spec.slots_by_id.keys():

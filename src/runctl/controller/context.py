@@ -70,13 +70,13 @@ class ActiveContext:
         self.batches = BatchCommitter(self.commit)
         self.slots = SlotTable(mirror, self.batches)
         self.progress = ProgressTable(self.slots, membership)
-        self.requests = RequestIndex(membership.spec)
+        self.requests = RequestIndex(Schedule(), membership.spec)
         self.transitions = TransitionReports()
         # None until the first `publish_schedule` of this term.
         self.schedule: Schedule | None = None
         self.is_store_reachable = True
         # Setting this ends the term. The next one starts by recovering the store.
-        self.is_store_older = False
+        self.is_store_rolled_back = False
         self.condition_sources: list[Callable[[], Iterable[Condition]]] = []
         # The rows of `get storage` besides those of the storage nodes.
         self.disk_sources: list[Callable[[], Iterable[DiskStatus]]] = []
@@ -90,7 +90,7 @@ class ActiveContext:
         # A loop that sends to many members calls this for each, so that heartbeats continue meanwhile.
         self.record_message: Callable[[], None] = lambda: None
         # Returns when this controller's disk has the mirrored control record, or after a timeout.
-        self.wait_for_witness: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        self.wait_for_state_file: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self._term_revision = mirror.get_view(TERM).get_revision()
         self._has_seen_higher_term = False
         mirror.get_view(SPEC).listeners.append(self._apply_spec)
@@ -166,7 +166,7 @@ class ActiveContext:
 
     def is_replaced(self) -> bool:
         return (
-            self.is_store_older
+            self.is_store_rolled_back
             or self._has_seen_higher_term
             or self.mirror.get_view(TERM).get_revision() != self._term_revision
         )

@@ -8,9 +8,10 @@ from runctl.controller.active import run_reconcilers
 from runctl.controller.context import ActiveContext
 from runctl.controller.election import HANDICAP_S, Election, PeerReport
 from runctl.controller.servers.membership import Membership
-from runctl.controller.store.witness import WITNESS_FILE, StoreWitness, WitnessState, load_witness_state
+from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.client import open_store
 from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, EXTENTS, SLOTS, SPEC, TERM, TermRecord
+from runctl.etcd.migration import migrate_store
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Store, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
@@ -33,7 +34,7 @@ MESSAGES_PER_HEARTBEAT = 64
 
 
 class Controller(Router):
-    def __init__(self, node: NodeContext, store: Store, witness_state: WitnessState | None = None) -> None:
+    def __init__(self, node: NodeContext, store: Store, observed_state: ObservedState | None = None) -> None:
         super().__init__()
         self._node = node
         self._mirror = Mirror(store, LIVE_PREFIX)
@@ -47,7 +48,7 @@ class Controller(Router):
         self._heartbeat_sequences = itertools.count()
         self._reconcilers: asyncio.Task[None] | None = None
         self._mirror.on_rollback = self._abandon_term
-        self.witness = StoreWitness(self._mirror, witness_state or WitnessState())
+        self.rollback_detector = RollbackDetector(self._mirror, observed_state or ObservedState())
         self.active: ActiveContext | None = None
         # A standby decodes the large tables as they change, so that taking over does not have to.
         self._mirror.get_view(SLOTS)
@@ -65,7 +66,7 @@ class Controller(Router):
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._mirror.run())
                 group.create_task(self._clock.run())
-                group.create_task(self.witness.follow_registry())
+                group.create_task(self.rollback_detector.follow_registry())
                 group.create_task(self._observe_heartbeats(datagrams))
                 while True:
                     await self._serve_term(await self._acquire_term())
@@ -86,12 +87,12 @@ class Controller(Router):
         self._mirror.clear_listeners()
         self._membership.change_listeners.clear()
         self._mirror.get_view(SPEC).listeners.append(self._apply_spec)
-        self.witness.add_listeners()
+        self.rollback_detector.add_listeners()
 
     def _abandon_term(self) -> None:
         """Stop at once, before any reconciler can pass the content of an older store on to the daemons."""
         if self.active:
-            self.active.is_store_older = True
+            self.active.is_store_rolled_back = True
             self._stop_reconcilers()
 
     def _stop_reconcilers(self) -> None:
@@ -108,7 +109,7 @@ class Controller(Router):
     def _register_member(self, connection: Connection, registration: Register) -> None:
         if member := self._membership.record_registration(connection, registration):
             # A daemon's marks come from what controllers have published, so a current store never lags them.
-            if self.witness.add_marks([registration.marks]) and self.witness.describe_regression():
+            if self.rollback_detector.add_marks([registration.marks]) and self.rollback_detector.describe_regression():
                 self._abandon_term()
             if self.active:
                 self.active.greet_member(member)
@@ -124,7 +125,7 @@ class Controller(Router):
                 if isinstance(message, Heartbeat):
                     membership.record_heartbeat(message)
             membership.expire_silent_members()
-            self.witness.has_seen_active_controller |= self._election.heard_term > 0
+            self.rollback_detector.has_seen_active_controller |= self._election.heard_term > 0
             if membership.clock.time >= heartbeat_time:
                 heartbeat_time = membership.clock.time + interval_s - CHECK_INTERVAL_S / 2
                 self._send_heartbeat()
@@ -144,7 +145,7 @@ class Controller(Router):
             active_term=self.active.term if self.active and self.active.is_claiming_term() else 0,
             heard_term=0 if self.active else self._election.heard_term,
             alive_count=self._membership.alive_count,
-            marks=self.witness.state.marks,
+            marks=self.rollback_detector.state.marks,
         )
         controllers = self._membership.list_members(NodeKind.CONTROLLER)
         self._node.network.send_datagram([member.node.address for member in controllers], heartbeat)
@@ -169,7 +170,7 @@ class Controller(Router):
         directives = self._mirror.get_view(DIRECTIVES).get() or Directives()
         # The controller that remembers the most should be the one to recover an older store.
         peers = self._list_peer_reports()
-        is_handicapped = server in directives.draining_servers or self.witness.has_missed_transitions(
+        is_handicapped = server in directives.draining_servers or self.rollback_detector.has_missed_transitions(
             peer.heartbeat.marks for peer in peers
         )
         return self._node.node.name in membership.members and self._election.decide_campaign(
@@ -181,9 +182,9 @@ class Controller(Router):
             is_active_server_down=record is not None and membership.is_server_down(record.node),
         )
 
-    def _has_enough_witnesses(self) -> bool:
+    def _can_detect_rollback(self) -> bool:
         """After a cold start, some server whose disk was not restored along with etcd's must have registered."""
-        if self.witness.has_seen_active_controller:
+        if self.rollback_detector.has_seen_active_controller:
             return True
         membership = self._membership
         servers = {member.node.server.name for member in membership.members.values() if member.pid is not None}
@@ -193,7 +194,7 @@ class Controller(Router):
         await self._mirror.wait_for_revision(1)
         while True:
             await self._checked.wait_until(
-                lambda: self._find_won_term() or (self._should_campaign() and self._has_enough_witnesses())
+                lambda: self._find_won_term() or (self._should_campaign() and self._can_detect_rollback())
             )
             if term := self._find_won_term():
                 # Assignments are complete lists, so they must include everything that earlier terms committed.
@@ -204,21 +205,21 @@ class Controller(Router):
             if not await self._confirm_campaign():
                 continue
             # A peer's mirror can be ahead of this one, but not of the commit below.
-            self.witness.add_marks(peer.heartbeat.marks for peer in self._list_peer_reports())
-            term = max(self.witness.state.marks.term, self._served_term) + 1
+            self.rollback_detector.add_marks(peer.heartbeat.marks for peer in self._list_peer_reports())
+            term = max(self.rollback_detector.state.marks.term, self._served_term) + 1
             value = TERM.encode(TermRecord(term, self._node.node.name, self._node.incarnation))
             await self._mirror.commit(Transaction({TERM.prefix: self._terms.get_revision()}, {TERM.prefix: value}))
 
     async def _catch_up_with_marks(self) -> bool:
         """Return False if the mirror may merely lag the marks. A term's commit can apply long before its reply."""
-        marks = self.witness.state.marks
-        if self.witness.describe_regression():
+        marks = self.rollback_detector.state.marks
+        if self.rollback_detector.describe_regression():
             try:
                 await self._mirror.catch_up((await self._mirror.store.get_keys([TERM.prefix])).revision)
             except StoreUnavailableError:
                 await asyncio.sleep(self._membership.timing.heartbeat_interval_s)
                 return False
-        return marks == self.witness.state.marks
+        return marks == self.rollback_detector.state.marks
 
     async def _confirm_campaign(self) -> bool:
         """A standby that is cut off sends no commit, because it would apply, and depose a healthy controller, later."""
@@ -235,6 +236,7 @@ class Controller(Router):
     async def _serve_term(self, term: int) -> None:
         logger.info("became the active controller with term=%d", term)
         self._served_term = term
+        await migrate_store(self._mirror, self._membership.spec)
         context = ActiveContext(self._node, term, self._mirror, self._membership, self._clock)
 
         def activate() -> None:
@@ -246,7 +248,7 @@ class Controller(Router):
             return context.is_replaced() or any(peer.heartbeat.active_term > term for peer in self._list_peer_reports())
 
         async with asyncio.TaskGroup() as group:
-            self._reconcilers = group.create_task(run_reconcilers(context, self.witness, activate))
+            self._reconcilers = group.create_task(run_reconcilers(context, self.rollback_detector, activate))
             await self._checked.wait_until(is_replaced)
             self._stop_reconcilers()
         self._election.record_deposition(self._membership.clock.time)
@@ -254,8 +256,8 @@ class Controller(Router):
 
 
 async def run_daemon(context: NodeContext) -> None:
-    witness_path = context.directory / WITNESS_FILE
+    state_path = context.directory / STATE_FILE
     async with open_store(context) as store, asyncio.TaskGroup() as group:
-        controller = Controller(context, store, load_witness_state(witness_path))
-        group.create_task(controller.witness.save_changes(witness_path))
+        controller = Controller(context, store, load_observed_state(state_path))
+        group.create_task(controller.rollback_detector.save_changes(state_path))
         await controller.run()

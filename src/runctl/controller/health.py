@@ -1,10 +1,9 @@
 """The conditions that follow from the state of slots, servers and spare capacity."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from runctl.controller.context import ActiveContext
-from runctl.controller.slots.capacity import SpareCapacityCheck
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import SlotSpec
@@ -30,11 +29,6 @@ SLOT_CONDITIONS = {
         "have no storage space for runs",
         "restore archiving or add disk space; see `runctl get storage`",
     ),
-    CaptureState.SPOOLING: (
-        Health.AT_RISK,
-        "are saving to a spool because the replicas of their previous segment are slow or down",
-        "see `runctl get storage`; restore the servers that are down, or `runctl declare-lost` them",
-    ),
     CaptureState.RECOVERING: (
         Health.AT_RISK,
         "are changing owner or replicas",
@@ -44,33 +38,22 @@ SLOT_CONDITIONS = {
 MONITORED_KINDS = (NodeKind.AGENT, NodeKind.CONTROLLER, NodeKind.STORAGE, NodeKind.READOUT)
 
 
-def get_slot_state(context: ActiveContext, slot: SlotId) -> CaptureState:
-    """Return the reported state, unless the owner has failed and no process could replace it."""
-    member, membership = context.find_owner(slot), context.membership
-    if member is None:
-        return CaptureState.UNOWNED
-    if member.is_alive or (context.schedule and membership.is_writing(member, context.schedule.version, 0.0)):
-        return context.progress.get_state(slot)
-    is_recent = membership.clock.time - member.heard_time < context.timing.lag_timeout_s
-    return CaptureState.RECOVERING if is_recent else CaptureState.UNOWNED
-
-
 def list_live_servers(context: ActiveContext) -> set[str]:
     return set(context.membership.alive_nodes.values())
 
 
-def list_cluster_conditions(context: ActiveContext, spare_capacity: SpareCapacityCheck) -> Iterator[Condition]:
+def list_cluster_conditions(context: ActiveContext, unreserved_slots: Collection[SlotId]) -> Iterator[Condition]:
     live_servers = list_live_servers(context)
     if not context.is_store_reachable:
         yield Condition(
             key="store_unavailable",
             health=Health.AT_RISK,
-            cause="the controller cannot reach a quorum of etcd: capture goes on, but a failure would not heal",
+            cause="the controller cannot reach a quorum of etcd: capture goes on, and survives the loss of one rack",
             remedy="restore the servers that have the etcd role",
         )
     yield from _list_slot_conditions(context)
     yield from _list_server_conditions(context, live_servers)
-    if shortages := list(_list_redundancy_shortages(context, live_servers, spare_capacity)):
+    if shortages := list(_list_redundancy_shortages(context, live_servers, unreserved_slots)):
         cause = "; ".join(shortages)
         remedy = "restore or undrain servers, or add capacity in another rack"
         yield Condition(key="no_spare_capacity", health=Health.AT_RISK, cause=cause, remedy=remedy)
@@ -81,11 +64,8 @@ def _list_slot_conditions(context: ActiveContext) -> Iterator[Condition]:
     excluded_slots = {slot for exclusion in exclusions if exclusion.stop_tick == MAX_TICK for slot in exclusion.slots}
     slots_by_state: defaultdict[CaptureState, list[SlotSpec]] = defaultdict(list)
     specs = context.spec.slots_by_id
-    unconfirmed_slots = specs.keys() - context.progress.capturing_slots
-    for node in context.slots_by_node.keys() - context.membership.alive_nodes:
-        unconfirmed_slots |= context.slots_by_node[node] & specs.keys()
-    for slot in sorted(unconfirmed_slots - excluded_slots):
-        slots_by_state[get_slot_state(context, slot)].append(specs[slot])
+    for slot in sorted(specs.keys() - excluded_slots):
+        slots_by_state[context.progress.get_state(slot)].append(specs[slot])
     for state, (health, description, remedy) in SLOT_CONDITIONS.items():
         if slots := tuple(spec.slot for spec in slots_by_state[state]):
             yield Condition(
@@ -123,11 +103,13 @@ def _list_server_conditions(context: ActiveContext, live_servers: set[str]) -> I
 
 
 def _list_redundancy_shortages(
-    context: ActiveContext, live_servers: set[str], spare_capacity: SpareCapacityCheck
+    context: ActiveContext, live_servers: set[str], unreserved_slots: Collection[SlotId]
 ) -> Iterator[str]:
     spec, membership = context.spec, context.membership
-    if shortage := spare_capacity.find_shortage():
-        yield f"losing rack {shortage[0]} would leave no capacity for slots {format_slots(shortage[1])}"
+    racks = {slot: member.node.server.rack for slot in unreserved_slots if (member := context.find_owner(slot))}
+    for rack, _ in Counter(racks.values()).most_common(1):
+        slots = [slot for slot in racks if racks[slot] == rack]
+        yield f"losing rack {rack} would leave no capacity for slots {format_slots(slots)}"
     storage_racks = {
         member.node.server.rack for member in membership.list_members(NodeKind.STORAGE) if member.is_serving_storage
     }

@@ -6,17 +6,17 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from runctl.controller.backfill import list_unindexed_gaps
 from runctl.controller.context import ActiveContext
-from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
-from runctl.controller.segments.storage_health import list_disk_conditions, list_disks
-from runctl.controller.slots.capacity import SpareCapacityCheck, list_captured_slots
+from runctl.controller.health import list_live_servers
+from runctl.controller.storage.health import list_disk_conditions, list_disks
+from runctl.controller.slots.capacity import list_role_slots
 from runctl.controller.throttling import QueryThrottle
 from runctl.model.gaps import GapReason, clip_gaps, subtract_gaps, subtract_overruns
 from runctl.model.identifiers import FRONTEND_STREAMS, Epoch, NodeKind, SlotId, Stream
+from runctl.model.leases import Role
 from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import Tick
-from runctl.model.timing import MIN_FLUSH_INTERVAL_S
+from runctl.model.timing import MIN_PROGRESS_INTERVAL_S
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.maintenance import GetDisks
 from runctl.protocol.queries import (
@@ -41,7 +41,6 @@ FIRST_REPORT_POLL_INTERVAL_S = 0.05
 
 
 def add_query_handlers(context: ActiveContext) -> None:
-    context.condition_sources.append(partial(list_cluster_conditions, context, SpareCapacityCheck(context)))
     context.condition_sources.append(partial(list_disk_conditions, context))
     context.router.add(GetDisks, lambda *_: list_disks(context))
     context.router.add(GetHealth, QueryThrottle(HealthCache(context).get_report))
@@ -53,9 +52,7 @@ def add_query_handlers(context: ActiveContext) -> None:
 
     async def wait_for_first_reports() -> None:
         """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""
-        while loop.time() < report_deadline and any(
-            context.progress.get_state(slot) is CaptureState.RECOVERING for slot in context.slot_records
-        ):
+        while loop.time() < report_deadline and context.spec.slots_by_id.keys() - context.progress.reports.keys():
             await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
 
     async def get_slots(connection: Connection, request: GetSlots) -> SlotStatusList:
@@ -99,7 +96,7 @@ class HealthCache:
         inputs = context.spec, context.directives, context.control, context.is_store_reachable
         if self._report is None or now >= self._expiry_time or inputs != self._inputs:
             self._report, self._inputs = build_health_report(context), inputs
-            self._expiry_time = now + 2 * (context.timing.flush_interval_s - MIN_FLUSH_INTERVAL_S)
+            self._expiry_time = now + (context.timing.progress_interval_s - MIN_PROGRESS_INTERVAL_S) / 2
         return replace(self._report, present_tick=context.clock.get_present_tick())
 
 
@@ -127,24 +124,34 @@ def list_slots(context: ActiveContext, request: GetSlots) -> SlotStatusList:
 
 def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
     slot = spec.slot
-    record, report = context.slot_records.get(slot), context.progress.reports.get(slot)
-    state = get_slot_state(context, slot)
+    record, report = context.slots.get_record(slot), context.progress.reports.get(slot)
+    state = context.progress.get_state(slot)
     owner = None if state is CaptureState.UNOWNED else context.find_owner(slot)
     # A restarted process has the owner's name, but not its lease.
-    if owner and record and record.owner and owner.incarnation != record.owner.incarnation:
+    if owner and owner.writer != record.owner:
         owner = None
-    chains = record.chains.values() if record else ()
-    nodes = [context.spec.nodes_by_name.get(item.node) for chain in chains for item in chain.open_segment.replicas]
+    lease, standby = record.find_lease(Role.OWNER), context.membership.find_writer_member(record.find_writer(Role.STANDBY))
+    latest_extent = max(
+        (extent for stream in spec.streams for extent in context.progress.extents[slot, stream]),
+        key=lambda extent: extent.end_tick,
+        default=None,
+    )
+    copyset = lease.nodeset[: lease.replica_count] if lease else ()
+    if latest_extent and latest_extent.epoch >= record.epoch:
+        copyset = latest_extent.replicas
+    nodes = [context.spec.nodes_by_name.get(replica.node) for replica in copyset]
     unsaved_age_s, ring_headroom_s = estimate_lag(context, [slot])
     streams = report.streams if report else []
     return SlotStatus(
         slot=slot,
         module=spec.module,
-        epoch=record.epoch if record else Epoch(0),
+        epoch=record.epoch,
         state=state,
         server=owner.node.server.name if owner else None,
         process=owner.node.name if owner else None,
         pid=owner.pid if owner else None,
+        standby_server=standby.node.server.name if standby else None,
+        move_count=record.move_count,
         storage_servers=sorted({node.server.name for node in nodes if node}),
         saved_ticks={stream: context.progress.get_saved_tick(slot, stream) for stream in spec.streams},
         bytes_per_s={item.stream: item.bytes_per_s for item in streams if item.stream in spec.streams},
@@ -163,7 +170,7 @@ def list_servers(context: ActiveContext, _request: GetServers) -> ServerStatusLi
 def describe_server(context: ActiveContext, server: ServerSpec, is_live: bool) -> ServerStatus:
     nodes = iterate_server_nodes(server)
     readouts = [context.membership.members[node.name] for node in nodes if node.kind is NodeKind.READOUT]
-    slot_count = sum(len(list_captured_slots(context, member)) for member in readouts)
+    slot_count = sum(len(list_role_slots(context.slots, member, Role.OWNER)) for member in readouts)
     if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
         state = ServerState.DOWN
     elif server.name in context.directives.draining_servers:
@@ -185,14 +192,13 @@ def describe_server(context: ActiveContext, server: ServerSpec, is_live: bool) -
 def list_log_layouts(context: ActiveContext, request: GetLogLayouts) -> LogLayoutList:
     """Slots that have left the spec are included, because their data may still be stored."""
     layouts = []
-    for slot in sorted({*context.spec.slots_by_id, *context.slot_records}) if request.slots is None else request.slots:
-        spec, record = context.spec.slots_by_id.get(slot), context.slot_records.get(slot)
+    for slot in sorted({*context.spec.slots_by_id, *context.slots.records}) if request.slots is None else request.slots:
+        spec, record = context.spec.slots_by_id.get(slot), context.slots.records.get(slot)
         for stream in FRONTEND_STREAMS:
-            exists = (spec and stream in spec.streams) or (record and stream in record.chains)
+            exists = (spec and stream in spec.streams) or (record and stream in record.logs)
             if exists and request.stream in (None, stream):
                 layouts.append(build_log_layout(context, slot, stream, request.start_tick, request.end_tick))
-    logs = [log for layout in layouts for log in (layout, layout.backfill) if log]
-    nodes = sorted({node for log in logs for segment in log.segments for node in segment.list_nodes()})
+    nodes = sorted({replica.node for layout in layouts for extent in layout.extents for replica in extent.replicas})
     members = list(filter(None, map(context.membership.members.get, nodes)))
     addresses = {member.node.name: member.node.address for member in members}
     return LogLayoutList(layouts, addresses, [member.node.name for member in members if not member.is_alive])
@@ -201,22 +207,14 @@ def list_log_layouts(context: ActiveContext, request: GetLogLayouts) -> LogLayou
 def build_log_layout(
     context: ActiveContext, slot: SlotId, stream: Stream, start_tick: Tick, end_tick: Tick
 ) -> LogLayout:
-    saved_tick = context.progress.get_saved_tick(slot, stream)
-    segments = context.segments.list_values(slot, stream)
-    if (record := context.slot_records.get(slot)) and stream in record.chains:
-        segments.append(replace(record.chains[stream].linked_segment, end_tick=saved_tick))
-    losses = context.losses.list_losses(slot, stream, start_tick, end_tick)
-    unindexed = list_unindexed_gaps(context, slot, stream)
-    overruns = clip_gaps([gap for gap in unindexed if gap.reason.is_loss], start_tick, end_tick)
-    losses = subtract_overruns(losses, overruns)
-    has_backfill = record is not None and stream is record.dump_stream
+    *pending, (saved_tick, _) = context.progress.list_unsaved_ranges(slot, stream)
+    extents = context.progress.list_extents(slot, stream)
     return LogLayout(
         slot=slot,
         stream=stream,
-        trimmed_tick=context.get_trimmed_tick(slot, stream),
+        trimmed_tick=context.slots.get_trimmed_tick(slot, stream),
         saved_tick=saved_tick,
-        segments=[item for item in segments if max(item.start_tick, start_tick) < min(item.end_tick, end_tick)],
-        losses=sorted([*losses, *subtract_gaps(overruns, losses)]),
-        backfill=build_log_layout(context, slot, Stream.BACKFILL, start_tick, end_tick) if has_backfill else None,
-        pending=[(gap.start_tick, gap.end_tick) for gap in unindexed if gap.reason is GapReason.PENDING],
+        extents=[extent for extent in extents if extent.start_tick < end_tick and start_tick < extent.end_tick],
+        losses=context.slots.losses.list_losses(slot, stream, start_tick, end_tick),
+        pending=pending,
     )

@@ -8,14 +8,14 @@ import asyncio
 from msgspec.structs import replace
 
 from runctl.controller.alerts import AlertRecorder
-from runctl.controller.backfill import list_pending_ranges, list_unindexed_gaps
 from runctl.controller.context import ActiveContext
 from runctl.controller.processes.transition_reports import ProcessFailure
+from runctl.controller.slots.settlement import CommitTracker
 from runctl.controller.throttling import QueryThrottle
 from runctl.etcd.keys import SPEC
 from runctl.etcd.store import Outcome
 from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState
-from runctl.model.gaps import GapReason
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.spec import ClusterSpec
@@ -36,50 +36,19 @@ MAX_EVENTS_PER_CHANGE = 30
 MAX_LISTED_FAILURE_COUNT = 20
 
 
-class SaveTracker:
-    """The logs that have not saved all that an ended run or dump requests. A check costs amortized O(1)."""
-
-    def __init__(self, record: CaptureRecord, spec: ClusterSpec, context: ActiveContext, start_time: float) -> None:
-        self.record = record
-        self.spec = spec
-        self.start_time = start_time
-        self._context = context
-        # `apply` removes a slot only when its requested ticks are saved.
-        self._unsaved = [
-            (slot, stream, coverage.requested)
-            for slot, stream, coverage in iterate_logs(record)
-            if coverage.requested and slot in spec.slots_by_id
-        ]
-
-    @property
-    def is_saved(self) -> bool:
-        return not self._unsaved
-
-    def discard_saved_logs(self) -> None:
-        while self._unsaved and self._is_log_saved(*self._unsaved[-1]):
-            self._unsaved.pop()
-
-    def list_unsaved_slots(self) -> list[SlotId]:
-        return sorted({log[0] for log in self._unsaved if not self._is_log_saved(*log)})
-
-    def _is_log_saved(self, slot: SlotId, stream: Stream, requested: list[TickRange]) -> bool:
-        if self._context.progress.get_saved_tick(slot, stream) < requested[-1][1]:
-            return False
-        return not intersect_ranges(requested, list_pending_ranges(self._context, slot, stream))
-
-
 class RunReconciler:
     def __init__(self, context: ActiveContext) -> None:
         self._context = context
         self._view = context.mirror.get_view(CONTROL)
         self._alerts = AlertRecorder(context)
         self._changed = Signal()
-        self._trackers: dict[tuple[type, int], SaveTracker] = {}
+        self._trackers: dict[tuple[type, int], CommitTracker] = {}
         # For each partition, its latest sequence and the time at which this controller first saw it.
         self._transition_starts: dict[str, tuple[int, float]] = {}
         self._view.listeners += [lambda *_: self._publish_schedule(), self._changed.notify]
         context.transitions.listeners.append(self._changed.notify)
-        context.progress.listeners.append(lambda _: self._observe_progress())
+        context.progress.listeners.append(self._observe_progress)
+        context.slots.record_listeners.append(lambda *_: self._changed.notify() if self._trackers else None)
         context.condition_sources.append(self._list_conditions)
         context.router.add(GetLogProgress, QueryThrottle(self._get_log_progress))
         self._publish_schedule()
@@ -99,20 +68,20 @@ class RunReconciler:
             present_tick = None if may_be_extended else context.clock.get_present_tick()
             change = ControlChange(control, context.spec, present_tick, context.node.node.name)
             self._decide_change(change)
-            if not change.is_empty and await self._index_late_requests(change):
+            if not change.is_empty:
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
-                await context.wait_for_witness()
+                await context.wait_for_state_file()
                 await context.commit(change.build_transaction(*revisions))
             await self._changed.wait(self._compute_timeout(change))
 
     def _publish_schedule(self) -> None:
         self._context.publish_schedule(derive_schedule(self._view.get() or ControlRecord()))
 
-    def _observe_progress(self) -> None:
+    def _observe_progress(self, _: object) -> None:
         for tracker in self._trackers.values():
-            if not tracker.is_saved:
-                tracker.discard_saved_logs()
-                if tracker.is_saved:
+            if not tracker.is_committed:
+                tracker.check_logs()
+                if tracker.is_committed:
                     self._changed.notify()
 
     def _compute_timeout(self, change: ControlChange) -> float:
@@ -166,13 +135,13 @@ class RunReconciler:
         self._update_trackers(change, now)
         for tracker in self._trackers.values():
             record, elapsed_s = tracker.record, now - tracker.start_time
-            tracker.discard_saved_logs()
+            tracker.check_logs()
             if len(change.events) >= MAX_EVENTS_PER_CHANGE:
                 return
-            if not tracker.is_saved and elapsed_s < transitions.SAVE_TIMEOUT_S:
+            if not tracker.is_committed and elapsed_s < transitions.SAVE_TIMEOUT_S:
                 continue
             if not isinstance(record, RunRecord):
-                close_dump(change, record.number, tracker.is_saved)
+                close_dump(change, record.number, tracker.is_committed)
                 continue
             partition = change.control.get_partition(record.partition)
             # After a rollover, the transitions of later runs must not keep this one open.
@@ -180,7 +149,7 @@ class RunReconciler:
                 change.spec, record.partition
             )
             if record.state is RunState.STOPPED or partition.finished_sequence == partition.sequence or is_overdue:
-                transitions.close_run(change, record.number, tracker.is_saved)
+                transitions.close_run(change, record.number, tracker.is_committed)
 
     def _update_trackers(self, change: ControlChange, now: float) -> None:
         ended: list[CaptureRecord] = [run for run in change.control.runs.values() if run.stop_tick != MAX_TICK]
@@ -189,46 +158,20 @@ class RunReconciler:
         for record in ended:
             tracker = previous.get(key := (type(record), record.number))
             if tracker is None or tracker.record != record or tracker.spec is not change.spec:
-                tracker = SaveTracker(record, change.spec, self._context, tracker.start_time if tracker else now)
+                context, start_time = self._context, tracker.start_time if tracker else now
+                tracker = CommitTracker(record, change.spec, context.slots, context.progress, context.requests, start_time)
             self._trackers[key] = tracker
 
-    async def _index_late_requests(self, change: ControlChange) -> bool:
-        """Index the losses of the records that `change` closes whose requests reached the owners too late."""
-        context = self._context
-        commits = []
-        for record in change.control.list_records():
-            is_closed = record.state is RunState.STOPPED if isinstance(record, RunRecord) else record.is_closed
-            if not is_closed or record in change.original.list_records():
-                continue
-            for slot, stream, coverage in iterate_logs(record):
-                skipped = [
-                    gap
-                    for gap in list_unindexed_gaps(context, slot, stream)
-                    if gap.end_tick > record.start_tick and gap.reason is not GapReason.PENDING
-                ]
-                if skipped and (late := compute_gaps(coverage, (), skipped, MAX_TICK, MAX_TICK)):
-                    insertion = context.losses.build_insertion(slot, stream, late)
-                    if insertion.puts:
-                        commits.append(context.batches.submit(insertion))
-        return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
-
     def _get_log_progress(self, request: GetLogProgress) -> LogProgressList:
-        progress = self._context.progress
-        logs = [
-            LogProgress(
-                slot.slot,
-                stream,
-                progress.get_saved_tick(slot.slot, stream),
-                [
-                    gap
-                    for gap in list_unindexed_gaps(self._context, slot.slot, stream)
-                    if gap.end_tick > request.start_tick
-                ],
-            )
-            for slot in self._context.spec.slots
-            for stream in slot.streams
-        ]
-        return LogProgressList(self._context.clock.get_present_tick(), logs)
+        context, logs = self._context, []
+        for slot in context.spec.slots:
+            for stream in slot.streams:
+                *holes, (saved_tick, _) = context.progress.list_unsaved_ranges(slot.slot, stream)
+                # A request for skipped ticks is about to become a loss.
+                holes += context.slots.get_log_state(slot.slot, stream).skipped
+                pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > request.start_tick]
+                logs.append(LogProgress(slot.slot, stream, saved_tick, pending))
+        return LogProgressList(context.clock.get_present_tick(), logs)
 
     def _list_conditions(self) -> list[Condition]:
         conditions = [

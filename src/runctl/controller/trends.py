@@ -8,7 +8,7 @@ from runctl.controller.queries import estimate_lag
 from runctl.etcd.shift_tables import SAMPLES, SampleRecord
 from runctl.etcd.store import ABSENT_REVISION, Transaction
 from runctl.model.health import format_slots
-from runctl.model.segments import SlotRecord
+from runctl.model.leases import SlotRecord
 from runctl.model.ticks import to_seconds
 from runctl.protocol.leases import SlotProgress
 
@@ -20,7 +20,7 @@ class TrendRecorder:
         self._context = context
         self._min_headroom_s = float("inf")
         self._failover: Failover | None = None
-        context.slots.listeners.append(self._observe_owner)
+        context.slots.lease_listeners.append(self._observe_owner)
         context.progress.listeners.append(self._observe_reports)
 
     async def run(self) -> None:
@@ -32,8 +32,8 @@ class TrendRecorder:
             if self._failover and context.membership.clock.time - self._failover.start_time > context.spec.ring_depth_s:
                 self._record_failover(self._failover)
 
-    def _observe_owner(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
-        if old and new and old.owner and new.owner and old.owner != new.owner:
+    def _observe_owner(self, old: SlotRecord, new: SlotRecord) -> None:
+        if old.owner and new.owner and old.owner != new.owner:
             spec = self._context.spec
             self._failover = self._failover or Failover(self._context.membership.clock.time, spec.ring_depth_s)
             nodes = filter(None, map(spec.nodes_by_name.get, (old.owner.node, new.owner.node)))

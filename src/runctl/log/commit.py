@@ -83,10 +83,10 @@ def decide_slot(
         has_requested_hole |= bool(open_holes and intersect_ranges(open_holes, facts.requested))
 
     def is_finished(lease: Lease) -> bool:
-        # A lease that depends on a lost node stays until the holes have been attributed to that node.
+        # A lease that explains a hole, by a lost node or by a forgotten record, stays until the hole is committed.
         excluded_nodes = () if has_requested_hole else lost_nodes
         is_fenced = all(compute_fenced_tick(lease, stream, answers, excluded_nodes) == MAX_TICK for stream in logs)
-        return is_fenced and not decision.copies
+        return is_fenced and not decision.copies and not (has_requested_hole and lease.writer is None)
 
     leases = tuple(lease for lease in record.leases if lease.role is not Role.RETIRED or not is_finished(lease))
     decision.record = replace(decision.record, leases=leases)

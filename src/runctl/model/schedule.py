@@ -25,12 +25,8 @@ class Window(Struct, frozen=True, kw_only=True):
     # None means every module.
     modules: tuple[str, ...] | None = None
     is_dump: bool = False
-    # The window applies only to slots whose front-end has one stream.
-    is_single_stream_only: bool = False
 
     def covers_stream(self, slot: SlotSpec, stream: Stream) -> bool:
-        if self.is_single_stream_only and len(slot.streams) > 1:
-            return False
         return slot.resolve_stream(self.stream) is stream and (self.modules is None or slot.module in self.modules)
 
 

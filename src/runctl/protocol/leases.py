@@ -4,11 +4,8 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-<<<<<<< HEAD
 from runctl.model.extents import Extent
-=======
 from runctl.model.frontend_faults import FrontendFault
->>>>>>> main
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, Epoch, SlotId, Stream
 from runctl.model.leases import Lease, Writer

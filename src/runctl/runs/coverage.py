@@ -110,22 +110,6 @@ def compute_gaps(
     return gaps + [Gap(*item, GapReason.PENDING) for item in clip_ranges(remaining, saved_tick, end_tick)]
 
 
-def list_overruns(records: Iterable[CaptureRecord], spec: ClusterSpec, log: LogId, gaps: Iterable[Gap]) -> list[Gap]:
-    """Return the `not_requested` and `alert_late` ticks of `gaps` that one of `records` requested in time."""
-    slot, stream = log
-    candidates = [(gap.start_tick, gap.end_tick) for gap in gaps if gap.reason.may_be_overrun]
-    timely: list[TickRange] = []
-    for record in records if candidates else ():
-        has_candidates = clip_ranges(candidates, record.start_tick, record.stop_tick)
-        if has_candidates and (coverage := compute_coverage(record, slot).get(stream)):
-            if isinstance(record, DumpRecord):
-                reachable = list_timely_ranges(record.windows, to_ticks(spec.ring_depth_s), spec.grid_ticks)
-                timely += intersect_ranges(coverage.requested, reachable)
-            else:
-                timely += coverage.requested
-    return [Gap(*item, GapReason.RING_OVERRUN) for item in intersect_ranges(candidates, timely)] if timely else []
-
-
 def derive_schedule(control: ControlRecord) -> Schedule:
     windows = [window for _, run in sorted(control.runs.items()) for window in _build_run_windows(run)]
     windows += [window for _, dump in sorted(control.dumps.items()) for window in dump.windows]
@@ -145,22 +129,8 @@ def _list_requested_streams(record: CaptureRecord) -> tuple[Stream, ...]:
 
 
 def _build_run_windows(run: RunRecord) -> list[Window]:
-    """A stream that serves dumps starts early, so that an alert at the run's start needs no backfill."""
-    modules = list_record_modules(run)
-    has_lookback = run.settings.is_raw or any(len(group.streams) == 1 for group in run.slot_groups)
-    windows = []
-    for start, stop in subtract_ranges([(run.start_tick, run.stop_tick)], run.pauses):
-        windows.append(
-            Window(stream=Stream.REDUCED, start_tick=start, stop_tick=stop, accepted_tick=start, modules=modules)
-        )
-        if has_lookback:
-            raw_window = Window(
-                stream=Stream.RAW,
-                start_tick=Tick(max(0, start - run.pretrigger_ticks)),
-                stop_tick=stop,
-                accepted_tick=start,
-                modules=modules,
-                is_single_stream_only=not run.settings.is_raw,
-            )
-            windows.append(raw_window)
-    return windows
+    return [
+        Window(stream=stream, start_tick=start, stop_tick=stop, accepted_tick=start, modules=list_record_modules(run))
+        for start, stop in subtract_ranges([(run.start_tick, run.stop_tick)], run.pauses)
+        for stream in _list_requested_streams(run)
+    ]

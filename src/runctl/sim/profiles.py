@@ -35,6 +35,8 @@ class Profile:
     run_bytes_per_s: float
     trigger_replica_count: int = 0
     monitor_replica_count: int = 0
+    # Longer than the default only so that many servers fit on one machine.
+    flush_interval_s: float | None = None
     seed: int = 1
 
 
@@ -71,6 +73,7 @@ PROFILES = {
             name="large",
             rack_sizes=(12,) * 80,
             racks_per_row=8,
+            flush_interval_s=0.5,
             surface_server_count=120,
             slot_capacity=8,
             slot_count=6000,
@@ -116,6 +119,7 @@ def build_profile(profile: str | Profile, overrides: Mapping[str, Any] | None = 
     document = {
         "name": profile.name,
         "ring_depth_s": 10,
+        **({"flush_interval_s": profile.flush_interval_s} if profile.flush_interval_s else {}),
         "replica_count": 2,
         "dump": {"pretrigger_s": 5, "duration_s": 100},
         "sites": [{"name": name, "racks": racks} for name, racks in sites.items() if racks],

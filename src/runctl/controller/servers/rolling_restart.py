@@ -169,7 +169,7 @@ class RestartReconciler:
         reports = self._context.progress.reports
         return [
             slot
-            for slot, record in self._context.slot_records.items()
+            for slot, record in self._context.slots.records.items()
             if record.owner
             and (slot not in reports or reports[slot].epoch != record.epoch or reports[slot].state in UNSETTLED_STATES)
         ]

@@ -20,7 +20,7 @@ from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import Role, SlotRecord
 from runctl.model.schedule import compute_max_lookback_s
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, intersect_ranges, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, intersect_ranges, merge_ranges, to_ticks
 from runctl.protocol.storage import CopyRange, Priority
 from runctl.transport.errors import TransportError
 
@@ -39,14 +39,19 @@ class LogReconciler:
         table: SlotTable,
         progress: ProgressTable,
         requests: RequestIndex,
+        history: RequestIndex,
         membership: Membership,
         get_directives: Callable[[], Directives],
         get_past_tick: Callable[[], Tick | None],
     ) -> None:
-        """`get_past_tick` returns a tick that the detector has certainly passed, or None if no clock can be trusted."""
+        """`get_past_tick` returns a tick that the detector has certainly passed, or None if no clock can be trusted.
+
+        `history` has the requests of settled runs and dumps, which a log that is rebuilt must honour too.
+        """
         self._table = table
         self._progress = progress
         self._requests = requests
+        self._history = history
         self._membership = membership
         self._clock = membership.clock
         self._get_directives = get_directives
@@ -142,7 +147,9 @@ class LogReconciler:
                     if log.stream is stream and log.queued:
                         queued_tick = min(queued_tick, log.queued[0][0])
         slot_spec = spec.slots_by_id.get(slot)
-        request = self._requests.get_request(slot_spec, stream) if slot_spec else None
+        is_rebuilding = any(lease.writer is None for lease in record.leases)
+        indexes = [self._requests, self._history] if is_rebuilding else [self._requests]
+        requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
         has_lookback = slot_spec is not None and slot_spec.dump_stream is stream
         return LogFacts(
             trimmed_tick=self._table.get_trimmed_tick(slot, stream),
@@ -150,8 +157,8 @@ class LogReconciler:
             committed_losses=self._table.losses.list_losses(slot, stream),
             reported_extents=progress.extents[slot, stream],
             reported_losses=progress.losses[slot, stream],
-            requested=request.ranges if request else [],
-            timely=request.timely_ranges if request else [],
+            requested=merge_ranges(item for request in requests for item in request.ranges),
+            timely=merge_ranges(item for request in requests for item in request.timely_ranges),
             # The margin is for a read that was in flight at the report.
             expired_tick=self._find_ring_tick(max_age_s + timing.progress_interval_s),
             queued_tick=queued_tick,

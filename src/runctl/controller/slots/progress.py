@@ -49,6 +49,8 @@ class ProgressTable:
         self._state_change_times: dict[SlotId, float] = {}
         self.extents: defaultdict[LogId, list[Extent]] = defaultdict(list)
         self.losses: defaultdict[LogId, list[Gap]] = defaultdict(list)
+        # The ticks whose commit is requested as soon as they are saved.
+        self._awaited_ranges: dict[LogId, list[TickRange]] = {}
         # By node name.
         self.writer_reports: dict[str, WriterReport] = {}
         # The latest report of the writer that saves each slot, and its time on the observer's clock.
@@ -60,6 +62,16 @@ class ProgressTable:
 
     def add_extents(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
         self.extents[slot, stream] = merge_extents(self.extents[slot, stream] + extents)
+        if awaited := self._awaited_ranges.pop((slot, stream), None):
+            awaited = intersect_ranges(self.list_uncommitted_ranges(slot, stream), awaited)
+            self._awaited_ranges[slot, stream] = awaited
+            if any(extent.start_tick < end <= extent.end_tick for extent in extents for _, end in awaited):
+                self._table.request_commit([slot])
+
+    def commit_when_saved(self, slot: SlotId, stream: Stream, ranges: list[TickRange]) -> None:
+        self._awaited_ranges[slot, stream] = [*self._awaited_ranges.get((slot, stream), ()), *ranges]
+        if self.get_saved_tick(slot, stream) >= ranges[-1][1]:
+            self._table.request_commit([slot])
 
     def list_extents(self, slot: SlotId, stream: Stream) -> list[Extent]:
         """Return disjoint extents in order, with the epochs that readers show."""

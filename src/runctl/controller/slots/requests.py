@@ -12,10 +12,10 @@ MAX_PUBLICATION_COUNT = 100
 
 
 class RequestIndex:
-    def __init__(self, spec: ClusterSpec) -> None:
+    def __init__(self, schedule: Schedule, spec: ClusterSpec) -> None:
         # The times and versions of the most recently published schedules.
         self._publications: deque[tuple[float, int]] = deque(maxlen=MAX_PUBLICATION_COUNT)
-        self.set_inputs(Schedule(), spec, 0.0)
+        self.set_inputs(schedule, spec, 0.0)
 
     def set_inputs(self, schedule: Schedule, spec: ClusterSpec, now: float) -> None:
         self._publications.append((now, schedule.version))
