@@ -7,29 +7,28 @@ from typing import Protocol
 from runctl.controller.alarms import AlarmReconciler
 from runctl.controller.archive.reconciler import ArchiveReconciler
 from runctl.controller.context import ActiveContext
+from runctl.controller.health import list_cluster_conditions
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.processes.reconciler import ProcessReconciler
 from runctl.controller.queries import add_query_handlers
 from runctl.controller.runs import RunReconciler
-from runctl.controller.storage.repair import RepairReconciler
 from runctl.controller.servers.drain import DrainReconciler
 from runctl.controller.slots.assignments import AssignmentPublisher
 from runctl.controller.slots.leases import LeaseReconciler
-from runctl.controller.store.health import StoreHealthReconciler
-from runctl.controller.store.recovery import StoreRecovery
-from runctl.controller.store.rollback_detector import RollbackDetector
-from runctl.controller.trends import TrendRecorder
-from functools import partial
-from runctl.controller.health import list_cluster_conditions
 from runctl.controller.slots.logs import LogReconciler
 from runctl.controller.slots.moves import MoveService
 from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.writers import WriterMonitor
+from runctl.controller.storage.repair import RepairReconciler
 from runctl.controller.storage.settings import build_storage_settings
+from runctl.controller.store.health import StoreHealthReconciler
+from runctl.controller.store.recovery import StoreRecovery
+from runctl.controller.store.rollback_detector import RollbackDetector
+from runctl.controller.trends import TrendRecorder
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.protocol.maintenance import CheckDeclareLost
-from runctl.protocol.storage import GetStorageSettings
 from runctl.protocol.membership import GetMarks, MarksReport
+from runctl.protocol.storage import GetStorageSettings
 
 
 class Reconciler(Protocol):
@@ -81,7 +80,9 @@ def _create_slot_reconcilers(context: ActiveContext, detector: RollbackDetector)
         can_commit=lambda: context.is_store_reachable and specs.get() is not None,
     )
     history = RequestIndex(detector.build_history_schedule(), context.spec)
-    logs = LogReconciler(table, progress, requests, history, membership, lambda: context.directives, clock.get_present_tick)
+    logs = LogReconciler(
+        table, progress, requests, history, membership, lambda: context.directives, clock.get_present_tick
+    )
     MoveService(context.router, table, membership, leases)
     context.greeting_listeners.append(assignments.mark_member)
     specs.listeners.append(leases.check_all_slots)
@@ -106,5 +107,7 @@ def _create_repair_reconciler(context: ActiveContext) -> Reconciler:
     context.condition_sources.append(repair.list_conditions)
     context.drain_blocker_sources.append(repair.list_drain_blockers)
     context.router.add(CheckDeclareLost, repair.lost_nodes.check_declaration)
-    context.router.add(GetStorageSettings, lambda _, request: build_storage_settings(context.spec, context.slots, request))
+    context.router.add(
+        GetStorageSettings, lambda _, request: build_storage_settings(context.spec, context.slots, request)
+    )
     return repair

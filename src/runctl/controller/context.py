@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
@@ -24,7 +23,7 @@ from runctl.model.health import Condition
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.schedule import Schedule
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MIN_TICK, Tick, TickRange
+from runctl.model.ticks import TickRange
 from runctl.model.timing import Timing
 from runctl.node.context import NodeContext
 from runctl.protocol.base import Message

@@ -10,7 +10,7 @@ from runctl.controller.election import HANDICAP_S, Election, PeerReport
 from runctl.controller.servers.membership import Membership
 from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.client import open_store
-from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, EXTENTS, SLOTS, SPEC, TERM, TermRecord
+from runctl.etcd.keys import DIRECTIVES, EXTENTS, LIVE_PREFIX, LOSSES, SLOTS, SPEC, TERM, TermRecord
 from runctl.etcd.migration import migrate_store
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Store, StoreUnavailableError, Transaction

@@ -8,11 +8,10 @@ from msgspec.structs import replace
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_live_servers
-from runctl.controller.storage.health import list_disk_conditions, list_disks
 from runctl.controller.slots.capacity import list_role_slots
+from runctl.controller.storage.health import list_disk_conditions, list_disks
 from runctl.controller.throttling import QueryThrottle
-from runctl.model.gaps import GapReason, clip_gaps, subtract_gaps, subtract_overruns
-from runctl.model.identifiers import FRONTEND_STREAMS, Epoch, NodeKind, SlotId, Stream
+from runctl.model.identifiers import FRONTEND_STREAMS, NodeKind, SlotId, Stream
 from runctl.model.leases import Role
 from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import Tick
@@ -130,7 +129,10 @@ def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
     # A restarted process has the owner's name, but not its lease.
     if owner and owner.writer != record.owner:
         owner = None
-    lease, standby = record.find_lease(Role.OWNER), context.membership.find_writer_member(record.find_writer(Role.STANDBY))
+    lease, standby = (
+        record.find_lease(Role.OWNER),
+        context.membership.find_writer_member(record.find_writer(Role.STANDBY)),
+    )
     latest_extent = max(
         (extent for stream in spec.streams for extent in context.progress.extents[slot, stream]),
         key=lambda extent: extent.end_tick,

@@ -13,18 +13,15 @@ from runctl.controller.processes.transition_reports import ProcessFailure
 from runctl.controller.slots.settlement import CommitTracker
 from runctl.controller.throttling import QueryThrottle
 from runctl.etcd.keys import SPEC
-from runctl.etcd.store import Outcome
 from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition, Health, format_names, format_slots
-from runctl.model.identifiers import SlotId, Stream
-from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, TickRange, intersect_ranges, to_seconds
+from runctl.model.ticks import MAX_TICK, to_seconds
 from runctl.node.signals import Signal
 from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
 from runctl.runs import transitions
 from runctl.runs.change import ControlChange
-from runctl.runs.coverage import compute_gaps, derive_schedule, iterate_logs
+from runctl.runs.coverage import derive_schedule
 from runctl.runs.dumps import close_dump
 from runctl.runs.exclusions import apply_deferred_exclusions
 from runctl.runs.tables import CONTROL
@@ -159,7 +156,9 @@ class RunReconciler:
             tracker = previous.get(key := (type(record), record.number))
             if tracker is None or tracker.record != record or tracker.spec is not change.spec:
                 context, start_time = self._context, tracker.start_time if tracker else now
-                tracker = CommitTracker(record, change.spec, context.slots, context.progress, context.requests, start_time)
+                tracker = CommitTracker(
+                    record, change.spec, context.slots, context.progress, context.requests, start_time
+                )
             self._trackers[key] = tracker
 
     def _get_log_progress(self, request: GetLogProgress) -> LogProgressList:

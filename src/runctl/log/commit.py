@@ -12,7 +12,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from runctl.log.fencing import FenceAnswer, compute_fenced_tick, list_found_extents
-from runctl.model.extents import Extent, accumulate_epochs, count_racks, list_extent_ranges, merge_extents, select_extents
+from runctl.model.extents import (
+    Extent,
+    accumulate_epochs,
+    count_racks,
+    list_extent_ranges,
+    merge_extents,
+    select_extents,
+)
 from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_gap_ranges, merge_gaps
 from runctl.model.identifiers import Epoch, Stream
 from runctl.model.leases import Lease, LogState, Role, SlotRecord

@@ -61,7 +61,9 @@ def list_found_extents(answers: Collection[FenceAnswer], stream: Stream, exclude
         for part in subtract_ranges([(held.start_tick, held.end_tick)], excluded)
     ]
     found = []
-    for start_tick, end_tick in pairwise(sorted({tick for copy in copies for tick in (copy.start_tick, copy.end_tick)})):
+    for start_tick, end_tick in pairwise(
+        sorted({tick for copy in copies for tick in (copy.start_tick, copy.end_tick)})
+    ):
         if holders := [copy for copy in copies if copy.start_tick <= start_tick < copy.end_tick]:
             replicas = tuple(sorted(copy.replicas[0] for copy in holders))
             found.append(Extent(start_tick, end_tick, max(copy.epoch for copy in holders), replicas))

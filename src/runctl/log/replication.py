@@ -38,7 +38,11 @@ class PendingAppend:
 
 class Replicator:
     def __init__(
-        self, network: Network, on_save: Callable[[Batch, Extent], None], on_stale_epoch: Callable[[Batch], None], on_node_change: Callable[[], None]
+        self,
+        network: Network,
+        on_save: Callable[[Batch, Extent], None],
+        on_stale_epoch: Callable[[Batch], None],
+        on_node_change: Callable[[], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._connections = StandingConnections(network, self._handle_connection_change)
@@ -87,7 +91,9 @@ class Replicator:
             if not unanswered and window_bytes <= 0:
                 self._is_window_full = True
                 continue
-            targets = select_targets(batch.lease, batch.priority, self.nodes, batch.synced_replicas.values(), unanswered)
+            targets = select_targets(
+                batch.lease, batch.priority, self.nodes, batch.synced_replicas.values(), unanswered
+            )
             if targets and not unanswered:
                 window_bytes -= batch.byte_count
             for replica in targets:

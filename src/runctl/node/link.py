@@ -66,7 +66,9 @@ class ControllerLink(Router):
                 for address in self._addresses:
                     if address not in dialers or dialers[address].done():
                         dialers[address] = group.create_task(self._maintain_connection(address))
-                context.network.send_datagram(self._addresses, Heartbeat(context.node.name, context.incarnation, sequence))
+                context.network.send_datagram(
+                    self._addresses, Heartbeat(context.node.name, context.incarnation, sequence)
+                )
                 await asyncio.sleep(self.get_phase_delay(self.timing.get_heartbeat_interval(context.node.kind)))
 
     def get_phase_delay(self, interval_s: float) -> float:

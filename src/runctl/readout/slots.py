@@ -127,7 +127,11 @@ class CaptureSet:
     def _release_omitted_slots(self) -> None:
         """An assignment can be outdated, so a writer that is saving waits for a newer one or for storage's refusal."""
         for slot, time in list(self._omission_times.items()):
-            if slot not in self.captures or self.captures[slot].is_preceded or self._loop.time() - time > STALL_TIMEOUT_S:
+            if (
+                slot not in self.captures
+                or self.captures[slot].is_preceded
+                or self._loop.time() - time > STALL_TIMEOUT_S
+            ):
                 self.captures.pop(slot, None)
                 del self._omission_times[slot]
         self._index_captures()
@@ -139,7 +143,9 @@ class CaptureSet:
         for capture in self.captures.values():
             address = capture.spec.frontend
             if address not in self.pollers:
-                self.pollers[address] = FrontendPoller(self._create_frontend(address), self._get_delay, self._request_flush)
+                self.pollers[address] = FrontendPoller(
+                    self._create_frontend(address), self._get_delay, self._request_flush
+                )
                 self._group.create_task(self.pollers[address].run())
             self.pollers[address].captures.append(capture)
             for name in capture.peers:
@@ -179,7 +185,9 @@ class CaptureSet:
     def _handle_stale_epoch(self, batch: Batch) -> None:
         slot, epoch = batch.writer.slot, batch.lease.epoch
         if slot in self.captures and self.captures[slot].lease.epoch == epoch:
-            logger.warning("slot=%d epoch=%d stands down: storage rejected a write because of its stale epoch", slot, epoch)
+            logger.warning(
+                "slot=%d epoch=%d stands down: storage rejected a write because of its stale epoch", slot, epoch
+            )
             del self.captures[slot]
             self._index_captures()
 

@@ -10,15 +10,14 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord, SlotGroup
 from runctl.model.gaps import Gap, GapReason, subtract_overruns
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.names import parse_slots
-from runctl.model.schedule import Schedule, Window, list_timely_ranges
-from runctl.model.spec import ClusterSpec, SlotSpec
-from runctl.model.ticks import Tick, TickRange, clip_ranges, intersect_ranges, subtract_ranges, to_ticks
+from runctl.model.schedule import Schedule, Window
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import Tick, TickRange, clip_ranges, subtract_ranges
 
 
 class Coverage(Struct, frozen=True):

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_live_servers
-from runctl.controller.storage.replication import count_writable_domains
 from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.slots.capacity import CapacitySnapshot, list_role_slots
 from runctl.controller.slots.placement import place_slots
+from runctl.controller.storage.replication import count_writable_domains
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.health import format_slots
@@ -63,10 +63,16 @@ def _list_readout_hazards(context: ActiveContext, server_name: str, removed_serv
         slot: member.node.server.name
         for member in context.membership.list_members(NodeKind.READOUT)
         if member.node.server.name in removed_servers
-        for slot in list_role_slots(context.slots, member, Role.OWNER) if slot in context.spec.slots_by_id
+        for slot in list_role_slots(context.slots, member, Role.OWNER)
+        if slot in context.spec.slots_by_id
     }
     if server_name in owners.values():
-        snapshot = CapacitySnapshot(context.slots, context.progress, context.membership, {*removed_servers, *context.directives.draining_servers})
+        snapshot = CapacitySnapshot(
+            context.slots,
+            context.progress,
+            context.membership,
+            {*removed_servers, *context.directives.draining_servers},
+        )
         candidates = list(snapshot.candidates.values())
         placement = place_slots([snapshot.build_load(slot) for slot in owners], candidates)
         if unplaced := [slot for slot in owners if slot not in placement]:

@@ -57,7 +57,11 @@ class AssignmentPublisher:
     def _build_assignment(self, member: Member) -> Assignment:
         spec = self._membership.spec
         specs = filter(None, map(spec.slots_by_id.get, sorted(self._table.slots_by_node[member.node.name])))
-        slots = [slot for slot in map(self._describe_slot, specs) if any(lease.writer == member.writer for lease in slot.leases)]
+        slots = [
+            slot
+            for slot in map(self._describe_slot, specs)
+            if any(lease.writer == member.writer for lease in slot.leases)
+        ]
         leases = [lease for slot in slots for lease in slot.leases]
         names = [item.node for lease in leases for item in (lease.writer, *lease.nodeset) if item]
         addresses = {name: spec.nodes_by_name[name].address for name in names if name in spec.nodes_by_name}

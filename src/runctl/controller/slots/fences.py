@@ -93,7 +93,10 @@ class FenceSender:
             request = Fence([fence.entry for fence in fences])
             reply = await self._membership.call_member(node, request, FENCE_TIMEOUT_S)
             for fence, inventories in zip(fences, reply.results, strict=True):
-                replica, logs = Replica(node, reply.boot_id, fence.racks[node]), {log.stream: log for log in inventories}
+                replica, logs = (
+                    Replica(node, reply.boot_id, fence.racks[node]),
+                    {log.stream: log for log in inventories},
+                )
                 fence.answers[node] = FenceAnswer(replica, fence.entry, fence.last_epoch, logs)
             self._on_answer(fence.entry.slot for fence in fences if fence.entry.slot in self._fences)
         self._busy_nodes.remove(node)

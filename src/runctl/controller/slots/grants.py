@@ -24,7 +24,9 @@ def assign_writers(
             leases[epoch] = Lease(epoch, role, *terms)
             last_epoch, min_epoch = max(last_epoch, epoch), epoch
     has_moved = bool(owner and record.last_epoch) and owner != record.owner
-    return replace(record, leases=tuple(leases.values()), last_epoch=last_epoch, move_count=record.move_count + has_moved)
+    return replace(
+        record, leases=tuple(leases.values()), last_epoch=last_epoch, move_count=record.move_count + has_moved
+    )
 
 
 def retire_leases(record: SlotRecord, epochs: Collection[Epoch]) -> SlotRecord:

@@ -81,7 +81,9 @@ class LeaseReconciler:
 
     def build_snapshot(self) -> CapacitySnapshot:
         draining_servers = self._get_directives().draining_servers
-        return CapacitySnapshot(self._table, self._progress, self._membership, draining_servers, self._list_isolated_slots())
+        return CapacitySnapshot(
+            self._table, self._progress, self._membership, draining_servers, self._list_isolated_slots()
+        )
 
     async def reconcile_leases(
         self, moves: Mapping[SlotId, str] = {}, actor: str | None = None, resets_nodesets: bool = False
@@ -167,7 +169,9 @@ class LeaseReconciler:
         has_spare_node = lease is None or self._selector.has_spare_node(lease.nodeset)
         # An owner that cannot save has a condition of its own.
         is_owner_working = record.owner is not None and statuses[record.owner].is_working
-        (self._unprotected_slots.add if is_owner_working and not is_protected else self._unprotected_slots.discard)(slot)
+        (self._unprotected_slots.add if is_owner_working and not is_protected else self._unprotected_slots.discard)(
+            slot
+        )
         (self._single_copyset_slots.discard if has_spare_node else self._single_copyset_slots.add)(slot)
         if (lease is None) == (slot in spec.slots_by_id) or (lease and self._selector.can_improve(lease.nodeset)):
             self._is_placement_due = True
@@ -201,12 +205,16 @@ class LeaseReconciler:
                 process = snapshot.processes[pair.owner]
                 nodeset = nodesets.allocate_nodeset(pair.owner, process.row or process.rack) or nodeset
             if nodeset or not pair.owner:
-                known_writers = {lease.writer.node: lease.writer for lease in record.list_valid_leases() if lease.writer}
+                known_writers = {
+                    lease.writer.node: lease.writer for lease in record.list_valid_leases() if lease.writer
+                }
                 owner, standby = (
                     membership.members[node].writer or known_writers[node] if node else None
                     for node in (pair.owner, pair.standby)
                 )
-                records[slot] = self._complete_record(assign_writers(record, owner, standby, nodeset, spec.replica_count))
+                records[slot] = self._complete_record(
+                    assign_writers(record, owner, standby, nodeset, spec.replica_count)
+                )
 
     def _build_pair(self, record: SlotRecord, causes: Mapping[Writer, Cause]) -> WriterPair:
         """An evicted writer that is down gives up its role even if no other process can take it."""
@@ -231,7 +239,9 @@ class LeaseReconciler:
         no_capacity_tick = record.no_capacity_tick if record.owner else MAX_TICK
         if record.owner and no_capacity_tick == MAX_TICK:
             no_capacity_tick = self._get_present_tick() or MIN_TICK
-        return replace(record, logs=dict.fromkeys(spec.streams, LogState()) | record.logs, no_capacity_tick=no_capacity_tick)
+        return replace(
+            record, logs=dict.fromkeys(spec.streams, LogState()) | record.logs, no_capacity_tick=no_capacity_tick
+        )
 
     def _record_moves(
         self,
@@ -250,9 +260,17 @@ class LeaseReconciler:
         for (reason, is_unowned), pairs in groups.items():
             slots = tuple(old.slot for old, _ in pairs)
             sources, targets = (
-                sorted({nodes[owner.node].server.name for record in side if (owner := record.owner) and owner.node in nodes})
+                sorted(
+                    {
+                        nodes[owner.node].server.name
+                        for record in side
+                        if (owner := record.owner) and owner.node in nodes
+                    }
+                )
                 for side in zip(*pairs, strict=True)
             )
-            message = f"each of slots {format_slots(slots)} got {'no' if is_unowned else 'a new'} owner because {reason}"
+            message = (
+                f"each of slots {format_slots(slots)} got {'no' if is_unowned else 'a new'} owner because {reason}"
+            )
             message += f" (from {format_names(sources)} to {format_names(targets)})"
             self._record_event("slots_moved", message, actor=actor, slots=slots, servers=(*sources, *targets))

@@ -132,7 +132,9 @@ class LogReconciler:
     def _find_ring_tick(self, age_s: float) -> Tick:
         """Return a tick that had certainly left the rings `age_s` ago."""
         spec, past_tick = self._membership.spec, self._get_past_tick()
-        return floor_to_grid(past_tick - to_ticks(spec.ring_depth_s + age_s), spec.grid_ticks) if past_tick else MIN_TICK
+        return (
+            floor_to_grid(past_tick - to_ticks(spec.ring_depth_s + age_s), spec.grid_ticks) if past_tick else MIN_TICK
+        )
 
     def _collect_facts(self, record: SlotRecord, stream: Stream) -> LogFacts:
         spec, timing, progress, slot = self._membership.spec, self._membership.timing, self._progress, record.slot

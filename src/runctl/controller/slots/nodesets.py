@@ -81,7 +81,14 @@ class NodesetSelector:
         def rank_node(node: StorageNode) -> tuple[float, ...]:
             shares_row = node.row is not None and node.row in [other.row for other in chosen]
             is_avoided = (node.row or node.rack) == avoided_domain
-            return node.is_draining, node.min_priority > priority, shares_row, node.is_slow, is_avoided, loads[node.name]
+            return (
+                node.is_draining,
+                node.min_priority > priority,
+                shares_row,
+                node.is_slow,
+                is_avoided,
+                loads[node.name],
+            )
 
         while len(chosen) < count:
             racks = {node.rack for node in chosen}

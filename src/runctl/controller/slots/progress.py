@@ -90,7 +90,9 @@ class ProgressTable:
 
     def list_unsaved_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
         """Return the uncommitted ticks that no writer has reported as saved. The last range ends at MAX_TICK."""
-        return subtract_ranges(self.list_uncommitted_ranges(slot, stream), list_extent_ranges(self.extents[slot, stream]))
+        return subtract_ranges(
+            self.list_uncommitted_ranges(slot, stream), list_extent_ranges(self.extents[slot, stream])
+        )
 
     def get_saved_tick(self, slot: SlotId, stream: Stream) -> Tick:
         """After a change of controller this is low until a writer has reported."""
@@ -122,7 +124,9 @@ class ProgressTable:
         if progress is None or self.report_times[slot] < self.get_expiry_time():
             member = self._membership.members.get(owner.node)
             # Time enough to replace the owner has passed, so no process could.
-            is_overdue = member is None or now - member.heard_time > self._membership.timing.eviction_timeout_s + STALL_TIMEOUT_S
+            is_overdue = (
+                member is None or now - member.heard_time > self._membership.timing.eviction_timeout_s + STALL_TIMEOUT_S
+            )
             return CaptureState.UNOWNED if is_overdue else CaptureState.RECOVERING
         if progress.state is CaptureState.CAPTURING:
             report = self.find_current_report(owner)
@@ -139,12 +143,16 @@ class ProgressTable:
                 if log.extents:
                     self.add_extents(progress.slot, log.stream, log.extents)
                 if log.losses:
-                    self.losses[progress.slot, log.stream] = merge_gaps(self.losses[progress.slot, log.stream] + log.losses)
+                    self.losses[progress.slot, log.stream] = merge_gaps(
+                        self.losses[progress.slot, log.stream] + log.losses
+                    )
         previous = self.find_report(message.writer)
         if (previous and previous.message.sequence >= message.sequence) or self._membership.has_exited(message.writer):
             return
         now = self._clock.time
-        self.writer_reports[message.writer.node] = WriterReport(message, now, {item.slot: item for item in message.slots})
+        self.writer_reports[message.writer.node] = WriterReport(
+            message, now, {item.slot: item for item in message.slots}
+        )
         accepted = [progress for progress in message.slots if self._is_representative(message.writer, progress)]
         for progress in accepted:
             slot = progress.slot

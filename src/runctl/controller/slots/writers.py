@@ -4,9 +4,9 @@ from collections.abc import Callable, Collection
 
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.capacity import compute_slot_capacity, list_role_slots
+from runctl.controller.slots.eviction import WriterStatus
 from runctl.controller.slots.nodesets import NodesetSelector
 from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.eviction import WriterStatus
 from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
 from runctl.model.identifiers import Address, SlotId
@@ -42,7 +42,9 @@ class WriterMonitor:
                 suspects |= slots
             else:
                 suspects |= slots.difference(report.slots, report.message.idle_epochs)
-                suspects.update([item.slot for item in report.message.slots if item.state is not CaptureState.CAPTURING])
+                suspects.update(
+                    [item.slot for item in report.message.slots if item.state is not CaptureState.CAPTURING]
+                )
         return suspects
 
     def describe_writers(
