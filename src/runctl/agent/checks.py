@@ -1,15 +1,16 @@
 """Readiness and liveness checks of declared processes."""
 
 import asyncio
-import os
-import signal
-from collections.abc import Mapping
+import contextlib
 from dataclasses import dataclass
 from pathlib import Path
-from subprocess import DEVNULL
 
+import msgspec
+
+from runctl.agent.check_process import CheckCommand
+from runctl.agent.fork_server import ForkServer
+from runctl.agent.monitor_protocol import encode_line
 from runctl.model.spec import CheckSpec
-from runctl.node.process_tree import describe_exit, signal_group
 
 FIRST_RETRY_INTERVAL_S = 0.1
 
@@ -17,9 +18,11 @@ FIRST_RETRY_INTERVAL_S = 0.1
 @dataclass(frozen=True)
 class CheckRunner:
     check: CheckSpec
+    process_name: str
     host: str
     working_directory: Path
-    environment: Mapping[str, str]
+    environment: dict[str, str]
+    fork_server: ForkServer
 
     async def wait_for_success(self) -> None:
         interval_s = FIRST_RETRY_INTERVAL_S
@@ -51,17 +54,10 @@ class CheckRunner:
             return f"failed: {error}"
 
     async def _run_command(self) -> str | None:
-        process = await asyncio.create_subprocess_exec(
-            *self.check.command,
-            stdin=DEVNULL,
-            stdout=DEVNULL,
-            stderr=DEVNULL,
-            cwd=self.working_directory,
-            env={**os.environ, **self.environment},
-            start_new_session=True,
-        )
-        try:
-            exit_code = await process.wait()
-        finally:
-            signal_group(process.pid, signal.SIGKILL)
-        return describe_exit(exit_code) if exit_code else None
+        request = CheckCommand(self.process_name, self.check.command, str(self.working_directory), self.environment)
+        reader, writer = await asyncio.open_unix_connection(sock=self.fork_server.start_check())
+        with contextlib.closing(writer):
+            writer.write(encode_line(request))
+            reply = await reader.readline()
+        failure: str | None = msgspec.json.decode(reply) if reply else "failed: its parent process was killed"
+        return failure

@@ -1,4 +1,4 @@
-"""A single-threaded copy of the agent, taken before its event loop starts, from which every monitor is forked.
+"""A single-threaded copy of the agent, taken before its event loop starts, from which monitors and checks are forked.
 
 A fork shares the imported modules, so a readout process starts in milliseconds and needs little memory of its own.
 """
@@ -7,12 +7,17 @@ import gc
 import os
 import signal
 import socket
+from collections.abc import Callable
 from functools import partial
 
+from runctl.agent.check_process import serve_check
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor import run_monitor
 from runctl.node.main import set_process_title
 from runctl.node.process_tree import fork_child
+
+START_MONITOR = b"m"
+START_CHECK = b"c"
 
 
 class ForkServer:
@@ -29,7 +34,14 @@ class ForkServer:
         return self._socket.fileno()
 
     def start_monitor(self, listener: socket.socket) -> None:
-        socket.send_fds(self._socket, [b"\0"], [listener.fileno()])
+        socket.send_fds(self._socket, [START_MONITOR], [listener.fileno()])
+
+    def start_check(self) -> socket.socket:
+        """Return a connection to a new check process."""
+        agent_end, check_end = socket.socketpair()
+        with agent_end, check_end:
+            socket.send_fds(self._socket, [START_CHECK], [check_end.fileno()])
+            return agent_end.dup()
 
     def close(self) -> None:
         self._socket.close()
@@ -42,11 +54,17 @@ class ForkServer:
         set_process_title("fork-server", settings.server_name)
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
 
-        def become_monitor(listener_fd: int) -> None:
+        entry_points: dict[bytes, Callable[[socket.socket], None]] = {
+            START_MONITOR: partial(run_monitor, settings),
+            START_CHECK: serve_check,
+        }
+
+        def run_child(request: bytes, descriptor: int) -> None:
             requests.close()
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            run_monitor(settings, socket.socket(fileno=listener_fd))
+            entry_points[request](socket.socket(fileno=descriptor))
 
-        while descriptors := socket.recv_fds(requests, 1, 1)[1]:
-            fork_child(partial(become_monitor, descriptors[0]))
-            os.close(descriptors[0])
+        while (message := socket.recv_fds(requests, 1, 1))[1]:
+            request, [descriptor], *_ = message
+            fork_child(partial(run_child, request, descriptor))
+            os.close(descriptor)

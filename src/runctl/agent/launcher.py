@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from runctl.agent.executables import ExecutionError, explain_execution_errors
 from runctl.agent.monitor_protocol import Launch
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
@@ -60,9 +61,10 @@ def _run_command(replica_name: str, command: tuple[str, ...]) -> None:
     for signal_number in (signal.SIGPIPE, signal.SIGXFSZ):
         signal.signal(signal_number, signal.SIG_DFL)
     try:
-        os.execvp(command[0], command)
-    except OSError as error:
-        raise SystemExit(f"cannot execute {command[0]!r}: {error.strerror}") from error
+        with explain_execution_errors(command[0]):
+            os.execvp(command[0], command)
+    except ExecutionError as error:
+        raise SystemExit(str(error)) from error
 
 
 def is_preloaded_command(command: tuple[str, ...]) -> bool:

@@ -1,10 +1,11 @@
 """The rotated files that hold each process's standard output and standard error."""
 
+import codecs
 import contextlib
 import itertools
 import os
 from pathlib import Path
-from typing import BinaryIO
+from typing import NamedTuple
 
 from runctl.protocol.processes import OutputPage
 
@@ -12,6 +13,19 @@ OUTPUT_DIRECTORY_NAME = "logs"
 MAX_FILE_BYTES = 4 * 2**20
 BACKUP_COUNT = 2
 MAX_PAGE_BYTES = 2**20
+UTF8_CONTINUATION_BYTES = bytes(range(0x80, 0xC0))
+
+
+class OutputFile(NamedTuple):
+    """`start` and `end` are offsets in the concatenation of a process's files."""
+
+    descriptor: int
+    start: int
+    end: int
+
+    def read_range(self, start: int, end: int) -> bytes:
+        start, end = max(start, self.start), min(end, self.end)
+        return os.pread(self.descriptor, max(0, end - start), start - self.start)
 
 
 def get_output_path(server_directory: Path, process_name: str) -> Path:
@@ -38,40 +52,37 @@ def append_output(path: Path, data: bytes) -> None:
 
 
 def read_output(path: Path, cursor: str | None, line_count: int) -> OutputPage:
-    """A cursor is `inode:offset`, so it survives a rotation. An unknown one starts at the oldest retained byte."""
+    """A cursor is `inode:offset`, so it survives a rotation. An unknown one starts at the oldest retained byte.
+
+    A page never ends inside a UTF-8 character, whether the rest is unwritten, in the next file or beyond the limit.
+    """
     with contextlib.ExitStack() as stack:
-        files: dict[str, BinaryIO] = {}
+        files: dict[str, OutputFile] = {}
+        size = 0
         for rotated_path in list_rotated_paths(path):
             with contextlib.suppress(FileNotFoundError):
-                file = stack.enter_context(rotated_path.open("rb"))
-                files[str(os.fstat(file.fileno()).st_ino)] = file
+                descriptor = stack.enter_context(rotated_path.open("rb")).fileno()
+                status = os.fstat(descriptor)
+                if (inode := str(status.st_ino)) not in files:
+                    files[inode] = OutputFile(descriptor, size, size := size + status.st_size)
         if not files:
             return OutputPage(b"", "0:0")
-        return _read_last_lines(files, line_count) if cursor is None else _read_after_cursor(files, cursor)
+        start = max(0, size - MAX_PAGE_BYTES) if cursor is None else _resolve_cursor(files, cursor)
+        data = b"".join(file.read_range(start, start + MAX_PAGE_BYTES) for file in files.values())
+    if start + len(data) < size:
+        data = data[: data.rfind(b"\n") + 1 or None]
+    data = data[: codecs.utf_8_decode(data, "replace", False)[1]]
+    end = start + len(data)
+    inode, file = next(item for item in reversed(files.items()) if item[1].start <= end)
+    if cursor is None:
+        lines = (data.lstrip(UTF8_CONTINUATION_BYTES) if start else data).splitlines(keepends=True)
+        data = b"".join(lines[max(0, len(lines) - line_count) :])
+    return OutputPage(data, f"{inode}:{end - file.start}")
 
 
-def _read_last_lines(files: dict[str, BinaryIO], line_count: int) -> OutputPage:
-    data = b""
-    for inode, file in files.items():
-        file.seek(max(0, file.seek(0, os.SEEK_END) - MAX_PAGE_BYTES))
-        data += file.read(MAX_PAGE_BYTES)
-        cursor = f"{inode}:{file.tell()}"
-    lines = data[-MAX_PAGE_BYTES:].splitlines(keepends=True)
-    return OutputPage(b"".join(lines[max(0, len(lines) - line_count) :]), cursor)
-
-
-def _read_after_cursor(files: dict[str, BinaryIO], cursor: str) -> OutputPage:
-    cursor_inode, _, offset = cursor.partition(":")
-    inodes = list(files)
-    if cursor_inode in files:
-        inodes = inodes[inodes.index(cursor_inode) :]
-        file = files[cursor_inode]
-        # An offset past the end means that a newer file has reused the inode.
-        file.seek(int(offset) if int(offset) <= file.seek(0, os.SEEK_END) else 0)
-    for inode in inodes:
-        if data := files[inode].read(MAX_PAGE_BYTES):
-            break
-    if len(data) == MAX_PAGE_BYTES and (line_end := data.rfind(b"\n") + 1):
-        files[inode].seek(line_end - len(data), os.SEEK_CUR)
-        data = data[:line_end]
-    return OutputPage(data, f"{inode}:{files[inode].tell()}")
+def _resolve_cursor(files: dict[str, OutputFile], cursor: str) -> int:
+    inode, _, offset = cursor.partition(":")
+    if (file := files.get(inode)) is None:
+        return 0
+    # An offset past the end means that a newer file has reused the inode.
+    return file.start + int(offset) if file.start + int(offset) <= file.end else file.start

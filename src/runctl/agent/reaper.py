@@ -42,6 +42,11 @@ def run_under_reaper(
         listener.close()
     reaper_end.close()
     os.waitpid(monitor_pid, 0)
+    reap_descendants()
+
+
+def reap_descendants() -> None:
+    """Kill every descendant of this subreaper, and return when none is left."""
     while process_tree.has_children():
         process_tree.kill_descendants()
         time.sleep(KILL_INTERVAL_S)

@@ -239,6 +239,7 @@ class SupervisedProcess:
     def _create_check_runner(self, check: CheckSpec) -> CheckRunner:
         context = self._context
         working_directory = context.settings.get_working_directory(self.identity.name)
+        environment = context.prepare_launch(self.identity).environment
         return CheckRunner(
-            check, context.server.host, working_directory, context.prepare_launch(self.identity).environment
+            check, self.identity.name, context.server.host, working_directory, environment, context.fork_server
         )

@@ -5,6 +5,7 @@ import functools
 import gc
 import importlib
 import inspect
+import io
 import os
 import sys
 from collections.abc import Callable, Sequence
@@ -31,6 +32,9 @@ def main(arguments: Sequence[str] | None = None) -> None:
     sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]
     # The interpreter would otherwise traverse every imported object several times while it exits.
     atexit.register(gc.freeze)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        # A character that the terminal's encoding lacks is printed as an escape, as it is on stderr.
+        sys.stdout.reconfigure(errors="backslashreplace")
     GLOBAL_OPTIONS.config_path, GLOBAL_OPTIONS.is_json = None, False
     try:
         build_application(_select_commands(arguments))(args=arguments, prog_name="runctl")

@@ -1,13 +1,14 @@
 """Commands for supervised processes."""
 
 import contextlib
+import sys
 import time
 from typing import Annotated
 
 import typer
 
 from runctl.api.errors import BadInputError, CommandRefusedError, UnavailableError
-from runctl.api.schemas.processes import DEFAULT_LINE_COUNT, RollingRestartInfo
+from runctl.api.schemas.processes import DEFAULT_LINE_COUNT, ProcessOutput, RollingRestartInfo
 from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
 from runctl.cli.output import escape_controls, print_json, print_notice, print_result, print_table
 from runctl.model.health import format_names
@@ -40,14 +41,23 @@ def print_logs(
     if GLOBAL_OPTIONS.is_json:
         print_json(page)
         return
-    print(escape_controls(page.text), end="", flush=True)
+    _write_output(page)
     while follow:
         time.sleep(POLL_INTERVAL_S)
         try:
             page = client.read_process_output(process, cursor=page.cursor)
-            print(escape_controls(page.text), end="", flush=True)
+            _write_output(page)
         except UnavailableError as error:
             print_notice(f"Retrying: {error}")
+
+
+def _write_output(page: ProcessOutput) -> None:
+    """A pipe or a file gets the process's exact bytes. A terminal gets text, with control characters escaped."""
+    if sys.stdout.isatty():
+        sys.stdout.write(escape_controls(page.text.replace("\r\n", "\n")))
+    else:
+        sys.stdout.buffer.write(page.to_bytes())
+    sys.stdout.flush()
 
 
 def restart_process(name: Annotated[str, typer.Argument(help="A name from `runctl get processes`.")]) -> None:

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import pty
 import signal
 import subprocess
 import sys
@@ -112,6 +113,64 @@ def test_a_missing_executable_is_named(cluster):
     replica = wait_for_replica(cluster, "typo-0", lambda replica: replica.state == "backoff")
     assert "cannot execute 'no-such-program'" in replica.last_error
     assert "did you mean 'typo-0'" in run_cli(cluster, "logs", "typo", expected_code=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "first_line", "expected_cause"),
+    [
+        ("crlf", b"#!/bin/sh\r\n", "its #! line ends in CRLF"),
+        ("env-crlf", b"#!/usr/bin/env sh\r\n", "its #! line ends in CRLF"),
+        ("moved", b"#!/no/such/sh -e\n", "its interpreter '/no/such/sh' does not exist"),
+        ("bom", b"\xef\xbb\xbf#!/bin/sh\n", "its first two bytes are not #!"),
+    ],
+)
+def test_a_script_with_a_bad_first_line_fails_with_the_cause(cluster, tmp_path, name, first_line, expected_cause):
+    script_path = tmp_path / "script"
+    script_path.write_bytes(first_line + b"sleep 1000\n")
+    script_path.chmod(0o700)
+    liveness = {"command": [str(script_path)], "interval_s": 0.1}
+    checked = build_shell_process(f"{name}-check", "sleep 1000", liveness=liveness)
+    declare_processes(cluster, {"name": name, "command": [str(script_path)]}, checked)
+    for replica_name in (f"{name}-0", f"{name}-check-0"):
+        assert expected_cause in wait_for_replica(cluster, replica_name, lambda replica: replica.last_error).last_error
+
+
+@pytest.mark.parametrize("ending", ["timeout", "exit", "agent-kill"])
+def test_nothing_that_a_check_starts_outlives_it(cluster, tmp_path, ending):
+    pid_path = tmp_path / "pids"
+    pid_path.touch()
+    record_pid = f"sh -c 'echo $$ >> {pid_path}; exec sleep 25'"
+    script = f"timeout 25 {record_pid} & setsid {record_pid} & {'sleep 1; false' if ending == 'exit' else 'wait'}"
+    readiness = {"command": ["sh", "-c", script], "timeout_s": 1 if ending == "timeout" else 20}
+    declare_processes(
+        cluster, build_shell_process(ending, "sleep 1000", readiness=readiness, placement={"server": "r4-s2"})
+    )
+    wait_until(lambda: len(pid_path.read_text().split()) >= 2)
+    pids = [int(pid) for pid in pid_path.read_text().split()[:2]]
+    if ending == "agent-kill":
+        [agent_pid] = [process.pid for process in cluster.list_processes() if process.name == "agent-r4-s2"]
+        os.kill(agent_pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(is_process_alive, pids)), timeout_s=10)
+
+
+def test_followed_output_reaches_a_pipe_and_any_terminal(cluster, tmp_path):
+    script = rf"printf 'caf\303'; until [ -e {tmp_path}/resume ]; do sleep 0.05; done; printf '\251 \033[m \377 end\n'"
+    declare_processes(cluster, build_shell_process("split", f"{script}; sleep 1000"))
+    wait_for_replicas(cluster)
+    wait_for_output(cluster, "split-0", "caf")
+    command = [sys.executable, "-m", "runctl", "--config", cluster.client_config_path, "logs", "split-0", "-n", "1"]
+    with subprocess.Popen([*command, "--follow"], stdout=subprocess.PIPE) as follower:
+        try:
+            assert follower.stdout.read(3) == b"caf"
+            (tmp_path / "resume").touch()
+            assert follower.stdout.readline() == b"\xc3\xa9 \x1b[m \xff end\n"
+        finally:
+            follower.kill()
+    for encoding, expected_text in [("utf-8", "café \\x1b[m \ufffd end"), ("ascii", r"caf\xe9 \x1b[m \ufffd end")]:
+        reader_fd, terminal_fd = pty.openpty()
+        with open(reader_fd, encoding=encoding) as reader, open(terminal_fd, "wb") as terminal:
+            subprocess.run(command, stdout=terminal, env=os.environ | {"PYTHONIOENCODING": encoding}, check=True)
+            assert reader.readline().strip() == expected_text
 
 
 def test_an_environment_larger_than_a_socket_buffer_reaches_the_process(cluster):

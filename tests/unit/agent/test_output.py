@@ -35,3 +35,15 @@ def test_the_last_lines_span_a_rotation(path):
         expected = "".join(f"línea {index}\n" for index in range(max(0, number - 2), number + 1))
         assert read_output(path, None, 3).data.decode() == expected
     assert read_output(path, None, 0).data == b""
+
+
+@pytest.mark.parametrize("write_size", [1, 7, 101])
+def test_no_page_splits_a_character(path, write_size):
+    expected_text = 40 * "aé€𝄞"
+    data, received, cursor = expected_text.encode(), "", "0:0"
+    for offset in range(0, len(data), write_size):
+        append_output(path, data[offset : offset + write_size])
+        while (page := read_output(path, cursor, 0)).data:
+            received, cursor = received + page.data.decode(errors="replace"), page.cursor
+        assert received.endswith(read_output(path, None, 1).data.decode(errors="replace"))
+    assert received == expected_text

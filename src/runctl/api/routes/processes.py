@@ -76,7 +76,7 @@ async def read_process_output(
         page = await context.peers.call(agent.address, ReadOutput(name, cursor, line_count), READ_TIMEOUT_S)
     except UnreachableError as error:
         raise UnavailableError(f"the output of {name} is on server {server}, which is unreachable: {error}") from error
-    return ProcessOutput(text=page.data.decode(errors="replace"), cursor=f"{server}/{page.cursor}")
+    return ProcessOutput.from_bytes(page.data, f"{server}/{page.cursor}")
 
 
 @router.post("/processes/{name}/restart")

@@ -1,7 +1,8 @@
 """Supervised processes, their output, and restarts."""
 
+import base64
 from datetime import datetime
-from typing import Literal
+from typing import Literal, Self
 
 from runctl.api.schemas.base import RequestModel, ResponseModel
 from runctl.model.control import PartitionState
@@ -30,6 +31,17 @@ class ProcessOutput(ResponseModel):
     text: str
     # Pass it to the next request to get what follows `text`.
     cursor: str
+    # The exact bytes, if they are not valid UTF-8. `text` then has U+FFFD for the invalid ones.
+    data_base64: str | None = None
+
+    @classmethod
+    def from_bytes(cls, data: bytes, cursor: str) -> Self:
+        text = data.decode(errors="replace")
+        data_base64 = None if text.encode() == data else base64.b64encode(data).decode()
+        return cls(text=text, cursor=cursor, data_base64=data_base64)
+
+    def to_bytes(self) -> bytes:
+        return base64.b64decode(self.data_base64) if self.data_base64 else self.text.encode()
 
 
 class RestartProcessRequest(RequestModel):

@@ -14,7 +14,7 @@ from runctl.sim.layout import ClusterLayout
 OUTPUT_DIRECTORY_NAME = "logs"
 HELPER_KIND = "helper"
 _FRONTEND_NICENESS = 5
-_TITLE_KINDS = (*NodeKind, FRONTEND_KIND, "monitor", "reaper", "fork-server", "sim")
+_TITLE_KINDS = (*NodeKind, FRONTEND_KIND, "monitor", "reaper", "check", "fork-server", "sim")
 # The kind of a process without a title, by the kind in its parent's title.
 _CHILD_KINDS: dict[str, str] = {"monitor": NodeKind.DECLARED, NodeKind.ETCD: NodeKind.ETCD}
 
