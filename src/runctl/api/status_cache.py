@@ -15,6 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 
 from runctl.api.context import ApiContext
+from runctl.api.health_reports import fetch_health_report
 from runctl.api.schemas.status import ClusterStatus, PartitionStatus, StatusSample
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import StoreUnavailableError
@@ -22,7 +23,7 @@ from runctl.model.control import ControlRecord
 from runctl.model.health import Condition, Health, compute_health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import derive_timing
-from runctl.protocol.queries import GetHealth, HealthReport
+from runctl.protocol.queries import HealthReport
 from runctl.runs.exclusions import list_active_exclusions
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
@@ -142,7 +143,7 @@ class StatusCache:
     async def _fetch_health(self) -> None:
         inputs = self._get_health_inputs()
         try:
-            self._health = await self._context.controller.call(GetHealth(), SOURCE_TIMEOUT_S)
+            self._health = await fetch_health_report(self._context, SOURCE_TIMEOUT_S)
         except TransportError:
             self._health = None
         self._is_controller_available = self._health is not None

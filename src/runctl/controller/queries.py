@@ -8,12 +8,15 @@ from msgspec.structs import replace
 
 from runctl.controller.backfill import list_unindexed_gaps
 from runctl.controller.context import ActiveContext
-from runctl.controller.health import get_slot_state, list_cluster_conditions, list_live_servers
+from runctl.controller.health import list_cluster_conditions, list_live_servers
+from runctl.controller.observations import SlotObserver
 from runctl.controller.segments.storage_health import list_disk_conditions, list_disks
+from runctl.controller.slot_health import SlotHealth, get_slot_state
 from runctl.controller.slots.capacity import SpareCapacityCheck, list_captured_slots
 from runctl.controller.throttling import QueryThrottle
 from runctl.model.gaps import GapReason, clip_gaps, subtract_gaps, subtract_overruns
 from runctl.model.identifiers import FRONTEND_STREAMS, Epoch, NodeKind, SlotId, Stream
+from runctl.model.outcomes import OutcomeTracker
 from runctl.model.spec import ServerSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import Tick
 from runctl.model.timing import MIN_FLUSH_INTERVAL_S
@@ -38,18 +41,30 @@ from runctl.transport.connection import Connection
 # Less than the default timeout of ControllerClient.call.
 FIRST_REPORT_TIMEOUT_S = 1.5
 FIRST_REPORT_POLL_INTERVAL_S = 0.05
+# With the election before it, less than the time that `status` waits for a controller.
+FIRST_HEALTH_TIMEOUT_S = 0.6
 
 
 def add_query_handlers(context: ActiveContext) -> None:
+    outcomes = OutcomeTracker()
+    SlotObserver(context, outcomes)
+    context.condition_sources.append(SlotHealth(context, outcomes).list_conditions)
     context.condition_sources.append(partial(list_cluster_conditions, context, SpareCapacityCheck(context)))
     context.condition_sources.append(partial(list_disk_conditions, context))
     context.router.add(GetDisks, lambda *_: list_disks(context))
-    context.router.add(GetHealth, QueryThrottle(HealthCache(context).get_report))
     context.router.add(GetServers, QueryThrottle(partial(list_servers, context)))
+    answer_health = QueryThrottle(HealthCache(context).get_report)
     answer_slots = QueryThrottle(partial(list_slots, context))
     answer_layouts = QueryThrottle(partial(list_log_layouts, context))
     loop = asyncio.get_running_loop()
     report_deadline = loop.time() + FIRST_REPORT_TIMEOUT_S
+    health_deadline = loop.time() + FIRST_HEALTH_TIMEOUT_S
+
+    async def get_health(connection: Connection, request: GetHealth) -> HealthReport:
+        """A slot is `degraded` until it has reported in this term, which an ordinary failover need not show."""
+        while loop.time() < health_deadline and not outcomes.has_observed_slots(context.spec.slots_by_id.keys()):
+            await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
+        return await answer_health(connection, request)
 
     async def wait_for_first_reports() -> None:
         """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""
@@ -66,6 +81,7 @@ def add_query_handlers(context: ActiveContext) -> None:
         await wait_for_first_reports()
         return await answer_layouts(connection, request)
 
+    context.router.add(GetHealth, get_health)
     context.router.add(GetSlots, get_slots)
     context.router.add(GetLogLayouts, get_log_layouts)
 

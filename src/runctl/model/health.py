@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from itertools import groupby
+from operator import attrgetter
 
 from msgspec import Struct
 
@@ -16,6 +17,10 @@ class Health(StrEnum):
     HEALTHY = "healthy"
     AT_RISK = "at_risk"
     DEGRADED = "degraded"
+
+    @property
+    def level(self) -> int:
+        return list(Health).index(self)
 
 
 class Condition(Struct, frozen=True, kw_only=True):
@@ -35,7 +40,7 @@ class Condition(Struct, frozen=True, kw_only=True):
 
 
 def compute_health(conditions: Iterable[Condition]) -> Health:
-    return max((condition.health for condition in conditions), key=list(Health).index, default=Health.HEALTHY)
+    return max((condition.health for condition in conditions), key=attrgetter("level"), default=Health.HEALTHY)
 
 
 def format_names(names: Sequence[str], limit: int = 6) -> str:

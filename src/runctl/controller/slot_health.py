@@ -1,0 +1,164 @@
+"""The conditions of slots. Outcomes decide their health, and a reported state explains it where one does."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterator, Set
+from typing import NamedTuple
+
+from runctl.controller.context import ActiveContext
+from runctl.model.health import Condition, Health, format_slots
+from runctl.model.identifiers import SlotId
+from runctl.model.outcomes import (
+    LOSS_WINDOW_S,
+    MAX_LOSS_FRACTION,
+    OVERRUN_HORIZON_S,
+    STALL_TIMEOUT_S,
+    OutcomeTracker,
+    SlotOutcome,
+)
+from runctl.model.ticks import MAX_TICK
+from runctl.protocol.leases import CaptureState
+
+
+class Diagnosis(NamedTuple):
+    """Slots whose diagnoses have the same `key` share one condition."""
+
+    key: str
+    health: Health
+    # Completes "slots 0-3 ...".
+    description: str
+    remedy: str
+
+
+CAPACITY_REMEDY = "restore or undrain servers, raise slot_capacity, or `runctl exclude` slots"
+SLOT_CONDITIONS = {
+    CaptureState.UNOWNED: (Health.DEGRADED, "have no owner", "apply the configuration, and start readout servers"),
+    CaptureState.NO_CAPACITY: (Health.DEGRADED, "fit on no server, so their data is lost", CAPACITY_REMEDY),
+    CaptureState.FRONTEND_UNREACHABLE: (
+        Health.DEGRADED,
+        "get no data from their front-end",
+        "check the front-end and its network, or `runctl exclude` the slots",
+    ),
+    CaptureState.STORAGE_UNREACHABLE: (
+        Health.DEGRADED,
+        "cannot reach enough storage nodes",
+        "restore storage servers in replica_count different racks",
+    ),
+    CaptureState.STORAGE_FULL: (
+        Health.DEGRADED,
+        "have no storage space for runs",
+        "restore archiving or add disk space; see `runctl get storage`",
+    ),
+    CaptureState.SPOOLING: (
+        Health.AT_RISK,
+        "are saving to a spool because the replicas of their previous segment are slow or down",
+        "see `runctl get storage`; restore the servers that are down, or `runctl declare-lost` them",
+    ),
+    CaptureState.RECOVERING: (
+        Health.AT_RISK,
+        "are changing owner or replicas",
+        "none, unless it lasts more than a few seconds",
+    ),
+}
+STATE_DIAGNOSES = {state: Diagnosis(f"slots_{state}", *fields) for state, fields in SLOT_CONDITIONS.items()}
+THROUGHPUT_REMEDY = "see `runctl get slots` and `runctl get storage`; repair the cause, or `runctl exclude` the slots"
+LOSS_REMEDY = "`runctl get gaps` gives the reason; repair it, or `runctl exclude` the slots"
+OUTCOME_DIAGNOSES = {
+    SlotOutcome.STALLED: Diagnosis(
+        "slots_not_saving",
+        Health.DEGRADED,
+        f"were unreadable or saved none of their oldest requested ticks for {STALL_TIMEOUT_S:g} s or more",
+        THROUGHPUT_REMEDY,
+    ),
+    SlotOutcome.UNREPORTED: Diagnosis(
+        "slots_not_saving",
+        Health.DEGRADED,
+        "have no recent report that confirms their capture",
+        "see `runctl get slots`; check the owners, their front-ends and their network",
+    ),
+    SlotOutcome.LOSING: Diagnosis(
+        "slots_not_saving",
+        Health.DEGRADED,
+        f"lost over {MAX_LOSS_FRACTION:.0%} of their last {LOSS_WINDOW_S:g} s",
+        LOSS_REMEDY,
+    ),
+    SlotOutcome.OVERRUNNING: Diagnosis(
+        "slots_not_saving",
+        Health.DEGRADED,
+        f"have overrun their ring, or came within {OVERRUN_HORIZON_S:g} s of it",
+        THROUGHPUT_REMEDY,
+    ),
+    SlotOutcome.FALLING_BEHIND: Diagnosis(
+        "slots_falling_behind", Health.AT_RISK, "are losing ring headroom", THROUGHPUT_REMEDY
+    ),
+    SlotOutcome.SMALL_LOSS: Diagnosis(
+        "slots_small_losses",
+        Health.HEALTHY,
+        f"lost up to {MAX_LOSS_FRACTION:.0%} of their last {LOSS_WINDOW_S:g} s",
+        LOSS_REMEDY,
+    ),
+}
+
+
+def get_slot_state(context: ActiveContext, slot: SlotId) -> CaptureState:
+    """Return the reported state, unless the owner has failed and no process could replace it."""
+    member, membership = context.find_owner(slot), context.membership
+    if member is None:
+        return CaptureState.UNOWNED
+    if member.is_alive or (context.schedule and membership.is_writing(member, context.schedule.version, 0.0)):
+        return context.progress.get_state(slot)
+    is_recent = membership.clock.time - member.heard_time < context.timing.lag_timeout_s
+    return CaptureState.RECOVERING if is_recent else CaptureState.UNOWNED
+
+
+class SlotHealth:
+    def __init__(self, context: ActiveContext, tracker: OutcomeTracker) -> None:
+        self._context = context
+        self._tracker = tracker
+        # The key of each degraded slot. An outcome that outlasts its cause keeps it, so it raises no second alarm.
+        self._degraded_keys: dict[SlotId, str] = {}
+
+    def list_conditions(self) -> Iterator[Condition]:
+        groups: defaultdict[str, defaultdict[Diagnosis, list[SlotId]]] = defaultdict(lambda: defaultdict(list))
+        for slot, diagnosis in sorted(self._diagnose_slots().items()):
+            groups[diagnosis.key][diagnosis].append(slot)
+        for key, group in groups.items():
+            slots = sorted(slot for members in group.values() for slot in members)
+            causes = [f"slots {format_slots(members)} {diagnosis.description}" for diagnosis, members in group.items()]
+            yield Condition(
+                key=key,
+                health=next(iter(group)).health,
+                cause="; ".join(causes),
+                remedy=next(iter(group)).remedy,
+                modules=tuple(sorted({self._context.spec.slots_by_id[slot].module for slot in slots})),
+                slots=tuple(slots),
+            )
+
+    def _diagnose_slots(self) -> dict[SlotId, Diagnosis]:
+        context = self._context
+        exclusions = context.schedule.exclusions if context.schedule else ()
+        excluded_slots = [exclusion.slots for exclusion in exclusions if exclusion.stop_tick == MAX_TICK]
+        included_slots = set(context.spec.slots_by_id).difference(*excluded_slots)
+        diagnoses = self._diagnose_states(included_slots)
+        now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick()
+        for slot, outcome in self._tracker.assess_slots(included_slots, now, present_tick, context.timing).items():
+            diagnosis = OUTCOME_DIAGNOSES[outcome]
+            if diagnosis.health is Health.DEGRADED:
+                diagnosis = diagnosis._replace(key=self._degraded_keys.get(slot, diagnosis.key))
+            if slot not in diagnoses or diagnosis.health.level > diagnoses[slot].health.level:
+                diagnoses[slot] = diagnosis
+        self._degraded_keys = {
+            slot: diagnosis.key for slot, diagnosis in diagnoses.items() if diagnosis.health is Health.DEGRADED
+        }
+        return diagnoses
+
+    def _diagnose_states(self, slots: Set[SlotId]) -> dict[SlotId, Diagnosis]:
+        context = self._context
+        unconfirmed_slots = set(slots - context.progress.capturing_slots)
+        for node in context.slots_by_node.keys() - context.membership.alive_nodes:
+            unconfirmed_slots |= context.slots_by_node[node] & slots
+        return {
+            slot: diagnosis
+            for slot in unconfirmed_slots
+            if (diagnosis := STATE_DIAGNOSES.get(get_slot_state(context, slot)))
+        }

@@ -1,0 +1,60 @@
+"""Scripts that observe health and alarms as a client does."""
+
+import asyncio
+import contextlib
+from itertools import groupby
+from types import SimpleNamespace
+from typing import NamedTuple
+from unittest.mock import patch
+
+from runctl.etcd.shift_tables import ALARMS
+from runctl.model.health import compute_health
+from runctl.protocol.queries import GetHealth
+from runctl.transport.errors import TransportError
+from tests.simulation import scenario
+from tests.simulation.commands import Operator
+
+
+class HealthSample(NamedTuple):
+    elapsed_s: float
+    health: str
+    conditions: list
+
+
+def run_health_script(play_script, seed=1):
+    """Await `play_script(world, operator)` on an idle, healthy cluster with a 10 s ring. No oracle checks it."""
+
+    async def play_scenario(world, *_):
+        operator = Operator(world)
+        await world.boot()
+        await scenario.wait_until_capturing(world, operator)
+        await asyncio.sleep(1)
+        await play_script(world, operator)
+
+    replacement = patch.multiple(scenario, play_scenario=play_scenario, Oracle=lambda _: SimpleNamespace(counts={}))
+    result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start)
+    assert not result.failure, result.failure
+
+
+async def sample_health(world, operator, duration_s):
+    start_time, samples = world.loop.time(), []
+    while world.loop.time() < start_time + duration_s:
+        with contextlib.suppress(TransportError):
+            conditions = (await operator.controller.call(GetHealth())).conditions
+            samples.append(HealthSample(world.loop.time() - start_time, compute_health(conditions), conditions))
+        await asyncio.sleep(0.02)
+    return samples
+
+
+def list_health_changes(samples, after_s=0.0):
+    return [health for health, _ in groupby(sample.health for sample in samples if sample.elapsed_s >= after_s)]
+
+
+def read_alarms(world):
+    return {alarm.condition.key: alarm for alarm in world.read_table(ALARMS).values()}
+
+
+async def restart_active_controller(world, operator):
+    name = f"controller-{(await operator.controller.call(GetHealth())).controller_server}"
+    world.kill_node(name)
+    world.start_node(name)

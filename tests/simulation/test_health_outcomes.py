@@ -1,0 +1,148 @@
+"""Health follows from what happens to requested ticks, whatever the cause."""
+
+import asyncio
+from itertools import product
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.controller.context import ActiveContext
+from runctl.etcd.keys import LOSSES
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import floor_to_grid, to_ticks
+from runctl.protocol.queries import GetSlots
+from tests.simulation.health_checks import (
+    list_health_changes,
+    read_alarms,
+    restart_active_controller,
+    run_health_script,
+    sample_health,
+)
+from tests.simulation.world import GRID_TICKS
+
+
+async def cut_fibre(world, _operator):
+    world.inject_frontend_fault("frontend-link-down", slots=[1])
+
+
+async def stop_frontend_clock(world, _operator):
+    world.inject_frontend_fault("frontend-clock", rate=0)
+
+
+async def hang_all_disks(world, _operator):
+    for disk in world.disks.values():
+        disk.get_latency = lambda: 3600
+
+
+async def pause_all_writers(world, _operator):
+    for name in world.list_names(NodeKind.READOUT):
+        world.processes[name].is_paused = True
+
+
+async def withhold_dump_from_writers(_world, operator):
+    """The run is still saved, and no writer knows that anything is missing."""
+    patch.object(ActiveContext, "broadcast", lambda *_: None).start()
+    await operator.send_alert()
+
+
+@pytest.mark.parametrize(
+    ("inject_fault", "is_controller_replaced"),
+    [(stop_frontend_clock, False), *product([cut_fibre, hang_all_disks, pause_all_writers], [False, True])],
+)
+def test_every_report_is_degraded_from_3_s_after_a_stall(inject_fault, is_controller_replaced):
+    async def play_script(world, operator):
+        await operator.start_run()
+        assert list_health_changes(await sample_health(world, operator, 3)) == ["healthy"]
+        await inject_fault(world, operator)
+        assert list_health_changes(await sample_health(world, operator, 5), after_s=2.5) == ["degraded"]
+        if is_controller_replaced:
+            await restart_active_controller(world, operator)
+        assert list_health_changes(await sample_health(world, operator, 10)) == ["degraded"]
+
+    run_health_script(play_script)
+
+
+def test_window_that_no_writer_knows_of_is_a_stall():
+    async def play_script(world, operator):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        await withhold_dump_from_writers(world, operator)
+        assert list_health_changes(await sample_health(world, operator, 4), after_s=2.5) == ["degraded"]
+
+    run_health_script(play_script)
+
+
+def test_health_recovers_once_without_a_second_alarm():
+    async def play_script(world, operator):
+        await operator.start_run()
+        world.inject_frontend_fault("frontend-link-down", slots=[1], duration_s=5)
+        samples = await sample_health(world, operator, 22)
+        assert list_health_changes(samples, after_s=1) == ["degraded", "healthy"]
+        assert {slot for sample in samples for condition in sample.conditions for slot in condition.slots} == {1}
+        assert len([key for key in read_alarms(world) if key.startswith("slots_")]) == 1
+
+    run_health_script(play_script)
+
+
+def test_dropped_milliseconds_of_all_slots_share_one_notice():
+    async def play_script(world, operator):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        world.inject_frontend_fault("frontend-link-down", duration_s=0.003)
+        assert list_health_changes(await sample_health(world, operator, 5)) == ["healthy"]
+        [alarm] = [alarm for alarm in read_alarms(world).values() if alarm.condition.slots]
+        assert (alarm.condition.health, alarm.condition.slots) == ("healthy", (0, 1, 2))
+
+    run_health_script(play_script)
+
+
+def limit_read_speed(world, speed, step_interval_s):
+    """Serve `speed` seconds of data per second, in steps, as when each sync of a full queue takes that long."""
+    read_rings, start_tick, step_ticks = world._read_rings, world.get_present_tick(), to_ticks(step_interval_s)
+
+    def read_slowly(reads, present_tick):
+        end_tick = floor_to_grid(
+            start_tick + int(speed * floor_to_grid(present_tick - start_tick, step_ticks)), GRID_TICKS
+        )
+        return read_rings([replace(read, end_tick=min(read.end_tick, end_tick)) for read in reads], present_tick)
+
+    world._read_rings = read_slowly
+
+
+@pytest.mark.parametrize(("speed", "step_interval_s"), [(0.5, 1.0), (0.3, 0.1), (0.8, 0.5)])
+def test_slow_slot_is_at_risk_and_then_degraded_before_the_first_loss(speed, step_interval_s):
+    async def play_script(world, operator):
+        await operator.start_run(is_raw=True)
+        await asyncio.sleep(3)
+        limit_read_speed(world, speed, step_interval_s)
+        samples = []
+        while not world.read_table(LOSSES) and world.loop.time() < 120:
+            samples += await sample_health(world, operator, 0.1)
+            slots = (await operator.controller.call(GetSlots())).slots
+            assert min(slot.ring_headroom_s for slot in slots) > 0 or samples[-1].health == "degraded"
+        assert list_health_changes(samples) == ["healthy", "at_risk", "degraded"]
+
+    run_health_script(play_script)
+
+
+@pytest.mark.parametrize("trigger_age_s", [0, 3.5, 30])
+def test_look_back_and_late_alert_leave_health_alone(trigger_age_s):
+    async def play_script(world, operator):
+        await operator.start_run()
+        await asyncio.sleep(3)
+        await operator.send_alert(trigger_age_s)
+        assert list_health_changes(await sample_health(world, operator, 15)) == ["healthy"]
+
+    run_health_script(play_script)
+
+
+def test_ordinary_failover_is_never_degraded():
+    async def play_script(world, operator):
+        await operator.start_run()
+        await asyncio.sleep(3)
+        world.kill_node((await operator.controller.call(GetSlots())).slots[1].process)
+        await restart_active_controller(world, operator)
+        assert "degraded" not in list_health_changes(await sample_health(world, operator, 8))
+
+    run_health_script(play_script)

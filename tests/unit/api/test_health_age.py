@@ -1,0 +1,28 @@
+"""A health report that is late confirms nothing."""
+
+import asyncio
+
+from runctl.protocol.queries import GetHealth
+from tests.support.waiting import wait_until
+
+
+def delay_health_reports(api, delays_s):
+    async def report_late(*_):
+        report = api._report_health()
+        await asyncio.sleep(delays_s.pop(0) if delays_s else 0)
+        return report
+
+    api.router.add(GetHealth, report_late)
+
+
+def test_status_is_degraded_while_every_report_is_late(api):
+    delay_health_reports(api, [0.9] * 100)
+    [reason] = wait_until(lambda: api.client.get_status().reasons, 10)
+    assert "does not confirm" in reason and api.client.get_status().health == "degraded"
+
+
+def test_one_late_report_is_requested_again(api):
+    delays_s = [0.9, 0]
+    delay_health_reports(api, delays_s)
+    while delays_s:
+        assert api.client.get_status().health == "healthy"
