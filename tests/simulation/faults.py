@@ -3,8 +3,9 @@
 import itertools
 import logging
 
-from runctl.etcd.keys import SLOTS, TERM
+from runctl.etcd.keys import TERM
 from runctl.model.identifiers import NodeKind
+from runctl.model.leases import Role
 from tests.simulation.commands import OPERATOR_HOST, update_directives
 from tests.simulation.store import STORE_HOST
 from tests.simulation.world import FRONTEND
@@ -12,12 +13,16 @@ from tests.simulation.world import FRONTEND
 logger = logging.getLogger(__name__)
 
 
+def list_slot_nodes(world, slot=1):
+    """Return the owner of `slot` and the storage nodes that it prefers."""
+    lease = world.read_slot_record(slot).find_lease(Role.OWNER)
+    return [lease.writer.node, *(replica.node for replica in lease.nodeset[: lease.replica_count])] if lease else []
+
+
 def choose_node(world, *kinds):
     """Prefer the nodes that serve slot 1, so that successive faults hit the same log."""
     kind = world.random.choice(kinds or [NodeKind.READOUT, NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER])
-    record = world.read_table(SLOTS)[SLOTS.build_key(1)]
-    involved = [record.owner.node, world.read_table(TERM)[TERM.prefix].node]
-    involved += [replica.node for chain in record.chains.values() for replica in chain.open_segment.replicas]
+    involved = [*list_slot_nodes(world), world.read_table(TERM)[TERM.prefix].node]
     names = world.list_names(kind)
     name = world.random.choices(names, [6 if name in involved else 1 for name in names])[0]
     logger.info("the fault's target is %s", name)
@@ -95,16 +100,12 @@ def lose_rack_power(world):
 
 
 def lose_owner_and_replicas(world):
-    record = world.read_table(SLOTS)[SLOTS.build_key(1)]
-    replicas = next(iter(record.chains.values())).open_segment.replicas
-    return cut_power(world, [record.owner.node, *(replica.node for replica in replicas)])
+    return cut_power(world, list_slot_nodes(world))
 
 
 def isolate_owner_with_replicas(world):
-    """The old owner keeps saving while its successor, which cannot fence it, writes a spool."""
-    record = world.read_table(SLOTS)[SLOTS.build_key(1)]
-    replicas = next(iter(record.chains.values())).open_segment.replicas
-    hosts = [get_host(world, name) for name in [record.owner.node, *(replica.node for replica in replicas)]]
+    """The owner keeps saving, while its standby lacks a copyset and no controller can fence either."""
+    hosts = [get_host(world, name) for name in list_slot_nodes(world)]
     return cut_links(world, hosts, [host for host in list_hosts(world) if host not in [*hosts, FRONTEND.host]])
 
 
@@ -310,7 +311,7 @@ MIXTURES = {
         fill_disks,
         cut_controller_from_store,
     ],
-    "spool": [
+    "fencing": [
         lose_owner_and_replicas,
         isolate_owner_with_replicas,
         wipe_disk_and_declare_lost,

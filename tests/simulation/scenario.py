@@ -91,8 +91,8 @@ async def settle_runs(world, operator):
 
 async def wait_until_repaired(world, oracle):
     deadline = world.loop.time() + SETTLE_TIMEOUT_S
-    while segments := oracle.list_unrepaired_segments():
-        assert world.loop.time() < deadline, f"P1: {segments[0]} is not repaired although every fault has ended"
+    while extents := oracle.list_unrepaired_extents():
+        assert world.loop.time() < deadline, f"P1: {extents[0]} is not repaired although every fault has ended"
         await asyncio.sleep(0.1)
 
 

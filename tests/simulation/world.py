@@ -59,8 +59,7 @@ def build_spec(replica_count, ring_depth_s, pretrigger_fraction=0.5):
 
 
 def build_payload(slot, stream, tick):
-    source_stream = Stream.RAW if stream is Stream.BACKFILL else stream
-    return struct.pack("<IIQ", slot, source_stream.code, tick) + b"data"
+    return struct.pack("<IIQ", slot, stream.code, tick) + b"data"
 
 
 class World:

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
-from runctl.model.segments import SlotRecord
+from runctl.model.leases import SlotRecord
 from runctl.model.spec import ClusterSpec, NodeSpec
 
 KeyT = TypeVar("KeyT")
@@ -70,9 +70,9 @@ def list_unsafe_changes(old: ClusterSpec, new: ClusterSpec, removed_slots: Itera
         yield f"the file describes cluster {new.name!r}, but this is cluster {old.name!r}; check --config and the file"
     if new.grid_ticks != old.grid_ticks:
         yield f"grid_ticks must stay {old.grid_ticks}, because stored fragments and windows are aligned to it"
-    logs = {record.slot: set(record.chains) for record in removed_slots if record.chains}
-    logs |= {slot.slot: set(slot.log_streams) for slot in old.slots}
-    if slots := [slot.slot for slot in new.slots if slot.slot in logs and logs[slot.slot] != set(slot.log_streams)]:
+    logs = {record.slot: set(record.logs) for record in removed_slots if record.logs}
+    logs |= {slot.slot: set(slot.streams) for slot in old.slots}
+    if slots := [slot.slot for slot in new.slots if slot.slot in logs and logs[slot.slot] != set(slot.streams)]:
         yield f"the streams of slot {format_slots(slots)} cannot change, because each has a log; use new slot numbers"
     old_members, new_members = (_list_endpoints(spec, NodeKind.ETCD) for spec in (old, new))
     removed, added = dict(old_members - new_members), dict(new_members - old_members)

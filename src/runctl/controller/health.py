@@ -1,4 +1,4 @@
-"""The conditions that follow from the state of slots, servers and spare capacity."""
+"""The conditions that follow from the state of servers and spare capacity."""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
@@ -6,35 +6,7 @@ from collections.abc import Collection, Iterator
 from runctl.controller.context import ActiveContext
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
-from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MAX_TICK
-from runctl.protocol.leases import CaptureState
 
-CAPACITY_REMEDY = "restore or undrain servers, raise slot_capacity, or `runctl exclude` slots"
-SLOT_CONDITIONS = {
-    CaptureState.UNOWNED: (Health.DEGRADED, "have no owner", "apply the configuration, and start readout servers"),
-    CaptureState.NO_CAPACITY: (Health.DEGRADED, "fit on no server, so their data is lost", CAPACITY_REMEDY),
-    CaptureState.FRONTEND_UNREACHABLE: (
-        Health.DEGRADED,
-        "get no data from their front-end",
-        "check the front-end and its network, or `runctl exclude` the slots",
-    ),
-    CaptureState.STORAGE_UNREACHABLE: (
-        Health.DEGRADED,
-        "cannot reach enough storage nodes",
-        "restore storage servers in replica_count different racks",
-    ),
-    CaptureState.STORAGE_FULL: (
-        Health.DEGRADED,
-        "have no storage space for runs",
-        "restore archiving or add disk space; see `runctl get storage`",
-    ),
-    CaptureState.RECOVERING: (
-        Health.AT_RISK,
-        "are changing owner or replicas",
-        "none, unless it lasts more than a few seconds",
-    ),
-}
 MONITORED_KINDS = (NodeKind.AGENT, NodeKind.CONTROLLER, NodeKind.STORAGE, NodeKind.READOUT)
 
 
@@ -51,31 +23,11 @@ def list_cluster_conditions(context: ActiveContext, unreserved_slots: Collection
             cause="the controller cannot reach a quorum of etcd: capture goes on, and survives the loss of one rack",
             remedy="restore the servers that have the etcd role",
         )
-    yield from _list_slot_conditions(context)
     yield from _list_server_conditions(context, live_servers)
     if shortages := list(_list_redundancy_shortages(context, live_servers, unreserved_slots)):
         cause = "; ".join(shortages)
         remedy = "restore or undrain servers, or add capacity in another rack"
         yield Condition(key="no_spare_capacity", health=Health.AT_RISK, cause=cause, remedy=remedy)
-
-
-def _list_slot_conditions(context: ActiveContext) -> Iterator[Condition]:
-    exclusions = context.schedule.exclusions if context.schedule else ()
-    excluded_slots = {slot for exclusion in exclusions if exclusion.stop_tick == MAX_TICK for slot in exclusion.slots}
-    slots_by_state: defaultdict[CaptureState, list[SlotSpec]] = defaultdict(list)
-    specs = context.spec.slots_by_id
-    for slot in sorted(specs.keys() - excluded_slots):
-        slots_by_state[context.progress.get_state(slot)].append(specs[slot])
-    for state, (health, description, remedy) in SLOT_CONDITIONS.items():
-        if slots := tuple(spec.slot for spec in slots_by_state[state]):
-            yield Condition(
-                key=f"slots_{state}",
-                health=health,
-                cause=f"slots {format_slots(slots)} {description}",
-                remedy=remedy,
-                modules=tuple(sorted({spec.module for spec in slots_by_state[state]})),
-                slots=slots,
-            )
 
 
 def _list_server_conditions(context: ActiveContext, live_servers: set[str]) -> Iterator[Condition]:

@@ -44,7 +44,7 @@ from runctl.etcd.store import (
 )
 from runctl.model.formats import check_format_version
 from runctl.model.spec import ClusterSpec
-from runctl.model.timing import MIN_FLUSH_INTERVAL_S, derive_timing
+from runctl.model.timing import MIN_HEARTBEAT_INTERVAL_S, derive_timing
 from runctl.node.context import NodeContext
 
 # A request that is unanswered for this long makes the monitor probe fast.
@@ -333,10 +333,10 @@ async def connect_store(
     """Return at once, whether or not etcd is reachable."""
     urls = {server.name: get_client_url(server) for server in list_member_servers(spec)}
     # In a large cluster, a request is usually late because of the caller's own event loop.
-    flush_interval_s = derive_timing(spec).flush_interval_s
-    late_timeout_s = LATE_REQUEST_TIMEOUT_S * flush_interval_s / MIN_FLUSH_INTERVAL_S
+    interval_s = derive_timing(spec).heartbeat_interval_s
+    late_timeout_s = LATE_REQUEST_TIMEOUT_S * interval_s / MIN_HEARTBEAT_INTERVAL_S
     async with open_gateway(credentials_directory) as gateway:
-        monitor = MemberMonitor(gateway, urls, probe_interval_s, loop_delay_s=flush_interval_s - MIN_FLUSH_INTERVAL_S)
+        monitor = MemberMonitor(gateway, urls, probe_interval_s, loop_delay_s=interval_s - MIN_HEARTBEAT_INTERVAL_S)
         task = asyncio.create_task(monitor.run())
         try:
             yield EtcdStore(gateway, monitor, late_timeout_s)

@@ -1,6 +1,6 @@
 """What the answers to fences prove, as pure functions.
 
-A saved tick is on every node of some copyset. So if each copyset has a fenced node whose disk cannot have lost anything,
+A saved tick is on every node of some copyset. So if each copyset has a fenced node that cannot have lost anything,
 the answers hold every saved tick, and no more can be saved. A restarted node may have an older disk, so a copyset
 without such a node proves the same only when all its nodes have answered (F3).
 """

@@ -24,7 +24,10 @@ class LogRequest:
 
     @cached_property
     def timely_ranges(self) -> list[TickRange]:
-        return list_timely_ranges(self._windows, self._ring_depth_ticks, self._grid_ticks)
+        """The requested ticks whose loss cannot be attributed to a late alert."""
+        return intersect_ranges(
+            self.ranges, list_timely_ranges(self._windows, self._ring_depth_ticks, self._grid_ticks)
+        )
 
     def list_admitted_ranges(self, min_priority: Priority) -> list[TickRange]:
         if min_priority is Priority.RUN:
@@ -34,11 +37,14 @@ class LogRequest:
     def get_priority(self, start_tick: Tick, end_tick: Tick) -> Priority:
         return Priority.DUMP if clip_ranges(self._dump_ranges, start_tick, end_tick) else Priority.RUN
 
+    def find_accepted_tick(self, tick: Tick) -> Tick:
+        """Return when `tick` was first requested."""
+        windows = [window for window in self._windows if window.start_tick <= tick < window.stop_tick]
+        return min([window.accepted_tick for window in windows], default=tick)
+
     def measure_lag(self, unsaved_tick: Tick, present_tick: Tick) -> tuple[int, int]:
         """Return the unsaved age and the ring headroom of `unsaved_tick`, in ticks."""
         if unsaved_tick >= present_tick:
             return 0, self._ring_depth_ticks
-        windows = [window for window in self._windows if window.start_tick <= unsaved_tick < window.stop_tick]
-        accepted_tick = min([window.accepted_tick for window in windows], default=unsaved_tick)
-        age_ticks = present_tick - max(unsaved_tick + self._grid_ticks, accepted_tick)
+        age_ticks = present_tick - max(unsaved_tick + self._grid_ticks, self.find_accepted_tick(unsaved_tick))
         return max(0, age_ticks), unsaved_tick + self._ring_depth_ticks - present_tick

@@ -5,7 +5,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from runctl.model.ticks import Tick, TickRange, subtract_ranges
+from runctl.model.ticks import Tick, TickRange, merge_ranges, subtract_ranges
 
 
 class GapReason(StrEnum):
@@ -68,6 +68,10 @@ def subtract_gaps(gaps: Iterable[Gap], removed: Iterable[Gap]) -> list[Gap]:
 
 def list_gap_ranges(gaps: Iterable[Gap]) -> list[TickRange]:
     return [(gap.start_tick, gap.end_tick) for gap in gaps]
+
+
+def list_skipped_ranges(gaps: Iterable[Gap]) -> list[TickRange]:
+    return merge_ranges(list_gap_ranges(gap for gap in gaps if gap.reason is GapReason.NOT_REQUESTED))
 
 
 def subtract_overruns(losses: Sequence[Gap], gaps: Iterable[Gap]) -> list[Gap]:

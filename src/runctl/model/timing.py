@@ -34,7 +34,7 @@ class Timing(Struct, frozen=True, kw_only=True):
 
     @property
     def failure_timeout_s(self) -> float:
-        """Silence after which a daemon counts as down. One interval precedes a stall, and two heartbeats may be lost."""
+        """Silence after which a daemon is down. One interval precedes a stall, and two heartbeats may be lost."""
         return STALL_TOLERANCE_S + 3 * self.heartbeat_interval_s + JITTER_S
 
     @property

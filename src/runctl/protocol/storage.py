@@ -95,7 +95,7 @@ class FenceReply(Message):
 
 
 class Fence(Request[FenceReply]):
-    """Fences only accumulate (F2). They last until the node restarts, after which its boot ID refuses the same epochs."""
+    """Fences only accumulate (F2). They last until a restart, after which the boot ID refuses the same epochs."""
 
     entries: list[FenceEntry]
 

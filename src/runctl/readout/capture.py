@@ -107,7 +107,7 @@ class SlotCapture:
         return bool(self._peer_reports) and any(writer.queue for writer in self.writers.values())
 
     def plan_reads(self, present_tick: Tick, oldest_tick: Tick) -> Iterator[tuple[Stream, TickRange]]:
-        """Yield the oldest range of each stream that this writer should read. The ring starts at or after `oldest_tick`."""
+        """Yield the oldest range of each stream from `oldest_tick` on that this writer should read."""
         is_preceded = self.is_preceded
         for stream, writer in self.writers.items():
             request = self._requests[stream]

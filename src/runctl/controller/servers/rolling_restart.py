@@ -12,11 +12,13 @@ from msgspec.structs import replace
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.servers.agents import AgentTable
+from runctl.controller.slots.capacity import list_role_slots
 from runctl.etcd.members import fetch_member_reports
 from runctl.etcd.process_tables import RESTART
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind
+from runctl.model.leases import Role
 from runctl.model.processes import RESTART_ORDER, RestartRecord
 from runctl.model.spec import NodeSpec, compute_quorum
 from runctl.node.signals import Signal
@@ -31,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 SCAN_INTERVAL_S = 0.1
 MOVE_TIMEOUT_S = 5.0
-UNSETTLED_STATES = (CaptureState.RECOVERING, CaptureState.SPOOLING, CaptureState.STORAGE_UNREACHABLE)
+UNSETTLED_STATES = (CaptureState.RECOVERING, CaptureState.STORAGE_UNREACHABLE)
 
 
 class RestartReconciler:
@@ -97,7 +99,8 @@ class RestartReconciler:
         statuses = self._list_statuses(record.kind, [server for server in servers if server not in skipped_servers])
         if unknown := [status.name for status in statuses if status.state is ProcessState.UNKNOWN]:
             return replace(record, waiting_for=f"the agents of {format_names(unknown)}")
-        slots = sorted(slot for status in statuses for slot in self._context.slots_by_node.get(status.name, ()))
+        members = filter(None, (self._context.membership.members.get(status.name) for status in statuses))
+        slots = sorted(slot for member in members for slot in list_role_slots(self._context.slots, member, Role.OWNER))
         if slots:
             # Without spare capacity the slots stay, and the ring covers the milliseconds of their owner's restart.
             await self._request_moves(MoveSlots(slots, None, record.operator, excluded_servers=servers))
@@ -166,10 +169,9 @@ class RestartReconciler:
         return counts.get(kind, 0)
 
     def _list_unsettled_slots(self) -> list[int]:
-        reports = self._context.progress.reports
+        context = self._context
         return [
             slot
-            for slot, record in self._context.slots.records.items()
-            if record.owner
-            and (slot not in reports or reports[slot].epoch != record.epoch or reports[slot].state in UNSETTLED_STATES)
+            for slot, record in context.slots.records.items()
+            if context.progress.get_state(slot) in UNSETTLED_STATES or record.find_lease(Role.OUTGOING)
         ]

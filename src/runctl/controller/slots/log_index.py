@@ -1,6 +1,6 @@
 """Committed extents and losses, grouped by the log that they belong to."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Generic, TypeVar
 
 from runctl.etcd.keys import parse_log_key
@@ -18,6 +18,7 @@ class LogIndex(Generic[ValueT]):
     def __init__(self, view: TableView[ValueT]) -> None:
         self.view: TableView[ValueT] = view
         self._logs: dict[tuple[SlotId, Stream], dict[str, ValueT]] = {}
+        self.on_change: Callable[[SlotId], None] = lambda slot: None
         view.listeners.append(self._update_entry)
         for key, value in view.values.items():
             self._update_entry(key, None, value)
@@ -31,13 +32,15 @@ class LogIndex(Generic[ValueT]):
         """Return the transaction that makes `values` the log's values. It touches only the keys that differ."""
         table, old = self.view.table, self._logs.get((slot, stream), {})
         new = {table.build_key(slot, stream, value.start_tick): value for value in values}
-        puts = {key: table.encode(value) for key, value in new.items() if old.get(key) != value}
-        deletes = [key for key in old if key not in new]
+        puts: dict[str, bytes] = {key: table.encode(value) for key, value in new.items() if old.get(key) != value}
+        deletes: list[str] = [key for key in old if key not in new]
         compares = {key: self.view.revisions.get(key, ABSENT_REVISION) for key in [*puts, *deletes]}
         return Transaction(compares, puts, deletes)
 
     def _update_entry(self, key: str, _old: ValueT | None, value: ValueT | None) -> None:
-        entries = self._logs.setdefault(parse_log_key(self.view.table, key), {})
+        log = parse_log_key(self.view.table, key)
+        self.on_change(log[0])
+        entries = self._logs.setdefault(log, {})
         if value is None:
             entries.pop(key, None)
         else:

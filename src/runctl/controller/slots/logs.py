@@ -1,4 +1,4 @@
-"""The log reconciler: it gathers what `log.commit` decides from, and sends the fences, copies and commits that follow."""
+"""The log reconciler: it gathers the inputs of `log.commit`, and sends the fences, copies and commits that follow."""
 
 import asyncio
 import logging
@@ -105,7 +105,9 @@ class LogReconciler:
         is_changed = decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks
         if is_changed and (is_due or decision.is_urgent):
             commit = table.commit_change(decision.record, decision.extents, decision.losses, decision.trimmed_ticks)
-            commit.add_done_callback(lambda _: commit.result() is Outcome.APPLIED or table.due_slots.add(slot))
+            commit.add_done_callback(
+                lambda _: None if commit.result() is Outcome.APPLIED else table.due_slots.add(slot)
+            )
         if decision.copies:
             if slot not in self._copying_slots:
                 self._copying_slots.add(slot)

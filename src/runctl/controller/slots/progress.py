@@ -18,10 +18,10 @@ from runctl.model.extents import (
     merge_extents,
     select_extents,
 )
-from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, merge_gaps
+from runctl.model.gaps import Gap, clip_gaps, merge_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.leases import Role, SlotRecord, Writer
-from runctl.model.ticks import MAX_TICK, Tick, TickRange, subtract_ranges
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, intersect_ranges, subtract_ranges
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
 from runctl.transport.connection import Connection
@@ -63,7 +63,7 @@ class ProgressTable:
     def add_extents(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
         self.extents[slot, stream] = merge_extents(self.extents[slot, stream] + extents)
         if awaited := self._awaited_ranges.pop((slot, stream), None):
-            awaited = intersect_ranges(self.list_uncommitted_ranges(slot, stream), awaited)
+            awaited = intersect_ranges(self._table.list_uncommitted_ranges(slot, stream), awaited)
             self._awaited_ranges[slot, stream] = awaited
             if any(extent.start_tick < end <= extent.end_tick for extent in extents for _, end in awaited):
                 self._table.request_commit([slot])
@@ -76,22 +76,15 @@ class ProgressTable:
     def list_extents(self, slot: SlotId, stream: Stream) -> list[Extent]:
         """Return disjoint extents in order, with the epochs that readers show."""
         state, committed = self._table.get_log_state(slot, stream), self._table.extents.list_values(slot, stream)
-        decided = subtract_ranges([(Tick(0), MAX_TICK)], self.list_uncommitted_ranges(slot, stream))
+        decided = subtract_ranges([(Tick(0), MAX_TICK)], self._table.list_uncommitted_ranges(slot, stream))
         final = [extent for extent in committed if extent.start_tick < state.final_tick]
         later = [*committed[len(final) :], *select_extents(self.extents[slot, stream], decided)]
         return [*final, *accumulate_epochs(later, state.final_epoch)]
 
-    def list_uncommitted_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
-        """Return the ticks for which etcd has neither an extent nor a gap. The last range ends at MAX_TICK."""
-        table = self._table
-        decided = list_extent_ranges(table.extents.list_values(slot, stream))
-        decided += list_gap_ranges(table.losses.list_values(slot, stream))
-        return subtract_ranges([(table.get_log_state(slot, stream).final_tick, MAX_TICK)], decided)
-
     def list_unsaved_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
         """Return the uncommitted ticks that no writer has reported as saved. The last range ends at MAX_TICK."""
         return subtract_ranges(
-            self.list_uncommitted_ranges(slot, stream), list_extent_ranges(self.extents[slot, stream])
+            self._table.list_uncommitted_ranges(slot, stream), list_extent_ranges(self.extents[slot, stream])
         )
 
     def get_saved_tick(self, slot: SlotId, stream: Stream) -> Tick:

@@ -27,7 +27,6 @@ class CommitTracker:
         self.spec = spec
         self.start_time = start_time
         self._table = table
-        self._progress = progress
         self._requests = requests
         # `apply` removes a slot only when its requested ticks are saved.
         self._logs = [
@@ -51,7 +50,7 @@ class CommitTracker:
 
     def _is_log_committed(self, slot: SlotId, stream: Stream, requested: list[TickRange]) -> bool:
         skipped = self._table.get_log_state(slot, stream).skipped
-        if intersect_ranges([*skipped, *self._progress.list_uncommitted_ranges(slot, stream)], requested):
+        if intersect_ranges([*skipped, *self._table.list_uncommitted_ranges(slot, stream)], requested):
             return False
         timely = self._requests.get_request(self.spec.slots_by_id[slot], stream).timely_ranges
         losses = intersect_gaps(self._table.losses.list_losses(slot, stream), timely)

@@ -15,11 +15,11 @@ from runctl.controller.slots.log_index import LogIndex, LossIndex
 from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TRIMS
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.extents import Extent
-from runctl.model.gaps import Gap
+from runctl.model.extents import Extent, list_extent_ranges
+from runctl.model.gaps import Gap, list_gap_ranges
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import LogState, SlotRecord
-from runctl.model.ticks import MIN_TICK, Tick
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, subtract_ranges
 from runctl.node.signals import Signal
 
 _EMPTY_LOG = LogState()
@@ -32,6 +32,7 @@ class SlotTable:
         self._view = mirror.get_view(SLOTS)
         self._trims = mirror.get_view(TRIMS)
         self._last_commits: dict[SlotId, asyncio.Future[Outcome]] = {}
+        self._uncommitted_ranges: defaultdict[SlotId, dict[Stream, list[TickRange]]] = defaultdict(dict)
         self.records: dict[SlotId, SlotRecord] = {}
         # The slots for which a readout node has a valid lease, in any role and any of its incarnations.
         self.slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
@@ -45,6 +46,7 @@ class SlotTable:
         self.due_slots: set[SlotId] = set()
         self.commit_requested = Signal()
         self._view.listeners.append(self._index_record)
+        self.extents.on_change = self.losses.on_change = lambda slot: self._uncommitted_ranges[slot].clear()
         for key, record in self._view.values.items():
             self._index_record(key, None, record)
 
@@ -56,6 +58,15 @@ class SlotTable:
 
     def get_trimmed_tick(self, slot: SlotId, stream: Stream) -> Tick:
         return self._trims.get(slot, stream) or MIN_TICK
+
+    def list_uncommitted_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        """Return the ticks for which etcd has neither an extent nor a gap. The last range ends at MAX_TICK."""
+        cached = self._uncommitted_ranges[slot]
+        if stream not in cached:
+            decided = list_extent_ranges(self.extents.list_values(slot, stream))
+            decided += list_gap_ranges(self.losses.list_values(slot, stream))
+            cached[stream] = subtract_ranges([(self.get_log_state(slot, stream).final_tick, MAX_TICK)], decided)
+        return cached[stream]
 
     def request_commit(self, slots: Iterable[SlotId]) -> None:
         self.due_slots.update(slots)
@@ -101,6 +112,7 @@ class SlotTable:
         if not (record := new or old):
             return
         slot = record.slot
+        self._uncommitted_ranges[slot].clear()
         if new:
             self.records[slot] = new
         else:

@@ -1,0 +1,104 @@
+"""Feeds the owners' reports and the loss index to the OutcomeTracker.
+
+An owner measures its lag against its own schedule and its front-end's clock, and either can be wrong. So the lag is
+also measured here, from the saved ticks, the published schedule and the cluster's clock, and the worse figure applies.
+"""
+
+import asyncio
+import math
+from typing import NamedTuple
+
+from runctl.controller.context import ActiveContext
+from runctl.etcd.keys import LOSSES, parse_log_key
+from runctl.model.gaps import Gap, intersect_gaps, list_gap_ranges
+from runctl.model.identifiers import SlotId
+from runctl.model.outcomes import STALL_TIMEOUT_S, OutcomeTracker, SlotObservation
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    Tick,
+    intersect_ranges,
+    subtract_ranges,
+    to_seconds,
+)
+from runctl.protocol.leases import CaptureState, SlotProgress
+
+
+class LogPosition(NamedTuple):
+    """A slot's logs at one report."""
+
+    # The oldest requested tick that is not saved, and the monotonic time since which the slot has owed data.
+    unsaved_tick: Tick
+    due_time: float
+    saved_tick_sum: float
+
+
+class SlotObserver:
+    def __init__(self, context: ActiveContext, tracker: OutcomeTracker) -> None:
+        self._context = context
+        self._tracker = tracker
+        self._positions: dict[SlotId, LogPosition] = {}
+        context.progress.listeners.append(self._observe_reports)
+        context.slots.losses.view.listeners.append(self._observe_loss)
+        for key, loss in context.slots.losses.view.values.items():
+            self._observe_loss(key, None, loss)
+
+    def _observe_loss(self, key: str, _old: Gap | None, loss: Gap | None) -> None:
+        if loss:
+            self._tracker.record_loss(parse_log_key(LOSSES, key)[0], loss)
+
+    def _observe_reports(self, reports: list[SlotProgress]) -> None:
+        context = self._context
+        now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick() or MIN_TICK
+        for report in reports:
+            if slot := context.spec.slots_by_id.get(report.slot):
+                observation = self._build_observation(slot, report, now, present_tick)
+                self._tracker.record_observation(observation, now, context.timing)
+
+    def _build_observation(
+        self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
+    ) -> SlotObservation:
+        unsaved_tick, due_tick = self._find_oldest_unsaved_tick(slot)
+        due_time = now - to_seconds(present_tick - due_tick) if due_tick <= present_tick else math.inf
+        previous = self._positions.get(slot.slot, LogPosition(MAX_TICK, math.inf, math.inf))
+        # A tick keeps ageing even if every detector clock stops.
+        if unsaved_tick == previous.unsaved_tick:
+            due_time = min(due_time, previous.due_time)
+        saved_tick_sum = sum([self._context.progress.get_saved_tick(slot.slot, stream) for stream in slot.streams])
+        self._positions[slot.slot] = LogPosition(unsaved_tick, due_time, saved_tick_sum)
+        has_progressed = unsaved_tick > previous.unsaved_tick
+        # Without a known request, the owner may still be saving an alert that has not reached etcd.
+        if unsaved_tick == MAX_TICK:
+            has_progressed = saved_tick_sum > previous.saved_tick_sum
+        measured_age_s = max(0.0, now - due_time)
+        headroom_s = self._context.spec.ring_depth_s - to_seconds(max(0, present_tick - unsaved_tick))
+        # The owner's headroom includes `alert_late` ticks, until it has recorded them with its next flush.
+        if report.unsaved_age_s > STALL_TIMEOUT_S / 2:
+            headroom_s = min(headroom_s, report.ring_headroom_s)
+        return SlotObservation(
+            slot=slot.slot,
+            unsaved_age_s=max(measured_age_s, report.unsaved_age_s),
+            ring_headroom_s=headroom_s,
+            has_progressed=has_progressed,
+            is_readable=report.state is not CaptureState.FRONTEND_UNREACHABLE,
+            report_age_s=max(0.0, measured_age_s - report.unsaved_age_s),
+        )
+
+    def _find_oldest_unsaved_tick(self, slot: SlotSpec) -> tuple[Tick, Tick]:
+        """Return the oldest requested tick that is not saved, and the earliest due tick. Both may be MAX_TICK."""
+        context, unsaved_tick, due_tick = self._context, MAX_TICK, MAX_TICK
+        for stream in slot.streams:
+            request = context.requests.get_request(slot, stream)
+            if not request.timely_ranges:
+                continue
+            unsaved = intersect_ranges(context.progress.list_unsaved_ranges(slot.slot, stream), request.timely_ranges)
+            # A loss counts from when a writer observes it, which can be a ring's depth before its commit.
+            if losses := context.progress.losses[slot.slot, stream]:
+                for loss in intersect_gaps(losses, unsaved):
+                    self._tracker.record_loss(slot.slot, loss)
+                unsaved = subtract_ranges(unsaved, list_gap_ranges(losses))
+            if unsaved:
+                unsaved_tick = min(unsaved_tick, unsaved[0][0])
+                due_tick = min(due_tick, max(unsaved[0][0], request.find_accepted_tick(unsaved[0][0])))
+        return unsaved_tick, due_tick
