@@ -213,8 +213,8 @@ class Oracle:
         world = self._world
 
         def is_complete(key, extent, replica):
-            held = world.daemons[replica.node].service.log.index.list_readable_ranges(parse_log_key(EXTENTS, key))
-            return not subtract_ranges([(extent.start_tick, extent.end_tick)], held)
+            held = world.daemons[replica.node].service.log.index.describe_log(parse_log_key(EXTENTS, key)).held
+            return not subtract_ranges([(extent.start_tick, extent.end_tick)], list_extent_ranges(held))
 
         return [
             (key, extent)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Schedule, compute_requested_ranges, list_timely_ranges
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import Tick, TickRange, clip_ranges
+from runctl.model.ticks import Tick, TickRange, clip_ranges, intersect_ranges
 from runctl.protocol.storage import Priority
 
 
