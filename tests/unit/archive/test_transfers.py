@@ -11,7 +11,7 @@ from runctl.archive.hdf5_reader import DamagedFileError
 from runctl.archive.repository import RELEASE_LOG_NAME, FileRepository, read_released_files
 from runctl.archive.scrub import Scrubber
 from runctl.log.reader import UnreadableRangeError
-from runctl.model.archive import Extent
+from runctl.model.archive import FileRange
 from runctl.model.blocks import LogRange
 from runctl.model.formats import UnsupportedFormatError
 from runctl.model.identifiers import Stream
@@ -22,7 +22,7 @@ from tests.support.archive import build_block
 from tests.support.storage_node import run_in_loop
 
 NAME = "run000001_raw_0001-000001.hdf5"
-EXTENTS = (Extent(0, 100, ((0, 2),)),)
+RANGES = (FileRange(0, 100, ((0, 2),)),)
 
 
 def open_repository(directory):
@@ -38,14 +38,14 @@ async def stage_from_logs(repository, unreadable_slot=None, max_bytes=2**20, fre
                 raise UnreadableRangeError("both replicas are down")
             return [build_block(start_tick, start_tick + 50, slot)]
 
-        layout = LogLayout(slot=0, stream=Stream.RAW, trimmed_tick=0, saved_tick=100, segments=[], losses=[])
+        layout = LogLayout(slot=0, stream=Stream.RAW, trimmed_tick=0, saved_tick=100, extents=[], losses=[])
         return SimpleNamespace(layout=layout, has_available_replica=lambda _: True, read_blocks=read_blocks)
 
     async def open_logs(ranges):
         return {(item.slot, item.stream): open_log(item.slot) for item in ranges}
 
     task = WriteTask(
-        name=NAME, stream=Stream.RAW, extents=EXTENTS, run_numbers=(1,), dump_numbers=(), max_bytes=max_bytes
+        name=NAME, stream=Stream.RAW, ranges=RANGES, run_numbers=(1,), dump_numbers=(), max_bytes=max_bytes
     )
     await transfers.Transfer(repository, SimpleNamespace(open_logs=open_logs), RateLimiter(1e12)).stage_file(
         task, free_bytes
@@ -94,17 +94,17 @@ async def test_file_that_reads_back_wrong_is_not_staged(tmp_path, monkeypatch):
 
 
 @run_in_loop
-async def test_extents_list_only_what_was_written(tmp_path):
+async def test_ranges_list_only_what_was_written(tmp_path):
     file = await stage_from_logs(open_repository(tmp_path / "a"), unreadable_slot=1)
-    assert file.extents == (Extent(0, 100, ((0, 0), (2, 2))),)
+    assert file.ranges == (FileRange(0, 100, ((0, 0), (2, 2))),)
     file = await stage_from_logs(open_repository(tmp_path / "b"), max_bytes=1)
-    assert file.extents == (Extent(0, 50, ((0, 0),)),)
+    assert file.ranges == (FileRange(0, 50, ((0, 0),)),)
 
 
 @run_in_loop
 async def test_file_stays_within_max_bytes_and_the_free_space(tmp_path):
     file = await stage_from_logs(open_repository(tmp_path / "a"), max_bytes=build_block(0, 50).size_bytes + 1)
-    assert file.extents == (Extent(0, 50, ((0, 0),)),)
+    assert file.ranges == (FileRange(0, 50, ((0, 0),)),)
     repository = open_repository(tmp_path / "b")
     with pytest.raises(OSError, match="free_bytes=100"):
         await stage_from_logs(repository, free_bytes=100)
@@ -158,7 +158,7 @@ async def test_repaired_copy_is_not_read_through_the_descriptor_of_the_damaged_o
 async def test_task_that_failed_to_start_is_not_reported_as_running(tmp_path):
     repository = FileRepository(tmp_path)
     archiver = Archiver(repository, None)
-    task = WriteTask(name=NAME, stream=Stream.RAW, extents=EXTENTS, run_numbers=(1,), dump_numbers=(), max_bytes=1)
+    task = WriteTask(name=NAME, stream=Stream.RAW, ranges=RANGES, run_numbers=(1,), dump_numbers=(), max_bytes=1)
     options = {"session": "1.0", "max_bytes_per_s": 1e6, "disk_capacity_bytes": None, "task_wait_s": 0}
     with pytest.raises(FileNotFoundError):
         await archiver.handle_poll(None, PollArchiver(task=task, **options))
@@ -171,7 +171,7 @@ def test_version_1_manifest_opens_and_a_newer_one_is_refused_and_kept(tmp_path):
     open_repository(tmp_path).get_path(NAME).touch()
     manifest_path = tmp_path / "manifests" / f"{NAME}.json"
     manifest_path.write_text(sample)
-    assert open_repository(tmp_path).get_published_file(NAME).extents == EXTENTS
+    assert open_repository(tmp_path).get_published_file(NAME).ranges == RANGES
     manifest_path.write_text(sample.replace('"format_version":1', '"format_version":2'))
     with pytest.raises(UnsupportedFormatError, match=r"format_version=2.*upgrade runctl"):
         open_repository(tmp_path)
@@ -184,7 +184,7 @@ async def test_release_log_of_version_1_is_extended_and_a_newer_one_is_refused(t
     repository, _ = await serve_published_file(tmp_path)
     (tmp_path / RELEASE_LOG_NAME).write_text(sample)
     await repository.delete_copy(NAME, is_released=True)
-    assert [file.extents for file in read_released_files(tmp_path)] == [EXTENTS, EXTENTS]
+    assert [file.ranges for file in read_released_files(tmp_path)] == [RANGES, RANGES]
     (tmp_path / RELEASE_LOG_NAME).write_text(sample.replace('"format_version":1', '"format_version":2'))
     with pytest.raises(UnsupportedFormatError, match=r"released\.jsonl has format_version=2"):
         read_released_files(tmp_path)
@@ -197,4 +197,4 @@ async def test_incomplete_last_line_of_the_release_log_is_replaced(tmp_path, lin
     repository, _ = await serve_published_file(tmp_path)
     (tmp_path / RELEASE_LOG_NAME).write_text(sample * line_count + sample[:20])
     await repository.delete_copy(NAME, is_released=True)
-    assert [file.extents for file in read_released_files(tmp_path)] == [EXTENTS] * (line_count + 1)
+    assert [file.ranges for file in read_released_files(tmp_path)] == [RANGES] * (line_count + 1)

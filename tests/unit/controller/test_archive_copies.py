@@ -17,7 +17,7 @@ from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import Transaction
 from runctl.model.alarms import Alarm
-from runctl.model.archive import ArchiveFile, Extent, FileState
+from runctl.model.archive import ArchiveFile, FileRange, FileState
 from runctl.model.directives import Directives
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition, Health
@@ -30,11 +30,11 @@ from tests.support.storage_node import run_in_loop
 
 
 def build_file(name, start_tick, end_tick):
-    extents = (Extent(start_tick, end_tick, ((0, 0),)),)
+    ranges = (FileRange(start_tick, end_tick, ((0, 0),)),)
     return ArchiveFile(
         name=name,
         stream=Stream.RAW,
-        extents=extents,
+        ranges=ranges,
         start_tick=start_tick,
         stop_tick=end_tick,
         size_bytes=1,

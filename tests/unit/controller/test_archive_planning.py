@@ -2,8 +2,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from runctl.controller.archive.planning import FilePlanner, LogBacklog, Span
-from runctl.model.archive import Extent, iterate_log_ranges
-from runctl.model.gaps import Gap, GapReason
+from runctl.model.archive import FileRange, iterate_log_ranges
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MAX_TICK, TICKS_PER_SECOND, clip_ranges, subtract_ranges
 
@@ -25,50 +24,50 @@ def run_planner(spans, unassigned, settled_tick, file_bytes=1e9, skipped=()):
     return planner
 
 
-def list_extents(*arguments, **options):
-    return [file.extents for file in run_planner(*arguments, **options).list_due_files()]
+def list_ranges(*arguments, **options):
+    return [file.ranges for file in run_planner(*arguments, **options).list_due_files()]
 
 
 def test_open_run_gets_one_file_for_all_slots_per_file_duration():
-    assert list_extents([build_span(1000)], [(0, 1095)], 1090) == []
-    assert list_extents([build_span(1000)], [(0, 1115)], 1110) == [(Extent(0, 1100, ALL_SLOTS),)]
+    assert list_ranges([build_span(1000)], [(0, 1095)], 1090) == []
+    assert list_ranges([build_span(1000)], [(0, 1115)], 1110) == [(FileRange(0, 1100, ALL_SLOTS),)]
 
 
 def test_file_is_due_early_at_its_size_and_is_split_by_slot():
-    assert list_extents([build_span(1000)], [(0, 1055)], 1050, file_bytes=100) == [
-        (Extent(0, 1050, ((0, 1),)),),
-        (Extent(0, 1050, ((2, 3),)),),
+    assert list_ranges([build_span(1000)], [(0, 1055)], 1050, file_bytes=100) == [
+        (FileRange(0, 1050, ((0, 1),)),),
+        (FileRange(0, 1050, ((2, 3),)),),
     ]
 
 
 def test_last_file_of_a_run_takes_what_was_stored_past_its_end():
-    extents = list_extents([build_span(1000, 1030)], {0: [(0, 1030)], 1: [(0, 1035)]}, 1040)
-    assert extents == [(Extent(0, 1030, ((0, 0),)), Extent(0, 1035, ((1, 1),)))]
+    ranges = list_ranges([build_span(1000, 1030)], {0: [(0, 1030)], 1: [(0, 1035)]}, 1040)
+    assert ranges == [(FileRange(0, 1030, ((0, 0),)), FileRange(0, 1035, ((1, 1),)))]
 
 
 def test_consecutive_runs_never_share_a_file():
     [file] = run_planner([build_span(1000, 1030), build_span(1030, number=2)], [(0, 1060)], 1050).list_due_files()
-    assert (file.key.run_numbers, file.extents) == ((1,), (Extent(0, 1030, ALL_SLOTS),))
+    assert (file.key.run_numbers, file.ranges) == ((1,), (FileRange(0, 1030, ALL_SLOTS),))
 
 
 def test_dump_overtakes_the_backlog_of_its_own_log():
     planner = run_planner([build_span(1000), build_span(1700, 1750, is_dump=True)], [(0, 2000)], 2000)
-    assert [file.extents for file in planner.list_due_files()] == [
-        (Extent(1700, 1750, ALL_SLOTS),),
-        (Extent(0, 1100, ALL_SLOTS),),
+    assert [file.ranges for file in planner.list_due_files()] == [
+        (FileRange(1700, 1750, ALL_SLOTS),),
+        (FileRange(0, 1100, ALL_SLOTS),),
     ]
     assert (planner.backlog_bytes, planner.oldest_backlog_tick) == (4 * 1000, 1000)
 
 
 def test_lagging_slot_does_not_hold_up_the_others():
-    extents = list_extents([build_span(1000)], {0: [(1000, 1010)], 1: [(1500, 1620)]}, 1610)
-    assert extents == [(Extent(1000, 1010, ((0, 0),)),), (Extent(1500, 1600, ((1, 1),)),)]
+    ranges = list_ranges([build_span(1000)], {0: [(1000, 1010)], 1: [(1500, 1620)]}, 1610)
+    assert ranges == [(FileRange(1000, 1010, ((0, 0),)),), (FileRange(1500, 1600, ((1, 1),)),)]
 
 
 def test_new_slot_gets_no_file_for_the_runs_before_it():
     spans = [build_span(100, 200), build_span(1000, 1050, number=2)]
-    [file] = run_planner(spans, [(0, 1050)], 1060, skipped=[Gap(0, 1000, GapReason.NOT_REQUESTED)]).list_due_files()
-    assert (file.key.run_numbers, file.extents) == ((2,), (Extent(0, 1050, ALL_SLOTS),))
+    [file] = run_planner(spans, [(0, 1050)], 1060, skipped=[(0, 1000)]).list_due_files()
+    assert (file.key.run_numbers, file.ranges) == ((2,), (FileRange(0, 1050, ALL_SLOTS),))
 
 
 @given(
@@ -85,6 +84,6 @@ def test_every_saved_tick_is_planned_exactly_once(windows, saved_ticks, file_byt
     while any(unassigned.values()):
         files = run_planner(spans, unassigned, 2000, file_bytes).list_due_files()
         for file in generator.sample(files, generator.randint(1, len(files))):
-            for slot, _, start_tick, end_tick in iterate_log_ranges(Stream.RAW, file.extents):
+            for slot, _, start_tick, end_tick in iterate_log_ranges(Stream.RAW, file.ranges):
                 assert clip_ranges(unassigned[slot], start_tick, end_tick) == [(start_tick, end_tick)]
                 unassigned[slot] = subtract_ranges(unassigned[slot], [(start_tick, end_tick)])

@@ -1,4 +1,4 @@
-"""Later releases must read these samples, which a `small` cluster wrote with key format version 1."""
+"""Later releases must read these samples, which `small` clusters wrote."""
 
 import importlib
 import json
@@ -8,10 +8,11 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from runctl.controller.store.witness import load_witness_state
+from runctl.controller.store.rollback_detector import load_observed_state
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.keys import SLOTS, Table
+from runctl.etcd.migration import OLD_SLOTS
 from runctl.model.formats import UnsupportedFormatError
 from runctl.runs.tables import RUNS
 
@@ -28,26 +29,28 @@ def list_tables():
     }
 
 
-def test_every_key_of_version_1_is_readable():
+def test_every_key_of_versions_1_and_2_is_readable():
     backup = decode_backup((SAMPLE_DIRECTORY / "backup_v1.json.gz").read_bytes(), "the sample")
     tables, records = list_tables(), {}
     # The cluster of the backup had none of these records.
     other_values = json.loads((SAMPLE_DIRECTORY / "other_keys_v1.json").read_bytes())
+    other_values |= json.loads((SAMPLE_DIRECTORY / "new_keys_v2.json").read_bytes())
     for key, value in (backup.values | {key: json.dumps(value) for key, value in other_values.items()}).items():
         [table] = [table for table in tables if key.startswith(table.prefix)]
         records[key] = table.decode(value.encode())
     assert [table.prefix for table in tables if not any(key.startswith(table.prefix) for key in records)] == []
     assert records[FORMAT.build_key()] == 1
     assert records[RUNS.build_key(1)].is_settled
-    assert records[SLOTS.build_key(0)].epoch == 2
+    assert records[OLD_SLOTS.build_key(0)].epoch == 2
+    assert records[SLOTS.build_key(0)].owner
 
 
 def test_witness_file_of_version_1_is_readable():
-    state = load_witness_state(SAMPLE_DIRECTORY / "witness_v1.json")
+    state = load_observed_state(SAMPLE_DIRECTORY / "witness_v1.json")
     assert (state.marks.run_number, list(state.runs), list(state.dumps)) == (1, [1], [1])
 
 
 def test_newer_witness_file_is_refused(tmp_path):
     (tmp_path / "witness").write_bytes(msgspec.json.encode({"format_version": FORMAT_VERSION + 1, "marks": []}))
     with pytest.raises(UnsupportedFormatError, match="upgrade runctl"):
-        load_witness_state(tmp_path / "witness")
+        load_observed_state(tmp_path / "witness")

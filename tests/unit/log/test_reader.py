@@ -6,24 +6,23 @@ from msgspec.structs import replace
 
 from runctl.log.reader import LogReader, UnreadableRangeError
 from runctl.model.chunks import build_gap_chunk
+from runctl.model.extents import Extent, Replica
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
-from runctl.model.segments import Replica, Segment, SegmentId
 from runctl.protocol.queries import LogLayout, LogLayoutList
-from runctl.protocol.storage import Presence, SegmentData
+from runctl.protocol.storage import LogData
 from runctl.transport.errors import UnreachableError
 from tests.support.archive import build_chunk
 
 CHUNK = build_chunk(0, 50)
-INTACT_REPLY = SegmentData(Presence.PRESENT, [CHUNK])
+INTACT_REPLY = LogData([CHUNK])
 FAILED_REPLIES = {
     "timeout": UnreachableError("no reply"),
-    "absent": SegmentData(Presence.ABSENT),
-    "unknown": SegmentData(Presence.UNKNOWN),
-    "empty": SegmentData(Presence.PRESENT),
-    "bad checksum": SegmentData(Presence.PRESENT, [replace(CHUNK, checksum=CHUNK.checksum ^ 1)]),
-    "hole": SegmentData(Presence.PRESENT, [build_chunk(0, 10), build_chunk(20, 30)]),
-    "past the segment's end": SegmentData(Presence.PRESENT, [build_chunk(0, 150)]),
+    "empty": LogData([]),
+    "gap chunk": LogData([build_gap_chunk(Gap(0, 50, GapReason.RING_OVERRUN))]),
+    "bad checksum": LogData([replace(CHUNK, checksum=CHUNK.checksum ^ 1)]),
+    "hole": LogData([build_chunk(0, 10), build_chunk(20, 30)]),
+    "past the extent's end": LogData([build_chunk(0, 150)]),
 }
 
 
@@ -42,9 +41,10 @@ class ScriptedReplicas:
 
         return SimpleNamespace(call=call)
 
-    def read_chunks(self, start_tick=0, losses=()):
-        segment = Segment(SegmentId(0, Stream.RAW, 1, 0), tuple(Replica(node, 1) for node in self.replies), 0, 100)
-        layout = LogLayout(slot=0, stream=Stream.RAW, trimmed_tick=0, saved_tick=100, segments=[segment], losses=losses)
+    def read_chunks(self, start_tick=0, losses=(), epoch=1, **fields):
+        extent = Extent(0, 100, epoch, tuple(Replica(node, 1, node) for node in self.replies))
+        layout = LogLayout(slot=0, stream=Stream.RAW, trimmed_tick=0, saved_tick=100, extents=[extent], losses=losses)
+        layout = replace(layout, **fields)
         layouts = LogLayoutList([layout], {node: node for node in self.replies}, [])
         return asyncio.run(self.reader.read_chunks(layouts, layout, start_tick, 200, 2**20))
 
@@ -73,3 +73,18 @@ def test_range_declared_lost_is_read_as_its_gap_record():
     assert replicas.read_chunks(0, [loss]) == [CHUNK]
     assert replicas.read_chunks(50, [loss]) == [build_gap_chunk(loss)]
     assert [request.end_tick for _, request in replicas.requests] == [50]
+
+
+def test_chunks_have_the_epoch_of_their_extent():
+    assert ScriptedReplicas(a=INTACT_REPLY).read_chunks(epoch=7) == [replace(CHUNK, epoch=7)]
+
+
+def test_unlisted_ticks_are_not_requested_only_where_the_log_is_decided():
+    replicas, loss = ScriptedReplicas(a=INTACT_REPLY), Gap(120, 130, GapReason.RING_OVERRUN)
+    fields = {"losses": [loss], "pending": [(140, 150)], "saved_tick": 160, "trimmed_tick": 105}
+    skipped = [Gap(*ticks, GapReason.NOT_REQUESTED) for ticks in ((105, 120), (130, 140), (150, 160))]
+    for gap in [loss, *skipped]:
+        assert replicas.read_chunks(gap.start_tick, **fields) == [build_gap_chunk(gap)]
+    for tick, state in ((100, "trimmed"), (145, "pending"), (160, "pending")):
+        with pytest.raises(UnreadableRangeError, match=f"tick={tick} is {state}"):
+            replicas.read_chunks(tick, **fields)

@@ -2,7 +2,7 @@ from itertools import permutations
 
 import pytest
 
-from runctl.controller.store.witness import StoreWitness, WitnessState
+from runctl.controller.store.rollback_detector import ObservedState, RollbackDetector
 from runctl.model.control import ControlRecord, Exclusion, RunRecord, RunSettings, RunState
 from runctl.model.run_memory import RunMemory
 
@@ -26,6 +26,6 @@ def build_memory(exclusion_count):
 @pytest.mark.parametrize("exclusion_counts", list(permutations([1, 2, 3])))
 def test_stale_memory_does_not_remove_an_exclusion(exclusion_counts):
     own_memory, *reported_memories = map(build_memory, exclusion_counts)
-    witness = StoreWitness(None, WitnessState(control=own_memory.control, runs=own_memory.runs))
-    witness.add_run_memories(reported_memories)
-    assert witness.state.runs == build_memory(3).runs
+    detector = RollbackDetector(None, ObservedState(control=own_memory.control, runs=own_memory.runs))
+    detector.add_run_memories(reported_memories)
+    assert detector.state.runs == build_memory(3).runs
