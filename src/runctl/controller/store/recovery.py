@@ -26,7 +26,7 @@ from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
-from runctl.model.leases import build_recovered_record
+from runctl.model.leases import LogState, build_recovered_record
 from runctl.model.run_memory import RecordT, merge_records
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
@@ -221,7 +221,9 @@ class StoreRecovery:
         for slot, epoch in sorted(epochs.items()):
             record = slots.get_record(slot)
             version = record.version + version_deficit // len(epochs) + SKIPPED_VERSION_COUNT
-            record = build_recovered_record(replace(record, version=version, last_epoch=epoch), spec)
+            streams = spec.slots_by_id[slot].streams if slot in spec.slots_by_id else tuple(Stream)
+            logs = dict.fromkeys(streams, LogState()) | record.logs
+            record = build_recovered_record(replace(record, version=version, last_epoch=epoch, logs=logs), spec)
             commits.append(slots.commit_change(record, losses=losses[slot]))
             await asyncio.sleep(0)
         return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
