@@ -1,21 +1,20 @@
-"""Changes one fragment in a storage node's log files, and keeps every checksum valid."""
+"""Changes one fragment in a storage node's log files, with valid checksums, or in a log's extents."""
 
 from crc32c import crc32c
 from msgspec.structs import replace
 
-from runctl.model.chunks import build_data_chunk, build_gap_chunk, clip_chunk, iterate_fragments
+from runctl.model.chunks import build_data_chunk, clip_chunk, iterate_fragments
+from runctl.model.extents import clip_extents
 from runctl.model.gaps import Gap, GapReason
+from runctl.model.ticks import MAX_TICK
 from runctl.node.files import write_file_atomically
-from runctl.storage.log_format import Commit, SegmentRecord, encode_commit
+from runctl.storage.log_format import Commit, encode_commit
 from runctl.storage.offline import read_log_file
+from runctl.storage.records import DataRecord
 
 
 def drop_fragment(fragment, epoch):
     return []
-
-
-def duplicate_fragment(fragment, epoch):
-    return [build_data_chunk([fragment], epoch)] * 2
 
 
 def alter_fragment(fragment, epoch):
@@ -24,12 +23,18 @@ def alter_fragment(fragment, epoch):
     return [build_data_chunk([fragment._replace(payload=bytes(payload), crc32c=crc32c(payload))], epoch)]
 
 
-def hide_under_loss(fragment, epoch):
-    return [build_gap_chunk(Gap(fragment.start_tick, fragment.end_tick, GapReason.RING_OVERRUN), epoch)]
+def duplicate_ticks(extents, start_tick, end_tick):
+    """Return the log's new extents and the losses to add, as the next two functions do."""
+    return sorted(clip_extents(extents, 0, end_tick) + clip_extents(extents, start_tick, MAX_TICK)), []
 
 
-def hide_under_not_requested(fragment, epoch):
-    return [build_gap_chunk(Gap(fragment.start_tick, fragment.end_tick, GapReason.NOT_REQUESTED), epoch)]
+def hide_under_not_requested(extents, start_tick, end_tick):
+    return clip_extents(extents, 0, start_tick) + clip_extents(extents, end_tick, MAX_TICK), []
+
+
+def hide_under_loss(extents, start_tick, end_tick):
+    remaining_extents, _ = hide_under_not_requested(extents, start_tick, end_tick)
+    return remaining_extents, [Gap(start_tick, end_tick, GapReason.RING_OVERRUN)]
 
 
 def write_log_file(path, commits):
@@ -53,7 +58,7 @@ def mutate_log_file(path, log, tick, mutation):
         return [chunk]
 
     def mutate_record(record):
-        if isinstance(record, SegmentRecord) and (record.segment_id.slot, record.segment_id.stream) == log:
+        if isinstance(record, DataRecord) and record.log_id == log:
             return replace(record, chunks=[part for chunk in record.chunks for part in mutate_chunk(chunk)])
         return record
 

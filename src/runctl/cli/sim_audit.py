@@ -58,6 +58,7 @@ def write_digest(
     """Audit step 1 on separate machines: summarize this machine's data and ledgers in one small file."""
     from runctl.node.files import write_file_atomically
     from runctl.sim.audit.digest import digest_nodes, find_node_directories
+    from runctl.sim.audit.traces import read_traces
     from runctl.sim.frontend.ledger import read_ledgers
     from runctl.sim.frontend.settings import build_frontend_plans
     from runctl.sim.validation import read_document, validate_document
@@ -66,7 +67,9 @@ def write_digest(
     plans = build_frontend_plans(*validate_document(read_document(file)))
     kinds = (NodeKind.STORAGE, NodeKind.ARCHIVER)
     node_directories = [path for kind in kinds for path in find_node_directories(directories, kind)]
+    traces = [trace for directory in directories for trace in read_traces(directory)]
     digest = digest_nodes(node_directories, [traffic for plan in plans for traffic in plan.streams])
+    digest.traces = traces
     digest.ledgers = [ledger for directory in directories for ledger in read_ledgers(directory)]
     write_file_atomically(output, msgspec.msgpack.encode(digest))
     summary = {"output": output, "nodes": [node.node for node in digest.nodes], "ledger_count": len(digest.ledgers)}
@@ -78,7 +81,7 @@ def audit_digests(
     credentials_directory: CredentialsOption,
     digest_paths: Annotated[list[Path], typer.Argument(metavar="DIGEST...", exists=True, dir_okay=False)],
 ) -> None:
-    """Audit step 2 on separate machines: check all digests against the chains in etcd."""
+    """Audit step 2 on separate machines: check all digests against the logs in etcd."""
     from runctl.config import load_config_file
     from runctl.sim.audit.collection import audit_machine_digests
     from runctl.sim.audit.digest import MachineDigest

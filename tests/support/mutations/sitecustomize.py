@@ -4,19 +4,20 @@ import os
 
 
 def remove_epoch_check():
-    """Storage records fences, but admits appends of any epoch."""
-    from runctl.storage.admission import Batch
+    """Storage applies the ticks of a fence, but admits appends of any epoch."""
+    from msgspec.structs import replace
 
-    Batch._get_epoch = lambda batch, slot: 0
+    from runctl.storage.fences import FenceTable
+
+    add_fence = FenceTable.add_fence
+    FenceTable.add_fence = lambda table, entry: add_fence(table, replace(entry, retired_epochs=[]))
 
 
 def remove_fences():
-    """Storage answers a fence without recording it, and admits appends of any epoch."""
-    from runctl.protocol.storage import AppendResult
-    from runctl.storage.admission import Batch
+    """Storage answers a fence without applying it."""
+    from runctl.storage.fences import FenceTable
 
-    remove_epoch_check()
-    Batch.admit_fences = lambda batch, entries: AppendResult.SYNCED
+    FenceTable.add_fence = lambda table, entry: None
 
 
 if mutation_name := os.environ.get("RUNCTL_TEST_MUTATION"):

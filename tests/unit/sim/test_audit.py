@@ -10,27 +10,32 @@ from msgspec.structs import replace
 
 from runctl.archive.hdf5_writer import Hdf5Writer
 from runctl.archive.tables import convert_chunks
-from runctl.model.archive import ArchiveFile, FileState, build_extents
+from runctl.model.archive import ArchiveFile, FileState, build_file_ranges
 from runctl.model.blocks import LogRange
-from runctl.model.chunks import build_gap_chunk
+from runctl.model.chunks import build_gap_chunk, clip_chunk
 from runctl.model.control import DumpRecord, RunRecord, RunSettings, RunState
+from runctl.model.extents import Extent, Replica, merge_extents
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Address, NodeKind, Stream
-from runctl.model.segments import Replica, Segment, SegmentId
+from runctl.model.leases import Lease, LogState, Role, SlotRecord, Writer
 from runctl.model.spec import ClusterSpec, DumpSpec, ServerSpec, SlotSpec
 from runctl.model.ticks import to_ticks
 from runctl.protocol.frontend import RingRead
+from runctl.protocol.queries import LogLayout
+from runctl.readout.trace import SAVE_RECORD, TRACE_SUFFIX
 from runctl.runs.coverage import build_slot_groups
 from runctl.runs.dumps import build_alert
 from runctl.sim.audit.digest import MachineDigest, digest_nodes
 from runctl.sim.audit.merge import merge_digests
 from runctl.sim.audit.report import AuditError
 from runctl.sim.audit.state import ClusterState
+from runctl.sim.audit.traces import read_traces
 from runctl.sim.frontend.ledger import SessionWriter, read_ledgers
 from runctl.sim.frontend.server import Rings
 from runctl.sim.frontend.settings import TrafficSettings, prepare_frontends, read_plan
-from runctl.storage.log_format import EpochRecord, SegmentRecord, build_file_name
+from runctl.storage.log_format import build_file_name
 from runctl.storage.offline import iterate_stored_chunks
+from runctl.storage.records import DataRecord
 from tests.support import tampering
 
 LOG = (0, Stream.REDUCED)
@@ -53,18 +58,18 @@ def to_tick(time_s):
 
 
 class Scenario:
-    """Stands in for the owner, storage and etcd. Times are seconds since the front-end started."""
+    """Stands in for the writers, storage and etcd. Times are seconds since the front-end started."""
 
     def __init__(self, directory):
         self.directory = directory
         self.frontend_directory = prepare_frontends(SPEC, TrafficSettings(), directory / "frontends")[ADDRESS]
         self.plan = read_plan(self.frontend_directory)
-        self.state = ClusterState(spec=SPEC, chains={LOG: []})
+        self.state = ClusterState(spec=SPEC, extents={LOG: []})
         self.chunks = []
         self.present_tick = 0
         self.file_counts = defaultdict(int)
         self.start_frontend(0)
-        self.open_segment(epoch=1)
+        self.start_epoch(1)
         self.append_gap(1, GapReason.NOT_REQUESTED)
 
     @property
@@ -74,28 +79,51 @@ class Scenario:
     def start_frontend(self, time_s):
         self.rings = Rings(self.plan, SessionWriter(self.frontend_directory, to_tick(time_s)))
 
-    def open_segment(self, epoch, nodes=NODES):
-        chain = self.state.chains[LOG]
-        chain[-1:] = [replace(segment, end_tick=self.end_tick) for segment in chain[-1:]]
-        self.segment_id = SegmentId(*LOG, epoch, len(chain))
-        chain.append(Segment(self.segment_id, tuple(Replica(node, 1) for node in nodes), self.end_tick))
-        self.nodes = nodes
+    def start_epoch(self, epoch, nodes=NODES, other_epochs=()):
+        """The leases of all but `epoch` and `other_epochs` are dropped."""
+        self.epoch, self.nodes = epoch, nodes
+        self.replicas = tuple(Replica(node, 1, node) for node in nodes)
+        epochs = sorted([epoch, *other_epochs])
+        leases = tuple(Lease(epoch, Role.OWNER, Writer("readout", 1), self.replicas, 2) for epoch in epochs)
+        logs = {LOG[1]: LogState(self.end_tick)}
+        self.state.slot_records[0] = SlotRecord(0, last_epoch=epochs[-1], leases=leases, logs=logs)
 
-    def write_records(self, records, nodes):
+    def write_chunks(self, chunks, nodes=NODES):
         for node in nodes:
             self.file_counts[node] += 1
-            tampering.write_log_file(self.directory / node / "log" / build_file_name(self.file_counts[node]), [records])
+            path = self.directory / node / "log" / build_file_name(self.file_counts[node])
+            tampering.write_log_file(path, [[DataRecord(LOG, chunks)]])
 
     def append_chunks(self, chunks):
-        self.write_records([SegmentRecord(self.segment_id, 0, chunks[-1].end_tick, self.end_tick, chunks)], self.nodes)
+        """Store the data chunks, and commit them and the gaps."""
+        self.write_chunks([chunk for chunk in chunks if not chunk.gap_reason], self.nodes)
         self.chunks += chunks
-        self.state.reported_saved_ticks[LOG] = self.end_tick
+        self.state.slot_records[0].logs[LOG[1]] = LogState(self.end_tick)
         for chunk in chunks:
-            if chunk.gap_reason and chunk.gap_reason.is_loss:
+            if not chunk.gap_reason:
+                extent = Extent(chunk.start_tick, chunk.end_tick, chunk.epoch, self.replicas)
+                self.state.extents[LOG] = merge_extents([*self.state.extents[LOG], extent])
+            elif chunk.gap_reason.is_loss:
                 self.state.losses.setdefault(LOG, []).append(Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason))
 
+    def trace_save(self, start_s, end_s, epoch=1):
+        with (self.directory / f"readout{TRACE_SUFFIX}").open("ab") as file:
+            file.write(SAVE_RECORD.pack(0.0, LOG[0], LOG[1].code, epoch, to_tick(start_s), to_tick(end_s)))
+
+    def report_save(self, start_s, end_s, epoch=1, pending=()):
+        extents = [*self.state.extents[LOG], Extent(to_tick(start_s), to_tick(end_s), epoch, self.replicas)]
+        self.state.layouts[LOG] = LogLayout(
+            slot=LOG[0],
+            stream=LOG[1],
+            trimmed_tick=0,
+            saved_tick=to_tick(end_s),
+            extents=extents,
+            losses=[],
+            pending=list(pending),
+        )
+
     def append_gap(self, end_s, reason):
-        self.append_chunks([build_gap_chunk(Gap(self.end_tick, to_tick(end_s), reason), self.segment_id.epoch)])
+        self.append_chunks([build_gap_chunk(Gap(self.end_tick, to_tick(end_s), reason))])
 
     def read_ring(self, start_tick, end_s, epoch):
         self.present_tick = max(self.present_tick, to_tick(end_s))
@@ -103,7 +131,7 @@ class Scenario:
         return [replace(chunk, epoch=epoch) for chunk in reply.results[0]]
 
     def capture_until(self, end_s):
-        self.append_chunks(self.read_ring(self.end_tick, end_s, self.segment_id.epoch))
+        self.append_chunks(self.read_ring(self.end_tick, end_s, self.epoch))
 
     def record_run(self, start_s, stop_s):
         self.state.runs.append(
@@ -139,9 +167,9 @@ class Scenario:
                 writer.append_block(block)
             writer.finish_log(*LOG)
             writer.close()
-        extents = build_extents([LogRange(*LOG, 0, self.end_tick)])
+        ranges = build_file_ranges([LogRange(*LOG, 0, self.end_tick)])
         self.state.catalogue.append(
-            ArchiveFile(name=name, stream=LOG[1], extents=extents, start_tick=0, stop_tick=0, size_bytes=0, sha256="")
+            ArchiveFile(name=name, stream=LOG[1], ranges=ranges, start_tick=0, stop_tick=0, size_bytes=0, sha256="")
         )
         self.state.trimmed_ticks[LOG] = self.end_tick
         for path in self.list_log_files():
@@ -153,6 +181,7 @@ class Scenario:
 
     def run_audit(self):
         digest = digest_nodes(sorted(self.directory.glob("*-?")), list(self.plan.streams))
+        digest.traces = read_traces(self.directory)
         copied_digest = msgspec.msgpack.decode(msgspec.msgpack.encode(digest), type=MachineDigest)
         return merge_digests(self.state, [copied_digest], read_ledgers(self.directory / "frontends"), self.present_tick)
 
@@ -171,8 +200,7 @@ def scenario(tmp_path):
 
 
 def test_correct_log_with_a_takeover_passes(scenario):
-    scenario.write_records([EpochRecord(0, 2)], NODES)
-    scenario.open_segment(epoch=2)
+    scenario.start_epoch(2)
     scenario.capture_until(5)
     scenario.record_run(1, 5)
     scenario.record_dump(accepted_s=2)
@@ -186,23 +214,43 @@ def test_correct_log_with_a_takeover_passes(scenario):
     ("mutation", "expected_kind"),
     [
         (tampering.drop_fragment, "missing"),
-        (tampering.duplicate_fragment, "duplicated"),
         (tampering.alter_fragment, "altered"),
-        (tampering.hide_under_loss, "hidden"),
-        (tampering.hide_under_not_requested, "hidden"),
     ],
 )
 def test_mutation_of_one_fragment_on_all_replicas_fails(scenario, mutation, expected_kind, time_s):
     scenario.record_run(1, 3)
-    scenario.state.reported_saved_ticks.clear()
     for path in scenario.list_log_files():
         tampering.mutate_log_file(path, LOG, to_tick(time_s), mutation)
     assert scenario.list_violation_kinds() == {expected_kind}
 
 
+@pytest.mark.parametrize("time_s", [1, 2, 2.98])
+@pytest.mark.parametrize(
+    ("mutation", "expected_kind"),
+    [
+        (tampering.duplicate_ticks, "duplicated"),
+        (tampering.hide_under_loss, "hidden"),
+        (tampering.hide_under_not_requested, "hidden"),
+    ],
+)
+def test_mutation_of_one_fragment_in_the_extents_fails(scenario, mutation, expected_kind, time_s):
+    scenario.record_run(1, 3)
+    state = scenario.state
+    state.extents[LOG], state.losses[LOG] = mutation(state.extents[LOG], to_tick(time_s), to_tick(time_s + 0.02))
+    # The disks hold only what the extents list, so they give no evidence of a hidden fragment.
+    for path in scenario.list_log_files():
+        path.unlink()
+    for extent in state.extents[LOG]:
+        clipped = [clip_chunk(chunk, extent.start_tick, extent.end_tick) for chunk in scenario.chunks]
+        scenario.write_chunks(list(filter(None, clipped)))
+    assert scenario.list_violation_kinds() == {expected_kind}
+
+
+@pytest.mark.parametrize("next_epoch", [1, 2])
 @pytest.mark.parametrize(("gap_end_s", "expected_kinds"), [(20, set()), (20.02, {"hidden"})])
-def test_overrun_must_end_exactly_at_the_oldest_readable_tick(scenario, gap_end_s, expected_kinds):
+def test_overrun_must_end_exactly_at_the_oldest_readable_tick(scenario, gap_end_s, expected_kinds, next_epoch):
     scenario.append_gap(gap_end_s, GapReason.RING_OVERRUN)
+    scenario.start_epoch(next_epoch)
     scenario.capture_until(30)
     scenario.capture_until(39)
     report = scenario.run_audit()
@@ -218,44 +266,95 @@ def test_loss_across_a_frontend_restart_passes(scenario):
     assert (report.violations, report.lost_ticks_by_reason) == ([], {"frontend_down": to_ticks(3)})
 
 
-@pytest.mark.parametrize("is_same_file", [True, False])
-def test_append_after_a_fence_fails(scenario, is_same_file):
-    stale_record = SegmentRecord(scenario.segment_id, 0, to_tick(4), 0, scenario.read_ring(to_tick(3), 4, epoch=1))
-    records = [EpochRecord(0, 2), stale_record]
-    for file_records in [records] if is_same_file else [records[:1], records[1:]]:
-        scenario.write_records(file_records, NODES[:1])
-    assert scenario.list_violation_kinds() == {"stale_write"}
-
-
-@pytest.mark.parametrize(("acknowledged_s", "expected_kinds"), [(3, set()), (3.5, {"stale_write"})])
-def test_two_writers_cannot_both_save_the_same_ticks(scenario, acknowledged_s, expected_kinds):
-    chunks = scenario.read_ring(to_tick(3), 4, epoch=1)
-    scenario.write_records([SegmentRecord(scenario.segment_id, 0, to_tick(4), to_tick(acknowledged_s), chunks)], NODES)
-    scenario.open_segment(epoch=2, nodes=("storage-c", "storage-d"))
-    scenario.capture_until(5)
+@pytest.mark.parametrize(("other_epochs", "expected_kinds"), [([1], set()), ([], {"stale_write"})])
+@pytest.mark.parametrize("stored_epoch", [1, 2])
+def test_only_a_listed_epoch_may_have_uncommitted_saves(scenario, stored_epoch, other_epochs, expected_kinds):
+    scenario.start_epoch(2, other_epochs=other_epochs)
+    scenario.write_chunks(scenario.read_ring(to_tick(3), 4, stored_epoch))
+    if stored_epoch == 2:
+        # The nodes acknowledged the ticks of epoch 1 without storing them again.
+        scenario.trace_save(3, 4, epoch=1)
     assert scenario.list_violation_kinds() == expected_kinds
 
 
-def test_reported_saved_tick_must_be_on_disk(scenario):
-    scenario.state.reported_saved_ticks[LOG] = to_tick(3.02)
+def test_unreferenced_duplicates_are_compared_but_not_counted(scenario):
+    scenario.write_chunks(scenario.read_ring(to_tick(2), 4, epoch=1))
+    scenario.trace_save(1, 4)
+    scenario.start_epoch(2, nodes=("storage-c", "storage-d"))
+    scenario.capture_until(5)
+    report = scenario.run_audit()
+    assert (report.violations, report.verified_ticks) == ([], to_ticks(4))
+    for path in scenario.directory.glob("storage-a/log/*"):
+        tampering.mutate_log_file(path, LOG, to_tick(3.5), tampering.alter_fragment)
+    assert scenario.list_violation_kinds() == {"altered"}
+
+
+@pytest.mark.parametrize("claim_save", [Scenario.trace_save, Scenario.report_save])
+@pytest.mark.parametrize(("node_count", "expected_kinds"), [(0, {"missing"}), (1, {"under_replicated"}), (2, set())])
+def test_uncommitted_save_must_be_on_disk(scenario, claim_save, node_count, expected_kinds):
+    scenario.write_chunks(scenario.read_ring(to_tick(3), 3.02, epoch=1), NODES[:node_count])
+    claim_save(scenario, 3, 3.02)
+    assert scenario.list_violation_kinds() == expected_kinds
+
+
+@pytest.mark.parametrize("claim_save", [Scenario.trace_save, Scenario.report_save])
+@pytest.mark.parametrize("reason", [GapReason.NOT_REQUESTED, GapReason.RING_OVERRUN])
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_no_gap_may_cover_a_claimed_save(scenario, claim_save, reason, is_archived):
+    claim_save(scenario, 3, 3.02)
+    scenario.append_gap(20, reason)
+    scenario.capture_until(30)
+    if is_archived:
+        scenario.archive_and_trim()
+    assert scenario.list_violation_kinds() == {"hidden"}
+
+
+@pytest.mark.parametrize(("node_count", "expected_kinds"), [(1, set()), (2, {"hidden"})])
+@pytest.mark.parametrize("reason", [GapReason.NOT_REQUESTED, GapReason.RING_OVERRUN])
+def test_no_gap_may_cover_ticks_that_a_whole_copyset_holds(scenario, reason, node_count, expected_kinds):
+    scenario.write_chunks(scenario.read_ring(to_tick(3), 3.02, epoch=1), NODES[:node_count])
+    scenario.append_gap(20, reason)
+    scenario.capture_until(30)
+    assert scenario.list_violation_kinds() == expected_kinds
+
+
+def test_extent_missing_from_etcd_fails(scenario):
+    scenario.state.extents[LOG] = []
+    assert scenario.list_violation_kinds() == {"hidden"}
+
+
+def test_copy_on_a_node_that_the_extent_omits_does_not_count(scenario):
+    shutil.move(scenario.directory / NODES[0], scenario.directory / "storage-c")
+    assert scenario.list_violation_kinds() == {"under_replicated"}
+
+
+def test_settled_run_must_be_committed(scenario):
+    scenario.write_chunks(scenario.read_ring(to_tick(3), 4, epoch=1))
+    scenario.report_save(3, 4)
+    scenario.record_run(1, 4)
     assert scenario.list_violation_kinds() == {"missing"}
 
 
-def test_segment_missing_from_etcd_fails(scenario):
-    scenario.open_segment(epoch=1)
-    del scenario.state.chains[LOG][0]
-    assert scenario.list_violation_kinds() == {"broken_chain"}
+def test_requested_hole_before_a_reported_save_must_be_pending(scenario):
+    scenario.record_dump(accepted_s=3)
+    scenario.write_chunks(scenario.read_ring(to_tick(4), 5, epoch=1))
+    scenario.report_save(4, 5)
+    assert scenario.list_violation_kinds() == {"hidden"}
+    scenario.report_save(4, 5, pending=[(to_tick(3), to_tick(4))])
+    report = scenario.run_audit()
+    assert (report.violations, report.pending_ticks, report.verified_ticks) == ([], to_ticks(1), to_ticks(3))
 
 
-@pytest.mark.parametrize(("fragment_epoch", "is_broken"), [(1, False), (3, True)])
-def test_segment_of_a_later_epoch_may_precede_a_spool_only_with_a_copied_tail(tmp_path, fragment_epoch, is_broken):
-    scenario = Scenario(tmp_path)
-    scenario.capture_until(2)
-    scenario.open_segment(epoch=3)
-    scenario.append_chunks(scenario.read_ring(scenario.end_tick, 3, fragment_epoch))
-    scenario.open_segment(epoch=2)
+@pytest.mark.parametrize("show_log", [Scenario.archive_and_trim, lambda scenario: scenario.report_save(5, 6, epoch=2)])
+def test_epochs_may_decrease_in_etcd_but_not_for_readers(scenario, show_log):
+    scenario.start_epoch(2, other_epochs=[1])
     scenario.capture_until(4)
-    assert ("broken_chain" in scenario.list_violation_kinds()) == is_broken
+    scenario.start_epoch(1, other_epochs=[2])
+    scenario.capture_until(5)
+    scenario.write_chunks(scenario.read_ring(to_tick(5), 6, epoch=2))
+    assert scenario.list_violation_kinds() == set()
+    show_log(scenario)
+    assert scenario.list_violation_kinds() == {"stale_write"}
 
 
 def test_damaged_copy_fails_until_it_is_repaired(scenario):
@@ -264,7 +363,7 @@ def test_damaged_copy_fails_until_it_is_repaired(scenario):
     content[stored.offset + 5000] ^= 1
     stored.path.write_bytes(content)
     assert scenario.list_violation_kinds() == {"under_replicated"}
-    scenario.write_records([SegmentRecord(stored.segment_id, 0, to_tick(3), 0, [stored.chunk], True)], NODES[:1])
+    scenario.write_chunks([stored.chunk], NODES[:1])
     assert scenario.list_violation_kinds() == set()
 
 
@@ -282,55 +381,47 @@ def test_declared_loss_requires_that_no_listed_replica_survives(scenario):
     assert (report.violations, report.lost_ticks) == ([], to_ticks(2))
 
 
-@pytest.mark.parametrize(("is_backfilled", "expected_kinds"), [(False, {"hidden"}), (True, set())])
-def test_only_the_backfill_log_may_record_a_loss_after_the_next_data_was_served(
-    scenario, is_backfilled, expected_kinds
-):
-    scenario.append_gap(4, GapReason.NOT_REQUESTED if is_backfilled else GapReason.RING_OVERRUN)
+@pytest.mark.parametrize(("cause", "expected_kinds"), [(None, {"hidden"}), ("dump", set()), ("standby", set())])
+def test_ticks_in_the_ring_may_be_skipped_only_for_a_new_request_or_by_another_writer(scenario, cause, expected_kinds):
+    scenario.append_gap(4, GapReason.RING_OVERRUN)
+    if cause == "dump":
+        scenario.record_dump(accepted_s=5)
+    elif cause == "standby":
+        scenario.start_epoch(2)
     scenario.capture_until(7)
-    scenario.record_dump(accepted_s=5)
+    assert scenario.list_violation_kinds() == {"hidden"}
     scenario.capture_until(16)
-    if is_backfilled:
-        log, loss = (0, Stream.BACKFILL), Gap(to_tick(3), to_tick(4), GapReason.RING_OVERRUN)
-        segment = Segment(SegmentId(*log, 1, 1), tuple(Replica(node, 1) for node in NODES), 0)
-        chunks = [build_gap_chunk(gap, 1) for gap in (Gap(0, loss.start_tick, GapReason.NOT_REQUESTED), loss)]
-        scenario.write_records([SegmentRecord(segment.id, 0, loss.end_tick, 0, chunks)], NODES)
-        scenario.state.chains[log], scenario.state.losses[LOG] = [segment], [loss]
     assert scenario.list_violation_kinds() == expected_kinds
 
 
-def test_saved_loss_must_be_in_the_loss_index(scenario):
+def test_archived_loss_must_be_in_the_loss_index(scenario):
     scenario.append_gap(20, GapReason.NO_CAPACITY)
     scenario.capture_until(30)
+    scenario.archive_and_trim()
     scenario.state.losses.clear()
     assert scenario.list_violation_kinds() == {"misreported"}
 
 
+def test_loss_index_must_not_list_an_extent(scenario):
+    scenario.state.losses[LOG] = [Gap(to_tick(2), to_tick(2.02), GapReason.RING_OVERRUN)]
+    assert scenario.list_violation_kinds() == {"misreported"}
+
+
 def test_skipped_lookback_that_the_ring_held_must_be_indexed_as_an_overrun(scenario):
+    scenario.record_run(1, 3)
     scenario.record_dump(accepted_s=1.5)
+    scenario.capture_until(11)
     assert scenario.list_violation_kinds() == {"hidden"}
     scenario.state.losses[LOG] = [Gap(to_tick(0.5), to_tick(1), GapReason.RING_OVERRUN)]
     report = scenario.run_audit()
     assert (report.violations, report.lost_ticks_by_reason) == ([], {"ring_overrun": to_ticks(0.5)})
 
 
-@pytest.mark.parametrize(("nodes", "expected_kinds"), [(NODES, set()), (NODES[:1], {"under_replicated"})])
-def test_backfill_replaces_a_skipped_lookback(scenario, nodes, expected_kinds):
-    scenario.record_dump(accepted_s=1.5)
-    log = (0, Stream.BACKFILL)
-    segment = Segment(SegmentId(*log, 1, 1), tuple(Replica(node, 1) for node in NODES), 0)
-    skipped = build_gap_chunk(Gap(0, to_tick(0.2), GapReason.NOT_REQUESTED), 1)
-    chunks = [skipped, *scenario.read_ring(skipped.end_tick, 1, epoch=1)]
-    scenario.write_records([SegmentRecord(segment.id, 0, to_tick(1), 0, chunks)], nodes)
-    scenario.state.chains[log], scenario.state.reported_saved_ticks[log] = [segment], to_tick(1)
-    report = scenario.run_audit()
-    assert ({violation.kind for violation in report.violations}, report.lost_ticks) == (expected_kinds, 0)
-
-
 def test_late_record_that_the_ring_held_must_be_indexed_as_an_overrun(scenario):
     scenario.append_gap(20, GapReason.ALERT_LATE)
     scenario.capture_until(30)
     scenario.record_dump(accepted_s=20)
+    scenario.archive_and_trim()
     assert scenario.list_violation_kinds() == {"hidden"}
     scenario.state.losses[LOG] = [
         Gap(to_tick(3), to_tick(19), GapReason.ALERT_LATE),
@@ -390,12 +481,3 @@ def test_audit_without_the_matching_ledger_has_no_result(scenario):
     shutil.rmtree(scenario.frontend_directory)
     with pytest.raises(AuditError, match="no front-end ledger"):
         scenario.run_audit()
-
-
-@pytest.mark.parametrize(("gap_epoch", "is_broken"), [(1, False), (3, True)])
-def test_stale_segment_may_not_follow_the_gap_records_of_a_later_owner(scenario, gap_epoch, is_broken):
-    scenario.open_segment(epoch=3)
-    scenario.append_chunks([build_gap_chunk(Gap(scenario.end_tick, to_tick(4), GapReason.NO_CAPACITY), gap_epoch)])
-    scenario.open_segment(epoch=2)
-    scenario.capture_until(5)
-    assert ("broken_chain" in scenario.list_violation_kinds()) == is_broken

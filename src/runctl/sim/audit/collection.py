@@ -6,8 +6,8 @@ from pathlib import Path
 
 from runctl.etcd.client import connect_store
 from runctl.etcd.store import StoreUnavailableError
+from runctl.model.extents import clip_extents
 from runctl.model.identifiers import NodeKind
-from runctl.model.segments import SegmentId
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MIN_TICK
 from runctl.node.controller_client import ControllerClient
@@ -16,6 +16,7 @@ from runctl.sim.audit.digest import MachineDigest, digest_nodes, find_node_direc
 from runctl.sim.audit.merge import merge_digests
 from runctl.sim.audit.report import AuditError, AuditReport
 from runctl.sim.audit.state import ClusterState, read_cluster_state
+from runctl.sim.audit.traces import read_traces
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.ledger import read_ledgers
 from runctl.sim.layout import ClusterLayout
@@ -33,7 +34,7 @@ async def fetch_cluster_state(spec: ClusterSpec, credentials_directory: Path) ->
             with contextlib.closing(PeerPool(network)) as peers:
                 return await read_cluster_state(store, ControllerClient(peers, addresses))
     except StoreUnavailableError as error:
-        raise AuditError(f"cannot read the segment chains from etcd ({error}); restore its quorum first") from error
+        raise AuditError(f"cannot read the logs from etcd ({error}); restore its quorum first") from error
 
 
 def audit_directory(layout: ClusterLayout) -> AuditReport:
@@ -41,18 +42,19 @@ def audit_directory(layout: ClusterLayout) -> AuditReport:
     spec = layout.read_spec()
     server_directories = list(layout.servers_directory.iterdir())
     for _ in range(MAX_ATTEMPT_COUNT):
+        traces = read_traces(layout.logs_directory)
         state = asyncio.run(fetch_cluster_state(spec, layout.credentials_directory))
         traffic = [item for ledger in read_ledgers(layout.frontends_directory) for item in ledger.plan.streams]
         storage = digest_nodes(find_node_directories(server_directories, NodeKind.STORAGE), traffic)
+        storage.traces = traces
         # Whatever was deleted from storage before it was read is below these trimmed ticks, and in the archive.
         later_state = asyncio.run(fetch_cluster_state(spec, layout.credentials_directory))
         state.trimmed_ticks, state.catalogue = later_state.trimmed_ticks, later_state.catalogue
         archive = digest_nodes(find_node_directories(server_directories, NodeKind.ARCHIVER), traffic)
         present_tick = open_clock(layout.frontends_directory).get_present_tick()
         report = merge_digests(state, [storage, archive], read_ledgers(layout.frontends_directory), present_tick)
-        # A former replica may delete its copy, so a failure is conclusive only if no segment moved during the scan.
-        replicas = _index_replicas(state)
-        if report.ok or all(replicas.get(key, nodes) == nodes for key, nodes in _index_replicas(later_state).items()):
+        # A former replica may delete its copy, so a failure is conclusive only if no extent moved during the scan.
+        if report.ok or not _has_extent_moved(state, later_state):
             break
     return report
 
@@ -70,6 +72,11 @@ def audit_machine_digests(spec: ClusterSpec, credentials_directory: Path, digest
     return merge_digests(state, digests, ledgers, max((item.produced_tick for item in sessions), default=MIN_TICK))
 
 
-def _index_replicas(state: ClusterState) -> dict[SegmentId, set[str]]:
-    segments = (segment for chain in state.chains.values() for segment in chain)
-    return {segment.id: set(segment.list_nodes()) for segment in segments}
+def _has_extent_moved(state: ClusterState, later_state: ClusterState) -> bool:
+    reported = [(log_id, layout.extents) for log_id, layout in state.layouts.items()]
+    return any(
+        later_extent.replicas != extent.replicas
+        for log_id, extents in [*state.extents.items(), *reported]
+        for extent in extents
+        for later_extent in clip_extents(later_state.extents.get(log_id, []), extent.start_tick, extent.end_tick)
+    )

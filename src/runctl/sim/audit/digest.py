@@ -1,4 +1,4 @@
-"""The step that runs where the disks are. Its result grows with the number of segments and files, not with the data."""
+"""The step that runs where the disks are. Its result grows with the number of logs and files, not with the data."""
 
 import os
 from collections.abc import Iterable, Sequence
@@ -11,8 +11,10 @@ from msgspec import Struct
 
 from runctl.archive.repository import read_released_files
 from runctl.model.archive import ArchiveFile
+from runctl.model.blocks import LogId
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MIN_TICK, Tick, convert_time_to_tick
+from runctl.sim.audit.content import ContentRange
 from runctl.sim.audit.file_digest import FileComparer, FileDigest
 from runctl.sim.frontend.ledger import Ledger
 from runctl.sim.frontend.settings import StreamTraffic
@@ -32,6 +34,7 @@ class MachineDigest(Struct):
     traffic: list[StreamTraffic]
     nodes: list[NodeDigest]
     ledgers: list[Ledger] = []
+    traces: list[tuple[LogId, list[ContentRange]]] = []
     # The machine's wall clock before the first file was listed.
     scan_tick: Tick = MIN_TICK
 

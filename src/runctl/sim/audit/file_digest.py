@@ -1,5 +1,6 @@
-"""Compares every byte of one log file or archive file with the generators', and keeps only extents."""
+"""Compares every byte of one log file or archive file with the generators', and keeps only tick ranges."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -10,27 +11,15 @@ import numpy as np
 
 from runctl.archive.tables import CHUNK_INDEX_DTYPE, Table
 from runctl.model.blocks import LogId, LogRange
-from runctl.model.chunks import NO_EPOCH, Chunk, is_chunk_intact
+from runctl.model.chunks import Chunk, is_chunk_intact
 from runctl.model.gaps import GapReason
-from runctl.model.identifiers import Epoch, SlotId, Stream
-from runctl.model.segments import SegmentId
-from runctl.model.ticks import MIN_TICK, Tick
-from runctl.sim.audit.extents import Extent, append_extent
+from runctl.model.identifiers import SlotId, Stream
+from runctl.sim.audit.content import ContentRange, merge_content
 from runctl.sim.audit.report import Violation, ViolationKind, build_violation
 from runctl.sim.frontend.generator import CHUNK_BYTES, StreamGenerator
 from runctl.sim.frontend.settings import StreamTraffic
-from runctl.storage.log_format import Commit, EpochRecord, SegmentRecord
+from runctl.storage.log_format import Commit, iterate_chunks
 from runctl.storage.offline import read_log_file
-
-
-@dataclass
-class SegmentContent:
-    segment_id: SegmentId
-    # Both in write order, and without chunks whose checksum fails.
-    appended: list[Extent] = field(default_factory=list)
-    copied: list[Extent] = field(default_factory=list)
-    # The writer had every replica's acknowledgement up to this tick.
-    acknowledged_tick: Tick = MIN_TICK
 
 
 @dataclass
@@ -38,55 +27,34 @@ class FileDigest:
     name: str
     compared_bytes: int = 0
     violations: list[Violation] = field(default_factory=list)
-    # For a log file: its segments, and the highest epoch that it fenced or admitted for each slot.
-    segments: list[SegmentContent] = field(default_factory=list)
-    epochs: dict[SlotId, Epoch] = field(default_factory=dict)
-    # For an archive file.
-    logs: list[tuple[LogId, list[Extent]]] = field(default_factory=list)
+    # A log file's content omits the chunks whose checksum fails.
+    logs: list[tuple[LogId, list[ContentRange]]] = field(default_factory=list)
 
 
 class FileComparer:
     def __init__(self, traffic: Iterable[StreamTraffic]) -> None:
         self._generators = {(item.slot, item.stream): StreamGenerator(item) for item in traffic}
-        for (slot, stream), generator in list(self._generators.items()):
-            if stream is Stream.RAW or (slot, Stream.RAW) not in self._generators:
-                self._generators[slot, Stream.BACKFILL] = generator
+        self._dump_streams = {
+            slot: stream for slot, stream in self._generators if (slot, Stream.RAW) not in self._generators
+        }
 
     def digest_file(self, path: Path) -> FileDigest:
         return self._digest_archive_file(path) if path.suffix == ".hdf5" else self._digest_log_file(path)
 
     def _digest_log_file(self, path: Path) -> FileDigest:
         digest = FileDigest(path.name)
-        contents: dict[SegmentId, SegmentContent] = {}
-        commits = (item for item in read_log_file(path) if isinstance(item, Commit))
-        for record in (record for commit in commits for record in commit.records):
-            if isinstance(record, EpochRecord):
-                digest.epochs[record.slot] = max(record.epoch, digest.epochs.get(record.slot, NO_EPOCH))
-            elif isinstance(record, SegmentRecord) and record.chunks:
-                if record.segment_id not in contents:
-                    contents[record.segment_id] = SegmentContent(record.segment_id)
-                self._digest_record(path, record, contents[record.segment_id], digest)
-        digest.segments = list(contents.values())
-        return digest
-
-    def _digest_record(self, path: Path, record: SegmentRecord, content: SegmentContent, digest: FileDigest) -> None:
-        slot, stream, epoch = record.segment_id.slot, record.segment_id.stream, record.segment_id.epoch
-        if not record.is_copy:
-            content.acknowledged_tick = max(content.acknowledged_tick, record.replicated_tick)
-            digest.epochs[slot] = max(epoch, digest.epochs.get(slot, NO_EPOCH))
-            if epoch < digest.epochs[slot]:
-                digest.violations.append(build_stale_write(record.segment_id, digest.epochs[slot], path.parts[-3]))
-        for chunk in record.chunks:
-            if chunk.gap_reason is None and not self._is_chunk_expected((slot, stream), chunk):
+        content: dict[LogId, list[ContentRange]] = defaultdict(list)
+        commits = (item for item in read_log_file(path, self._dump_streams) if isinstance(item, Commit))
+        for log, chunk, _ in (item for commit in commits for item in iterate_chunks(commit)):
+            if not self._is_chunk_expected(log, chunk):
                 # Readers detect a failed checksum, so it is a missing copy and not wrong data.
                 if not is_chunk_intact(chunk):
                     continue
-                digest.violations.append(
-                    _build_alteration(LogRange(slot, stream, chunk.start_tick, chunk.end_tick), path)
-                )
+                digest.violations.append(_build_alteration(LogRange(*log, chunk.start_tick, chunk.end_tick), path))
             digest.compared_bytes += len(chunk.data.view)
-            extent = Extent(chunk.start_tick, chunk.end_tick, chunk.gap_reason, chunk.epoch)
-            append_extent(content.copied if record.is_copy else content.appended, extent)
+            content[log].append(ContentRange(chunk.start_tick, chunk.end_tick, None, chunk.epoch))
+        digest.logs = [(log, merge_content(parts)) for log, parts in content.items()]
+        return digest
 
     def _is_chunk_expected(self, log: LogId, chunk: Chunk) -> bool:
         generator = self._generators.get(log)
@@ -107,14 +75,16 @@ class FileComparer:
 
     def _digest_group(self, path: Path, log: LogId, group: h5py.Group, digest: FileDigest) -> None:
         gap_rows = group["gaps"][:].tolist()
-        extents = [Extent(start, end, GapReason(reason.decode()), NO_EPOCH) for start, end, reason in gap_rows]
+        content = [ContentRange(start, end, GapReason(reason.decode())) for start, end, reason in gap_rows]
         for rows in _split_rows(group["fragments"][:]):
-            extent = Extent(rows["start_tick"][0].item(), rows["end_tick"][-1].item(), None, rows["epoch"][0].item())
-            extents.append(extent)
+            part = ContentRange(
+                rows["start_tick"][0].item(), rows["end_tick"][-1].item(), None, rows["epoch"][0].item()
+            )
+            content.append(part)
             digest.compared_bytes += int(rows["size"].sum())
             if not self._are_rows_expected(log, rows, group["payload"]):
-                digest.violations.append(_build_alteration(LogRange(*log, *extent[:2]), path))
-        digest.logs.append((log, sorted(extents, key=lambda extent: extent.start_tick)))
+                digest.violations.append(_build_alteration(LogRange(*log, *part[:2]), path))
+        digest.logs.append((log, sorted(content, key=lambda part: part.start_tick)))
 
     def _are_rows_expected(self, log: LogId, rows: Table, payload: h5py.Dataset) -> bool:
         generator = self._generators.get(log)
@@ -151,7 +121,3 @@ def _split_rows(rows: Table) -> Iterator[Table]:
 
 def _build_alteration(log_range: LogRange, path: Path) -> Violation:
     return build_violation(ViolationKind.ALTERED, log_range, f"{path} differs from what the front-end produced")
-
-
-def build_stale_write(segment_id: SegmentId, min_epoch: Epoch, node: str) -> Violation:
-    return Violation(ViolationKind.STALE_WRITE, f"{node} admitted an append to {segment_id} after epoch={min_epoch}")

@@ -15,10 +15,11 @@ from runctl.model.ticks import (
     clip_ranges,
     floor_to_grid,
     intersect_ranges,
+    merge_ranges,
     subtract_ranges,
     to_ticks,
 )
-from runctl.sim.audit.extents import Extent, clip_extents, merge_extent_ranges
+from runctl.sim.audit.content import ContentRange, intersect_content, list_content_ranges
 from runctl.sim.audit.log_assembly import AssembledLog
 from runctl.sim.audit.record_checks import LogRequests
 from runctl.sim.audit.report import ViolationKind
@@ -70,84 +71,78 @@ def check_production(log: AssembledLog, source: SourceHistory) -> None:
 def check_loss_records(
     log: AssembledLog, source: SourceHistory, state: ClusterState, capture_starts: set[Tick]
 ) -> None:
-    """A loss record precedes the next data in the log, so its ticks must be unreadable once that data is served."""
-    readable_tick = source.current_readable_tick
-    next_data_tick = None
-    for extent in reversed(log.extents):
-        # The backfill log records a loss later than the dump stream stores the data that follows it.
-        if (
-            extent.end_tick in capture_starts
-            and any(start_tick < extent.end_tick <= end_tick for start_tick, end_tick in log.backfill_losses)
-            and extent.gap_reason not in (None, GapReason.NOT_REQUESTED, GapReason.STORAGE_FULL)
-        ):
-            readable_tick, next_data_tick = source.current_readable_tick, None
-        if extent.gap_reason is None:
-            next_data_tick = extent.start_tick
-            readable_tick = source.readable_ticks.get(next_data_tick, source.current_readable_tick)
-        elif extent.gap_reason.is_loss and not _is_forced_loss(extent.gap_reason, next_data_tick, state):
-            is_end_dropped = any(start_tick < extent.end_tick <= end_tick for start_tick, end_tick in source.dropped)
-            if extent.end_tick == next_data_tick and next_data_tick not in source.readable_ticks and not is_end_dropped:
-                cause = f"they are recorded as {extent.gap_reason}, but were served in sequence with the next fragment"
-                log.add_violation(ViolationKind.HIDDEN, extent[:2], cause)
-            else:
-                held = subtract_ranges(source.produced, source.dropped)
-                for tick_range in clip_ranges(held, max(extent.start_tick, readable_tick), extent.end_tick):
-                    cause = f"they are recorded as {extent.gap_reason}, but the ring still held them"
-                    log.add_violation(ViolationKind.HIDDEN, tick_range, cause)
+    """No writer may skip a tick that is in the ring, unless it was not requested yet or another writer is saving it."""
+    held = subtract_ranges(source.produced, source.dropped)
+    # An operator's `declare-lost` does not wait for the ring.
+    forced_reason = GapReason.STORAGE_LOST if state.lost_nodes else None
+    losses = [loss for loss in log.list_recorded_losses() if loss.gap_reason is not forced_reason]
+    for lost_range in list_content_ranges(losses):
+        readable_tick = _find_readable_tick(log, source, lost_range, capture_starts)
+        for loss in intersect_content(losses, clip_ranges(held, max(lost_range[0], readable_tick), lost_range[1])):
+            cause = f"they are recorded as {loss.gap_reason}, but the ring still held them"
+            log.add_violation(ViolationKind.HIDDEN, loss[:2], cause)
 
 
-def _is_forced_loss(reason: GapReason, next_data_tick: Tick | None, state: ClusterState) -> bool:
-    """Two losses do not wait for the ring: an operator's `declare-lost`, and refused run data that blocks a dump."""
-    if reason is GapReason.STORAGE_FULL:
-        return any(window.start_tick == next_data_tick for dump in state.dumps for window in dump.windows)
-    return reason is GapReason.STORAGE_LOST and bool(state.lost_nodes)
+def _find_readable_tick(
+    log: AssembledLog, source: SourceHistory, lost_range: TickRange, capture_starts: set[Tick]
+) -> Tick:
+    """Return the oldest tick that was readable when `lost_range` was skipped, or else at the time of the audit."""
+    start_tick, end_tick = lost_range
+    data = log.list_data()
+    next_data = next((part for part in data if part.start_tick == end_tick), None)
+    if next_data is None or end_tick in capture_starts:
+        return source.current_readable_tick
+    # Without a seek, the next data was served in sequence with the lost ticks, or with the last ones that were dropped.
+    sequence_start_tick = next((start for start, end in source.dropped if start < end_tick <= end), start_tick)
+    readable_tick = source.readable_ticks.get(end_tick, sequence_start_tick)
+    has_other_writer = any(
+        part.epoch != next_data.epoch and part.start_tick < end_tick and part.end_tick >= readable_tick
+        for part in [*data, *log.saves]
+    )
+    return source.current_readable_tick if has_other_writer else readable_tick
 
 
 def check_loss_index(log: AssembledLog) -> None:
-    """Users see the index, so it must list every saved loss and nothing that is stored as data."""
-    indexed = merge_extent_ranges(log.indexed_losses)
-    saved_losses = clip_ranges(merge_extent_ranges(log.list_stored_losses()), MIN_TICK, log.reported_saved_tick)
-    for tick_range in subtract_ranges(saved_losses, [*indexed, *log.reported_pending]):
-        log.add_violation(ViolationKind.MISREPORTED, tick_range, "the log records a loss that the loss index omits")
-    for loss_range in indexed:
-        for tick_range in clip_ranges(list_data_ranges(log), *loss_range):
-            log.add_violation(ViolationKind.MISREPORTED, tick_range, "the loss index lists them, but they are stored")
+    """Users see the index, so it must list every archived loss and nothing that is stored as data."""
+    indexed = list_content_ranges(log.indexed_losses)
+    final_losses = clip_ranges(list_content_ranges(log.list_recorded_losses()), MIN_TICK, log.final_tick)
+    for tick_range in subtract_ranges(final_losses, indexed):
+        log.add_violation(ViolationKind.MISREPORTED, tick_range, "the archive records a loss that the loss index omits")
+    for tick_range in intersect_ranges(list_data_ranges(log), indexed):
+        log.add_violation(ViolationKind.MISREPORTED, tick_range, "the loss index lists them, but they are stored")
 
 
 def check_requests(log: AssembledLog, requests: LogRequests) -> None:
-    for tick_range in intersect_ranges(requests.settled, [*log.pending, (log.end_tick, MAX_TICK)]):
-        log.add_violation(ViolationKind.MISSING, tick_range, "a finished run or dump requested them, but the log ends")
-    late = merge_extent_ranges(loss for loss in list_losses(log, requests) if loss.gap_reason is GapReason.ALERT_LATE)
+    for tick_range in intersect_ranges(requests.settled, log.uncommitted):
+        cause = "a settled run or dump requested them, but they are not committed"
+        log.add_violation(ViolationKind.MISSING, tick_range, cause)
+    late = list_content_ranges(loss for loss in list_losses(log, requests) if loss.gap_reason is GapReason.ALERT_LATE)
     for tick_range in intersect_ranges(requests.reachable, late):
         cause = "they count as alert_late, but the ring held them when their alert was accepted"
         log.add_violation(ViolationKind.HIDDEN, tick_range, cause)
-    for extent in _list_intended_gaps(log):
-        for tick_range in clip_ranges(requests.timely, *extent[:2]):
-            cause = f"they are recorded as {extent.gap_reason}, but were requested in time"
-            log.add_violation(ViolationKind.HIDDEN, tick_range, cause)
+    for gap in intersect_content(log.list_intended_gaps(), requests.timely):
+        cause = f"they are recorded as {gap.gap_reason}, but were requested in time"
+        log.add_violation(ViolationKind.HIDDEN, gap[:2], cause)
 
 
 def list_data_ranges(log: AssembledLog) -> list[TickRange]:
-    return merge_extent_ranges(extent for extent in log.extents if extent.gap_reason is None)
+    return list_content_ranges(log.list_data())
 
 
-def list_losses(log: AssembledLog, requests: LogRequests) -> list[Extent]:
-    """Only where nothing is on disk any more does the loss index count."""
-    overruns = [loss for loss in log.indexed_losses if loss.gap_reason is GapReason.RING_OVERRUN]
-    losses: list[Extent] = []
-    for loss in log.list_stored_losses():
-        replacements = list(clip_extents(overruns, *loss[:2])) if loss.gap_reason is GapReason.ALERT_LATE else []
-        losses += replacements
-        for tick_range in subtract_ranges([loss[:2]], merge_extent_ranges(replacements)):
-            losses += clip_extents([loss], *tick_range)
-    for tick_range in subtract_ranges([(MIN_TICK, log.end_tick)], merge_extent_ranges(log.extents)):
-        losses += clip_extents(log.indexed_losses, *tick_range)
-    for extent in _list_intended_gaps(log):
-        losses += clip_extents(overruns, *extent[:2])
-        late_ranges = subtract_ranges(clip_ranges(requests.requested, *extent[:2]), merge_extent_ranges(overruns))
-        losses += (Extent(*tick_range, GapReason.ALERT_LATE, extent.epoch) for tick_range in late_ranges)
-    return losses
-
-
-def _list_intended_gaps(log: AssembledLog) -> list[Extent]:
-    return [extent for extent in log.extents if extent.gap_reason and not extent.gap_reason.is_loss]
+def list_losses(log: AssembledLog, requests: LogRequests) -> list[ContentRange]:
+    """Return the recorded losses, the indexed ones of released ticks, and the requested ticks of intended gaps."""
+    losses = log.list_recorded_losses()
+    absent = subtract_ranges([(MIN_TICK, MAX_TICK)], list_content_ranges(log.content))
+    losses += intersect_content(log.indexed_losses, absent)
+    skipped = intersect_content(log.list_intended_gaps(), requests.requested)
+    late = list_content_ranges([*skipped, *(loss for loss in losses if loss.gap_reason is GapReason.ALERT_LATE)])
+    # An archive file is immutable, so only the loss index shows that a later window had requested its gap in time.
+    overruns = intersect_content(
+        [loss for loss in log.indexed_losses if loss.gap_reason is GapReason.RING_OVERRUN],
+        merge_ranges([*late, *list_content_ranges(log.list_intended_gaps())]),
+    )
+    return [
+        *(loss for loss in losses if loss.gap_reason is not GapReason.ALERT_LATE),
+        *overruns,
+        *(ContentRange(*part, GapReason.ALERT_LATE) for part in subtract_ranges(late, list_content_ranges(overruns))),
+    ]

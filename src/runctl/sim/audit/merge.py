@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.ticks import MAX_TICK, Tick, count_ticks, intersect_ranges
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, count_ticks, intersect_ranges
 from runctl.sim.audit.digest import MachineDigest
 from runctl.sim.audit.inventory import Inventory
 from runctl.sim.audit.log_assembly import AssembledLog
@@ -30,20 +30,17 @@ def merge_digests(
     state: ClusterState, digests: list[MachineDigest], ledgers: list[Ledger], present_tick: Tick
 ) -> AuditReport:
     _check_traffic(digests, ledgers)
-    inventory = Inventory((node for digest in digests for node in digest.nodes), state.catalogue)
+    inventory = Inventory(digests, state.catalogue)
     sources, requests = index_ledgers(ledgers, present_tick), index_requests(state)
     capture_starts = collect_capture_starts(state)
     archive_copy_count = min(state.spec.replica_count, len(state.spec.list_nodes(NodeKind.ARCHIVER)))
     violations = [*inventory.violations, *check_dumps(state), *check_runs(state)]
     lost_ticks: Counter[str] = Counter()
     verified_ticks = pending_ticks = 0
-    log_ids = {log for log in (*state.chains, *state.trimmed_ticks, *requests) if log[1] is not Stream.BACKFILL}
+    recorded_ids = [(slot, stream) for slot, record in state.slot_records.items() for stream in record.logs]
+    log_ids = {*recorded_ids, *state.extents, *state.layouts, *state.trimmed_ticks, *inventory.traced, *requests}
     for log_id in sorted(log_ids):
         log = AssembledLog(log_id, state, inventory, archive_copy_count)
-        slot, stream = log_id
-        backfill_id = slot, Stream.BACKFILL
-        if backfill_id in state.chains and (stream is Stream.RAW or (slot, Stream.RAW) not in log_ids):
-            log.overlay_backfill(AssembledLog(backfill_id, state, inventory, archive_copy_count))
         source = sources.get(log_id, SourceHistory([], {}, MAX_TICK))
         log_requests = requests.get(log_id, LogRequests([], [], [], []))
         check_production(log, source)
@@ -54,9 +51,8 @@ def merge_digests(
         for loss in list_losses(log, log_requests):
             lost_ticks[str(loss.gap_reason)] += loss.end_tick - loss.start_tick
         verified_ticks += count_ticks(list_data_ranges(log))
-        pending_ticks += count_ticks(
-            intersect_ranges(log_requests.requested, [*log.pending, (log.end_tick, present_tick)])
-        )
+        pending = clip_ranges(log.pending, MIN_TICK, present_tick)
+        pending_ticks += count_ticks(intersect_ranges(log_requests.requested, pending))
     counts: Counter[ViolationKind] = Counter()
     listed: list[Violation] = []
     for violation in dict.fromkeys(violations):

@@ -46,11 +46,13 @@ def index_requests(state: ClusterState) -> dict[LogId, LogRequests]:
 
 
 def collect_capture_starts(state: ClusterState) -> set[Tick]:
-    """Return the ticks at which data can follow a `not_requested` record of a stream that dumps capture."""
+    """Return the ticks at which a request begins, so that they may be read before the ticks that precede them."""
     ticks = {window.start_tick for dump in state.dumps for window in dump.windows}
     ticks |= {alert.start_tick for dump in state.dumps for alert in dump.alerts}
+    ticks |= {exclusion.stop_tick for dump in state.dumps for exclusion in dump.exclusions}
     for run in state.runs:
-        ticks |= {Tick(tick - run.pretrigger_ticks) for tick in (run.start_tick, *(end for _, end in run.pauses))}
+        start_ticks = {run.start_tick, *(end for _, end in run.pauses)}
+        ticks |= start_ticks | {Tick(tick - run.pretrigger_ticks) for tick in start_ticks}
         ticks |= {exclusion.stop_tick for exclusion in run.exclusions}
     return ticks
 

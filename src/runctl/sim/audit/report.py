@@ -16,11 +16,10 @@ class ViolationKind(StrEnum):
     MISSING = "missing"
     DUPLICATED = "duplicated"
     ALTERED = "altered"
-    # A gap record covers ticks that were requested and could be read.
+    # A gap record covers ticks that were saved, or were requested and could be read.
     HIDDEN = "hidden"
     # The reported losses differ from the stored ones.
     MISREPORTED = "misreported"
-    BROKEN_CHAIN = "broken_chain"
     DIVERGENT_COPIES = "divergent_copies"
     UNDER_REPLICATED = "under_replicated"
     # P2
@@ -53,7 +52,7 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     lost_ticks_by_reason: dict[str, int]
     # Ticks in the logs whose bytes equal the ledger's.
     verified_ticks: int
-    # Ticks that were requested and produced, but that the logs have not reached yet.
+    # Ticks that were requested and produced, but are neither saved nor in a gap yet.
     pending_ticks: int
     # Every copy counts.
     compared_bytes: int

@@ -1,19 +1,21 @@
-"""What the cluster has committed to: chains, runs and dumps from etcd, and the saved ticks that it reports."""
+"""What the cluster has committed to: logs, runs and dumps from etcd, and the layouts that it gives to readers."""
 
 import contextlib
 from collections import defaultdict
 from dataclasses import dataclass, field
 
 from runctl.controller.archive.catalogue import CATALOGUE
-from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, SEGMENTS, SLOTS, SPEC, TRIMS, Table, ValueT, parse_log_key
+from runctl.etcd.keys import DIRECTIVES, EXTENTS, LIVE_PREFIX, LOSSES, SLOTS, SPEC, TRIMS, Table, ValueT, parse_log_key
 from runctl.etcd.store import Entry, Store, compute_prefix_end
 from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.extents import Extent
 from runctl.model.gaps import Gap
-from runctl.model.segments import Segment
+from runctl.model.identifiers import SlotId
+from runctl.model.leases import SlotRecord
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, Tick, TickRange
+from runctl.model.ticks import Tick
 from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import GetLogLayouts, LogLayout
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
@@ -26,13 +28,12 @@ READ_TIMEOUT_S = 15.0
 @dataclass(kw_only=True)
 class ClusterState:
     spec: ClusterSpec
-    # The linked segments of each log, in order. Only the last may be open.
-    chains: dict[LogId, list[Segment]]
+    slot_records: dict[SlotId, SlotRecord] = field(default_factory=dict)
+    extents: dict[LogId, list[Extent]] = field(default_factory=dict)
     losses: dict[LogId, list[Gap]] = field(default_factory=dict)
     trimmed_ticks: dict[LogId, Tick] = field(default_factory=dict)
     catalogue: list[ArchiveFile] = field(default_factory=list)
-    reported_saved_ticks: dict[LogId, Tick] = field(default_factory=dict)
-    reported_pending: dict[LogId, list[TickRange]] = field(default_factory=dict)
+    layouts: dict[LogId, LogLayout] = field(default_factory=dict)
     lost_nodes: frozenset[str] = frozenset()
     control: ControlRecord = field(default_factory=ControlRecord)
     runs: list[RunRecord] = field(default_factory=list)
@@ -40,29 +41,24 @@ class ClusterState:
 
 
 async def read_cluster_state(store: Store, controller: ControllerClient) -> ClusterState:
-    """Claims are read before the chains, so the chains contain all that is claimed even while capture goes on."""
+    """Layouts, runs and dumps are read before the logs, so the logs are at least as recent while capture goes on."""
     layouts: list[LogLayout] = []
-    # Without an active controller, nobody reports a saved tick.
+    # Without an active controller, only the traces show saves that are not committed.
     with contextlib.suppress(TransportError):
-        layouts = (await controller.call(GetLogLayouts(start_tick=MAX_TICK))).layouts
-    layouts += [layout.backfill for layout in layouts if layout.backfill]
+        layouts = (await controller.call(GetLogLayouts())).layouts
     runs, dumps = await read_table(store, RUNS), await read_table(store, DUMPS)
     entries, _ = await store.get_range(LIVE_PREFIX, compute_prefix_end(LIVE_PREFIX), timeout_s=READ_TIMEOUT_S)
     spec = _decode_table(entries, SPEC).get(SPEC.build_key())
     if spec is None:
         raise AuditError("etcd holds no configuration; apply one first")
-    chains = _group_by_log(entries, SEGMENTS)
-    for record in _decode_table(entries, SLOTS).values():
-        for stream, chain in record.chains.items():
-            chains.setdefault((record.slot, stream), []).append(chain.linked_segment)
     return ClusterState(
         spec=spec,
-        chains=chains,
+        slot_records={record.slot: record for record in _decode_table(entries, SLOTS).values()},
+        extents=_group_by_log(entries, EXTENTS),
         losses=_group_by_log(entries, LOSSES),
         trimmed_ticks={parse_log_key(TRIMS, key): tick for key, tick in _decode_table(entries, TRIMS).items()},
         catalogue=list((await read_table(store, CATALOGUE)).values()),
-        reported_saved_ticks={(layout.slot, layout.stream): layout.saved_tick for layout in layouts},
-        reported_pending={(layout.slot, layout.stream): layout.pending for layout in layouts},
+        layouts={(layout.slot, layout.stream): layout for layout in layouts},
         lost_nodes=frozenset(node for item in _decode_table(entries, DIRECTIVES).values() for node in item.lost_nodes),
         control=_decode_table(entries, CONTROL).get(CONTROL.build_key(), ControlRecord()),
         runs=list(runs.values()),
