@@ -13,35 +13,39 @@ from runctl.model.formats import UnsupportedFormatError
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.protocol.frontend import RingData
-from runctl.protocol.leases import StorageMap
+from runctl.protocol.leases import Assignment
 from runctl.protocol.membership import Heartbeat
-from runctl.protocol.storage import Append, AppendEntry, Fence, FenceEntry, Priority, ReadSegment
+from runctl.protocol.storage import Append, AppendEntry, Fence, FenceEntry, Priority, ReadLog
 from runctl.storage import log_format
-from runctl.storage.admission import Batch, verify_chunks
+from runctl.storage.batch import Batch, are_chunks_valid
 from runctl.storage.disk import BLOCK_SIZE, round_up_to_block
 from runctl.storage.file_index import FileIndex, parse_summary, parse_tables_offset
 from runctl.storage.log_files import index_commit
-from runctl.storage.log_format import Commit, EpochRecord, SegmentRecord, TrimRecord, encode_commit, parse_log
+from runctl.storage.log_format import Commit, encode_commit, parse_log
 from runctl.storage.node_index import NodeIndex
+from runctl.storage.records import DataRecord, EpochRecord, TrimRecord
 from runctl.storage.space import SpaceAccount
 from runctl.transport.codec import decode_value, encode_value
 from runctl.transport.datagrams import decode_datagram
 from runctl.transport.errors import FrameError
 from runctl.transport.frames import FrameKind, FrameReader, FrameWriter, compute_mac
 from runctl.transport.handshake import HELLO, negotiate_version
-from tests.support.storage_node import SEGMENT_ID, build_chunk
+from tests.support.storage_node import LOG_ID, build_chunk
 
 KEY = b"k" * 32
-CHUNKS = [build_chunk(0, 2, size=4), build_gap_chunk(Gap(2, 3, GapReason.RING_OVERRUN))]
+CHUNKS = [build_chunk(0, 2, size=4)]
+RING_CHUNKS = [*CHUNKS, build_gap_chunk(Gap(2, 3, GapReason.RING_OVERRUN))]
 BODY = bytes(CHUNKS[0].data.view) * 4
-RECORDS = [EpochRecord(7, 1), TrimRecord(7, Stream.RAW, 1), SegmentRecord(SEGMENT_ID, 0, 3, 0, CHUNKS)]
+RECORDS = [EpochRecord(7, 1), TrimRecord(LOG_ID, 1), DataRecord(LOG_ID, CHUNKS)]
+VERSION_1_RECORDS = [(1, 7, 1), (2, 7, "raw", 1), (3, (7, "backfill", 1, 0), 0, 3, 0, RING_CHUNKS, False)]
+APPEND_ENTRY = AppendEntry(*LOG_ID, 1, 1, Priority.RUN, CHUNKS)
 MESSAGES = [
-    Append([AppendEntry(SEGMENT_ID, 1, 0, 0, Priority.RUN, CHUNKS)]),
-    Fence([FenceEntry(SEGMENT_ID, 2)]),
-    ReadSegment(SEGMENT_ID, 0, 3),
-    RingData(3, 0, 3, [CHUNKS, None]),
+    Append([APPEND_ENTRY]),
+    Fence([FenceEntry(7, [(0, 2)], {Stream.RAW: 1}, {Stream.RAW: 0})]),
+    ReadLog(*LOG_ID, 0, 3),
+    RingData(3, 0, 3, [RING_CHUNKS, None]),
     Heartbeat("storage-r1-s1", 1, 1),
-    StorageMap([], 2),
+    Assignment([], {}, 2, 1),
 ]
 
 
@@ -50,23 +54,23 @@ def seal_descriptor(fields):
 
 
 def build_log_input(mode, content):
-    """Return a log file in which `content` is the raw bytes (mode 0), a descriptor (1) or a commit's records (2)."""
-    if mode == 1:
+    """Return a log file in which `content` is raw bytes (mode 0), records of version `mode`, or a descriptor (3)."""
+    if mode == 3:
         field_size = log_format.DESCRIPTOR_FIELDS.size
         content = seal_descriptor(content[:field_size].ljust(field_size, b"\0")) + content[field_size:]
-    elif mode == 2:
+    elif mode:
         size = round_up_to_block(2 * (log_format.DESCRIPTOR_SIZE + len(content)) + len(BODY))
-        fields = log_format.DESCRIPTOR_FIELDS.pack(log_format.MAGIC, 1, 1, 0, size, len(content), crc32c(content))
+        fields = log_format.DESCRIPTOR_FIELDS.pack(log_format.MAGIC, mode, 1, 0, size, len(content), crc32c(content))
         content = (seal_descriptor(fields) + content + BODY).ljust(size, b"\0")
     content = content.ljust(round_up_to_block(len(content)), b"\0")
     return content + b"".join(encode_commit(1, len(content), RECORDS)[1])
 
 
 def check_log_file(data):
-    log = build_log_input(data[0] % 3, data[1:]) if data else b""
+    log = build_log_input(data[0] % 4, data[1:]) if data else b""
     file, index, position = FileIndex(1), NodeIndex(), 0
     try:
-        for item in parse_log(1, memoryview(log)):
+        for item in parse_log(1, memoryview(log), {}):
             assert item.offset == position and item.size > 0
             position += item.size
             if isinstance(item, Commit):
@@ -75,10 +79,10 @@ def check_log_file(data):
         return
     assert position == len(log)
     index.drop_trimmed()
-    for segment_id in index.segments:
-        index.describe_segment(segment_id)
+    for log_id in index.locations:
+        index.describe_log(log_id)
     encoded = file.encode_index()
-    assert parse_summary(memoryview(encoded)[: parse_tables_offset(encoded)]).extents == file.extents
+    assert parse_summary(memoryview(encoded)[: parse_tables_offset(encoded)]).sequences == file.sequences
     parse_summary(memoryview(data))
 
 
@@ -129,20 +133,25 @@ def check_append(request):
     index = NodeIndex()
     batch = Batch(index, SpaceAccount(0, None, 2**30, 2**30), None)
     for entry in request.entries:
-        if verify_chunks(entry.chunks) is None:
-            batch.admit_append(entry, entry.boot_id)
+        if are_chunks_valid(entry.chunks):
+            batch.add_chunks((entry.slot, entry.stream), entry.chunks, entry.epoch, entry.priority)
             for chunk in entry.chunks:
                 clipped = clip_chunk(chunk, chunk.start_tick + 1, chunk.end_tick)
                 assert clipped is None or is_chunk_intact(clipped)
-    commit, buffers = encode_commit(1, 0, batch.records)
+    commit, buffers = encode_commit(1, 0, batch.list_records())
     index_commit(commit, FileIndex(1), index)
-    assert list(parse_log(1, memoryview(b"".join(buffers)))) == [commit]
+    assert list(parse_log(1, memoryview(b"".join(buffers)), {})) == [commit]
 
 
 def build_log_seeds():
     commit = b"".join(encode_commit(1, 0, RECORDS)[1])[: BLOCK_SIZE // 16]
     unsealed = commit[: log_format.DESCRIPTOR_FIELDS.size] + commit[log_format.DESCRIPTOR_SIZE :]
-    return [b"\0" + commit, b"\1" + unsealed, b"\2" + encode_value(RECORDS)[0]]
+    return [
+        b"\0" + commit,
+        b"\1" + encode_value(VERSION_1_RECORDS)[0],
+        b"\2" + encode_value(RECORDS)[0],
+        b"\3" + unsealed,
+    ]
 
 
 def build_frame_seeds():

@@ -27,6 +27,25 @@ def run_in_loop(test):
     return run_test
 
 
+async def run_ready_tasks():
+    for _ in range(20):
+        await asyncio.sleep(0)
+
+
+class BlockingDisk(MemoryDisk):
+    """A sync sets `sync_started` and then waits for `sync_allowed`."""
+
+    def __init__(self):
+        super().__init__()
+        self.sync_started = asyncio.Event()
+        self.sync_allowed = asyncio.Event()
+
+    async def sync_file(self, name):
+        self.sync_started.set()
+        await self.sync_allowed.wait()
+        await super().sync_file(name)
+
+
 def build_fragments(start_tick, end_tick, size=100):
     """Return one fragment of `size` bytes per tick."""
     return [Fragment(tick, tick + 1, 0, random.Random(tick).randbytes(size)) for tick in range(start_tick, end_tick)]

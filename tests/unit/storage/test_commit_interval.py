@@ -1,27 +1,32 @@
-"""Small appends share a commit, and neither a fence nor a large append waits for the commit interval."""
+"""Small appends share a commit, and no fence, large append or new epoch waits for the commit interval."""
 
 import asyncio
 
-from runctl.protocol.storage import AppendResult
+import pytest
+
+from runctl.protocol.storage import AppendResult, HeldRange
 from runctl.storage.group_commit import MAX_DEFERRED_BYTES
 from tests.support.storage_node import build_chunk, run_in_loop, start_storage
 
 
 @run_in_loop
-async def test_fence_overtakes_a_deferred_append():
+async def test_fence_ends_the_deferral_of_an_append():
     node = await start_storage()
-    node.service.committer.commit_interval_s = 4.0
+    node.service.committer.commit_interval_s = 3600.0
     assert await node.append_chunks(build_chunk(0, 1)) is AppendResult.SYNCED
     append = asyncio.create_task(node.append_chunks(build_chunk(1, 2)))
     await asyncio.wait([append], timeout=0.05)
-    assert (await node.fence_segment(2)).end_tick == 1
-    assert await append is AppendResult.STALE_EPOCH
+    assert not append.done()
+    async with asyncio.timeout(60):
+        assert (await node.fence_log((0, 2))).held == [HeldRange(0, 2, 1)]
+    assert await append is AppendResult.SYNCED
 
 
+@pytest.mark.parametrize(("size", "epoch"), [(MAX_DEFERRED_BYTES, 1), (100, 2)])
 @run_in_loop
-async def test_large_append_is_not_deferred():
+async def test_large_append_or_new_epoch_is_not_deferred(size, epoch):
     node = await start_storage()
     node.service.committer.commit_interval_s = 3600.0
     assert await node.append_chunks(build_chunk(0, 1)) is AppendResult.SYNCED
     async with asyncio.timeout(60):
-        assert await node.append_chunks(build_chunk(1, 2, MAX_DEFERRED_BYTES)) is AppendResult.SYNCED
+        assert await node.append_chunks(build_chunk(1, 2, size), epoch=epoch) is AppendResult.SYNCED

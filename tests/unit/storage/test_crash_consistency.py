@@ -5,12 +5,12 @@ import random
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
-from runctl.protocol.storage import AppendResult, GetInventory
-from runctl.transport.errors import RefusedError
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import MAX_TICK, clip_ranges, merge_ranges, subtract_ranges
+from runctl.protocol.storage import AppendResult
 from tests.support.memory_disk import MemoryDisk
-from tests.support.storage_node import SEGMENT_ID, build_chunk, build_fragments, start_storage
+from tests.support.storage_node import build_chunk, build_fragments, start_storage
 
 TOTAL_BYTES = 4 * 2**20
 FRAGMENT_BYTES = 9000
@@ -22,48 +22,44 @@ class SlotModel:
     def __init__(self, node, slot, generator):
         self._node = node
         self._random = generator
-        self._segment_id = replace(SEGMENT_ID, slot=slot)
-        self._ranges = {self._segment_id: (0, 0)}
-        self._fenced_epoch = 0
-        self._trimmed_tick = 0
-        # A fence that was not answered may have been stored, so it is repeated.
-        self._is_fence_pending = False
+        self._log_id = (slot, Stream.RAW)
+        # The ticks that an append's reply or a fence's answer has reported.
+        self._ranges = []
+        self._end_tick = self._trimmed_tick = self._stored_epoch = 0
+        self._epoch = 1
 
     async def run_operations(self):
         while True:
-            self._is_fence_pending |= self._random.random() < 0.15
-            await (self._fence_slot() if self._is_fence_pending else self._append_chunk())
+            await (self._fence_slot() if self._random.random() < 0.15 else self._append_chunk())
 
     async def _append_chunk(self):
-        start_tick, end_tick = self._ranges[self._segment_id]
-        chunk = build_chunk(end_tick, end_tick + 2, FRAGMENT_BYTES)
-        result = await self._node.append_chunks(chunk, segment_id=self._segment_id, start_tick=start_tick)
+        start_tick = max(self._trimmed_tick, self._end_tick + self._random.choice([0, 0, 0, 3, -1, -5]))
+        chunk = build_chunk(start_tick, start_tick + 2, FRAGMENT_BYTES, self._epoch)
+        result = await self._node.append_chunks(chunk, log_id=self._log_id, epoch=self._epoch)
         assert result in (AppendResult.SYNCED, AppendResult.NO_SPACE)
         if result is AppendResult.SYNCED:
-            self._ranges[self._segment_id] = (start_tick, chunk.end_tick)
+            self._ranges.append((start_tick, chunk.end_tick))
+            self._end_tick = max(self._end_tick, chunk.end_tick)
 
     async def _fence_slot(self):
-        _, end_tick = self._ranges[self._segment_id]
-        try:
-            result = await self._node.fence_segment(self._segment_id.epoch + 1, self._segment_id)
-        except RefusedError as error:
-            assert error.code == AppendResult.NO_SPACE
-            return
-        assert result.end_tick >= end_tick or self._ranges[self._segment_id] == (end_tick, end_tick)
-        self._fenced_epoch, self._is_fence_pending = result.epoch, False
-        self._segment_id = replace(self._segment_id, epoch=result.epoch)
-        self._ranges[self._segment_id] = (end_tick, end_tick)
+        self._epoch += 1
+        inventory = await self._node.fence_log((0, self._epoch), log_id=self._log_id)
+        ranges = [(held.start_tick, held.end_tick) for held in inventory.held]
+        assert subtract_ranges(self._list_untrimmed_ranges(), ranges) == []
+        self._ranges += ranges
+        self._stored_epoch = max([self._stored_epoch, *(held.epoch for held in inventory.held)])
+
+    def _list_untrimmed_ranges(self):
+        return clip_ranges(merge_ranges(self._ranges), self._trimmed_tick, MAX_TICK)
 
     async def trim_log(self):
-        self._trimmed_tick = self._random.randint(self._trimmed_tick, self._ranges[self._segment_id][1])
-        await self._node.trim_log(self._trimmed_tick, self._segment_id)
+        self._trimmed_tick = self._random.randint(self._trimmed_tick, self._end_tick)
+        await self._node.trim_log(self._trimmed_tick, self._log_id)
 
     async def check_node(self):
-        inventory = await self._node.service.get_inventory(GetInventory())
-        assert inventory.epochs.get(self._segment_id.slot, 0) >= self._fenced_epoch
-        for segment_id, (start_tick, end_tick) in self._ranges.items():
-            start_tick = max(start_tick, self._trimmed_tick)
-            fragments = await self._node.read_fragments(start_tick, end_tick, segment_id)
+        assert (await self._node.get_epochs()).get(self._log_id[0], 0) >= self._stored_epoch
+        for start_tick, end_tick in self._list_untrimmed_ranges():
+            fragments = await self._node.read_fragments(start_tick, end_tick, self._log_id)
             assert fragments == build_fragments(start_tick, end_tick, FRAGMENT_BYTES)
 
 
@@ -102,5 +98,5 @@ async def run_scenario(seed, iteration_counts):
 
 @settings(max_examples=150, deadline=None)
 @given(st.integers(0, 2**32), st.lists(st.integers(0, 300), min_size=1, max_size=6))
-def test_acknowledged_appends_and_fences_survive(seed, iteration_counts):
+def test_acknowledged_appends_and_fence_answers_survive(seed, iteration_counts):
     asyncio.run(run_scenario(seed, iteration_counts))

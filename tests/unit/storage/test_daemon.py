@@ -15,7 +15,7 @@ from runctl.transport.frames import PREFIX, FrameKind
 from runctl.transport.handshake import build_hello
 from runctl.transport.tcp import TcpNetwork
 from tests.support.memory_disk import MemoryDisk
-from tests.support.storage_node import SEGMENT_ID, build_chunk, run_in_loop
+from tests.support.storage_node import LOG_ID, BlockingDisk, build_chunk, run_in_loop
 
 KEY = b"k" * 32
 BOOT_ID = 1
@@ -63,6 +63,26 @@ async def test_malformed_or_oversized_input_ends_only_its_own_connection(tmp_pat
         with closing(await connect_when_listening(context)) as connection:
             for tick, data in enumerate(inputs):
                 await send_until_disconnected(context.node.address, data)
-                entry = AppendEntry(SEGMENT_ID, BOOT_ID, 0, 0, Priority.RUN, [build_chunk(tick, tick + 1)])
+                entry = AppendEntry(*LOG_ID, 1, BOOT_ID, Priority.RUN, [build_chunk(tick, tick + 1)])
                 assert (await connection.call(Append([entry]), 10)).results == [AppendResult.SYNCED]
         daemon.cancel()
+
+
+@run_in_loop
+async def test_sync_of_7_s_keeps_the_connection_open_and_shows_in_the_report(tmp_path):
+    context, disk = build_context(tmp_path), BlockingDisk()
+    daemon = StorageDaemon(context, disk)
+    async with asyncio.timeout(60), asyncio.TaskGroup() as group:
+        task = group.create_task(daemon.run())
+        with closing(await connect_when_listening(context)) as connection:
+            calls = []
+            for tick in range(7):
+                entry = AppendEntry(*LOG_ID, 1, BOOT_ID, Priority.RUN, [build_chunk(tick, tick + 1)])
+                calls.append(connection.call(Append([entry]), 60))
+                await disk.sync_started.wait()
+                await asyncio.sleep(1)
+                assert daemon.build_report().sync_latency_s >= tick + 1
+            disk.sync_allowed.set()
+            assert [reply.results for reply in await asyncio.gather(*calls)] == [[AppendResult.SYNCED]] * 7
+            assert disk.sync_count == 2
+        task.cancel()

@@ -1,12 +1,15 @@
-"""S4: damage is found, reported as unknown, confined to its chunk and repaired."""
+"""Damage is found, reported, confined to its chunk and repaired."""
+
+import asyncio
 
 import pytest
 
-from runctl.model.ticks import subtract_ranges
-from runctl.protocol.storage import CopySegment, GetInventory, Presence
-from runctl.storage.copier import SegmentCopier
+from runctl.protocol.storage import AppendResult, CopyRange, GetInventory, HeldRange, Priority
+from runctl.storage.copier import RangeCopier
+from runctl.storage.disk import BLOCK_SIZE
+from runctl.transport.errors import RefusedError
 from tests.support.storage_node import (
-    SEGMENT_ID,
+    LOG_ID,
     build_chunk,
     build_fragments,
     corrupt_fragment,
@@ -19,7 +22,7 @@ class LocalPeers:
     """A PeerPool whose addresses are harnesses."""
 
     async def call(self, node, request, timeout_s):
-        handler = node.service.get_inventory if isinstance(request, GetInventory) else node.service.read_segment
+        handler = node.service.get_inventory if isinstance(request, GetInventory) else node.service.read_log
         return await handler(request)
 
 
@@ -30,48 +33,51 @@ async def start_replica():
     return node
 
 
-async def copy_until_done(target, sources):
+async def copy_until_done(target, sources, priority=Priority.RUN):
     """Return the ticks that `target` still lacks."""
-    copier = SegmentCopier(target.service, LocalPeers())
-    while (await copier.copy_segment(CopySegment(SEGMENT_ID, 0, 10, sources))).copied_ticks:
+    copier = RangeCopier(target.service, LocalPeers())
+    while (progress := await copier.copy_range(CopyRange(*LOG_ID, 0, 10, sources, priority))).copied_ticks:
         pass
-    return subtract_ranges([(0, 10)], target.service.log.index.list_readable_ranges(SEGMENT_ID))
+    return progress.missing
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 @run_in_loop
-async def test_damaged_chunk_is_unknown_and_hides_nothing_else(is_restarted):
+async def test_damaged_chunk_is_reported_and_hides_nothing_else(is_restarted):
     node = await start_replica()
     corrupt_fragment(node.disk, 5)
     content = node.disk.take_snapshot()
     if is_restarted:
         await node.restart()
     assert node.disk.take_snapshot() == content
-    assert await node.get_presence(4) is Presence.UNKNOWN
+    assert await node.read_fragments(0, 10) == build_fragments(0, 4)
     assert await node.read_fragments(6, 10) == build_fragments(6, 10)
-    result = await node.fence_segment(epoch=2)
-    assert (result.end_tick, result.tail) == (10, [build_chunk(0, 2), build_chunk(2, 4)])
-    assert node.service.log.index.damaged_ranges == {SEGMENT_ID: [(4, 6)]}
+    inventory = await node.fence_log((0, 2))
+    assert (inventory.held, inventory.damaged) == ([HeldRange(0, 4, 1), HeldRange(6, 10, 1)], [(4, 6)])
 
 
 @run_in_loop
-async def test_read_error_is_unknown_and_a_later_scrub_clears_it():
+async def test_read_error_is_reported_and_a_later_scrub_clears_it():
     node = await start_replica()
     node.disk.is_read_failing = True
-    assert await node.get_presence(0) is Presence.UNKNOWN
+    assert await node.read_fragments(0, 10) == []
     assert node.service.log.index.damaged_ranges
     node.disk.is_read_failing = False
     await node.scrub_files()
     assert not node.service.log.index.damaged_ranges
 
 
+@pytest.mark.parametrize("is_resent", [False, True])
 @run_in_loop
-async def test_open_segment_is_repaired_in_place_and_stays_repaired():
+async def test_copy_or_append_repairs_a_damaged_chunk_permanently(is_resent):
     node, source = await start_replica(), await start_replica()
     corrupt_fragment(node.disk, 5)
     await node.scrub_files()
-    assert node.service.log.index.damaged_ranges == {SEGMENT_ID: [(4, 6)]}
-    assert await copy_until_done(node, [source]) == []
+    assert node.service.log.index.damaged_ranges == {LOG_ID: [(4, 6)]}
+    if is_resent:
+        assert await node.append_chunks(build_chunk(4, 6)) is AppendResult.SYNCED
+    else:
+        assert await copy_until_done(node, [source]) == []
     await node.append_chunks(build_chunk(10, 12))
     # The first restart scans the log file, and the second loads its index file.
     for _ in range(3):
@@ -88,10 +94,42 @@ async def test_two_damaged_sources_complete_a_copy_on_a_fenced_node():
     corrupt_fragment(sources[0].disk, 2)
     corrupt_fragment(sources[1].disk, 6)
     target = await start_storage()
-    await target.fence_segment(epoch=9)
+    await target.fence_log((0, 9), fence_tick=10)
     assert await copy_until_done(target, sources[:1]) == [(2, 4)]
     assert await copy_until_done(target, sources) == []
     assert await target.read_fragments(0, 10) == build_fragments(0, 10)
+
+
+@run_in_loop
+async def test_copy_continues_after_damage_that_its_first_read_reveals():
+    source, target = await start_replica(), await start_storage()
+    corrupt_fragment(source.disk, 0)
+    assert await copy_until_done(target, [source]) == [(0, 2)]
+
+
+@run_in_loop
+async def test_full_file_system_takes_only_an_essential_copy():
+    source, target = await start_replica(), await start_storage()
+    target.disk.total_bytes = target.disk.used_bytes
+    with pytest.raises(RefusedError, match="no_space"):
+        await copy_until_done(target, [source], Priority.DUMP)
+    assert await copy_until_done(target, [source], Priority.ESSENTIAL) == []
+    target.disk.lose_power()
+    await target.restart()
+    assert await target.read_fragments(0, 10) == build_fragments(0, 10)
+
+
+@run_in_loop
+async def test_checkpoint_survives_a_damaged_chunk_in_its_commit():
+    node = await start_storage()
+    await node.append_chunks(build_chunk(0, 4), epoch=5)
+    await asyncio.gather(node.trim_log(4), node.append_chunks(build_chunk(4, 5)))
+    assert [len(data) for name, data in node.disk.files.items() if name.endswith(".log")] == [BLOCK_SIZE]
+    corrupt_fragment(node.disk, 4)
+    for _ in range(2):
+        await node.restart()
+        assert (await node.get_epochs(), (await node.fence_log()).trimmed_tick) == ({LOG_ID[0]: 5}, 4)
+        await node.service.maintain_files()
 
 
 @run_in_loop

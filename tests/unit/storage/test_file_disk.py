@@ -7,11 +7,11 @@ from contextlib import closing
 
 import pytest
 
-from runctl.protocol.storage import AppendResult
+from runctl.protocol.storage import AppendResult, ReadLog
 from runctl.storage.disk import BLOCK_SIZE, Span
-from runctl.storage.file_disk import MAX_READ_BATCH_SIZE, STAGING_BYTES, FileDisk
+from runctl.storage.file_disk import STAGING_BYTES, FileDisk
 from runctl.storage.offline import iterate_stored_chunks, list_log_files
-from tests.support.storage_node import build_chunk, build_fragments, run_in_loop, start_storage
+from tests.support.storage_node import LOG_ID, build_chunk, build_fragments, run_in_loop, start_storage
 
 
 @pytest.fixture
@@ -36,7 +36,7 @@ async def test_commits_of_any_size_are_read_back_online_and_offline(disk, tmp_pa
     await node.service.maintain_files()
     await node.scrub_files()
     assert not node.service.log.index.damaged_ranges
-    assert (await node.fence_segment(epoch=2)).tail == chunks
+    assert (await node.service.read_log(ReadLog(*LOG_ID, 0, 5, 3 * STAGING_BYTES))).chunks == chunks
     assert await node.read_fragments(4, 5) == build_fragments(4, 5, 77)
     await node.trim_log(5)
     assert not list(iterate_stored_chunks(tmp_path))
@@ -44,7 +44,7 @@ async def test_commits_of_any_size_are_read_back_online_and_offline(disk, tmp_pa
 
 @run_in_loop
 async def test_concurrent_direct_reads_get_their_own_data_and_errors(disk, monkeypatch):
-    request_count, failing_index, stride = 2 * MAX_READ_BATCH_SIZE + 1, 5, 4 * BLOCK_SIZE
+    request_count, failing_index, stride = 33, 5, 4 * BLOCK_SIZE
     content = os.urandom(request_count * stride)
     await disk.append_durably("file", 0, [content])
     requests = [

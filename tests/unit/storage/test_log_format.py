@@ -1,38 +1,29 @@
 """The log parser under damage, truncation and version changes."""
 
-import shutil
-from contextlib import closing
-from pathlib import Path
-
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from runctl.model.formats import UnsupportedFormatError
-from runctl.model.gaps import Gap, GapReason
-from runctl.protocol.storage import Presence
 from runctl.storage import log_format
 from runctl.storage.disk import BLOCK_SIZE
-from runctl.storage.file_disk import FileDisk
 from runctl.storage.log_format import (
     Commit,
-    EpochRecord,
-    SegmentRecord,
     UnreadableRegion,
     encode_commit,
     iterate_chunks,
     parse_log,
 )
-from tests.support.storage_node import SEGMENT_ID, build_chunk, build_fragments, run_in_loop, start_storage
+from runctl.storage.records import DataRecord, EpochRecord
+from tests.support.storage_node import LOG_ID, build_chunk, run_in_loop, start_storage
 
-SAMPLE_DIRECTORY = Path(__file__).parent / "samples" / "version_1"
 payload_sizes = st.lists(st.integers(0, 3 * BLOCK_SIZE), min_size=2, max_size=5)
 
 
 def build_log(sizes):
     commits, data = [], bytearray()
     for tick, size in enumerate(sizes):
-        records = [EpochRecord(7, tick), SegmentRecord(SEGMENT_ID, 0, tick + 1, 0, [build_chunk(tick, tick + 1, size)])]
+        records = [EpochRecord(7, tick), DataRecord(LOG_ID, [build_chunk(tick, tick + 1, size)])]
         commit, buffers = encode_commit(1, len(data), records)
         commits.append(commit)
         data += b"".join(buffers)
@@ -40,7 +31,7 @@ def build_log(sizes):
 
 
 def parse_commits(data, file_number=1):
-    return [item for item in parse_log(file_number, memoryview(bytes(data))) if isinstance(item, Commit)]
+    return [item for item in parse_log(file_number, memoryview(bytes(data)), {}) if isinstance(item, Commit)]
 
 
 def test_flipping_any_byte_changes_at_most_the_chunk_that_holds_it():
@@ -68,13 +59,13 @@ def test_parser_resumes_after_a_destroyed_commit(sizes, choices):
     offset, size, *_ = expected[index]
     data[offset : offset + size] = choices.draw(st.binary(min_size=64, max_size=64)) * (size // 64)
     expected[index] = UnreadableRegion(offset, size, is_final=False)
-    assert list(parse_log(1, memoryview(data))) == expected
+    assert list(parse_log(1, memoryview(data), {})) == expected
 
 
 def test_final_commit_with_an_unwritten_block_is_torn():
     commits, data = build_log([100, 3 * BLOCK_SIZE])
     data[2 * BLOCK_SIZE : 3 * BLOCK_SIZE] = bytes(BLOCK_SIZE)
-    assert list(parse_log(1, memoryview(data))) == [commits[0], UnreadableRegion(BLOCK_SIZE, 4 * BLOCK_SIZE, True)]
+    assert list(parse_log(1, memoryview(data), {})) == [commits[0], UnreadableRegion(BLOCK_SIZE, 4 * BLOCK_SIZE, True)]
 
 
 def test_commit_at_another_offset_or_in_another_file_is_ignored():
@@ -90,19 +81,6 @@ async def test_node_refuses_to_start_on_a_newer_format(monkeypatch):
         patch.setattr(log_format, "FORMAT_VERSION", log_format.FORMAT_VERSION + 1)
         await node.append_chunks(build_chunk(0, 1))
     snapshot = node.disk.take_snapshot()
-    with pytest.raises(UnsupportedFormatError, match=r"format_version=2.*upgrade runctl"):
+    with pytest.raises(UnsupportedFormatError, match=r"format_version=3.*upgrade runctl"):
         await node.restart()
     assert node.disk.take_snapshot() == snapshot
-
-
-@pytest.mark.parametrize("ignored_patterns", [(), ("*.index",)])
-@run_in_loop
-async def test_version_1_sample_opens(tmp_path, ignored_patterns):
-    shutil.copytree(SAMPLE_DIRECTORY, tmp_path / "log", ignore=shutil.ignore_patterns(*ignored_patterns))
-    with closing(FileDisk(tmp_path / "log")) as disk:
-        node = await start_storage(disk)
-        result = await node.fence_segment(epoch=1)
-        assert (result.epoch, result.end_tick, result.replicated_tick) == (2, 6, 4)
-        assert result.gaps == [Gap(4, 6, GapReason.RING_OVERRUN)]
-        assert await node.get_presence(1) is Presence.ABSENT
-        assert await node.read_fragments(2, 6) == build_fragments(2, 4)

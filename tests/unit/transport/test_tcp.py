@@ -6,7 +6,7 @@ import pytest
 from runctl.model.identifiers import Address
 from runctl.protocol.base import Done
 from runctl.protocol.queries import GetHealth, GetSlots
-from runctl.protocol.storage import Presence, SegmentData
+from runctl.protocol.storage import LogData
 from runctl.transport import handshake
 from runctl.transport.connection import Router
 from runctl.transport.datagrams import decode_datagram, encode_datagram
@@ -27,7 +27,7 @@ async def start_server(handler, keys=(KEY,), port=0):
 @pytest.mark.parametrize("size", [0, 100, 3_000_000])
 @run_in_loop
 async def test_chunks_arrive_unchanged(size):
-    reply = SegmentData(Presence.PRESENT, [build_chunk(0, 2, size), build_chunk(2, 3, size)])
+    reply = LogData([build_chunk(0, 2, size), build_chunk(2, 3, size)])
     listener = await start_server(lambda: reply)
     peers = PeerPool(TcpNetwork([KEY]))
     assert await asyncio.gather(*(peers.call(listener.address, GetHealth(), 20) for _ in range(3))) == [reply] * 3
@@ -45,9 +45,9 @@ async def test_only_a_bulk_frame_replaces_bbr():
         return option.rstrip(b"\0")
 
     default = get_congestion_control()
-    connection.send(SegmentData(Presence.PRESENT, [build_chunk(0, 2, 2**20)]))
+    connection.send(LogData([build_chunk(0, 2, 2**20)]))
     assert get_congestion_control() == default
-    connection.send(SegmentData(Presence.PRESENT, [build_chunk(0, 4, 2**20)]))
+    connection.send(LogData([build_chunk(0, 4, 2**20)]))
     assert get_congestion_control() == (b"reno" if default.startswith(b"bbr") else default)
     assert await connection.call(GetHealth(), 20) == Done()
 
