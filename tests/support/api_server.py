@@ -22,11 +22,13 @@ from runctl.node.credentials import CA_BUNDLE_FILE, generate_credentials, read_e
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.protocol.membership import GetLeadership, GetMarks, HighWaterMarks, MarksReport
 from runctl.protocol.queries import GetHealth, HealthReport
+from runctl.protocol.runs import DeliverAlert, HeldAlert
 from runctl.transport.connection import Router
 from runctl.transport.errors import UnreachableError
 from runctl.transport.tcp import TcpNetwork
 
 CONTROLLER_ADDRESS = Address("s1.invalid", 7400 + PORT_OFFSETS[NodeKind.CONTROLLER])
+AGENT_ADDRESS = Address("s1.invalid", 7400 + PORT_OFFSETS[NodeKind.AGENT])
 FRONTEND_ADDRESS = Address("frontend.invalid", 7300)
 CONFIG_TEXT = """\
 name: test
@@ -59,12 +61,12 @@ processes:
 
 
 class _ScriptedNetwork(TcpNetwork):
-    """Connects the controller's and the front-end's addresses to the scripted peer, and dials nothing else."""
+    """Connects the addresses of the controller, an agent and the front-end to the scripted peer, and no other."""
 
     peer_address = None
 
     async def connect(self, address, router=None):
-        if self.peer_address is None or address not in (CONTROLLER_ADDRESS, FRONTEND_ADDRESS):
+        if self.peer_address is None or address not in (CONTROLLER_ADDRESS, AGENT_ADDRESS, FRONTEND_ADDRESS):
             raise UnreachableError(f"{address} is not part of this test")
         return await super().connect(self.peer_address, router)
 
@@ -86,6 +88,9 @@ class ApiHarness:
         self.marks = HighWaterMarks()
         self.router.add(GetMarks, lambda *_: MarksReport(self.marks))
         self.router.add(ReadRings, lambda *_: RingData(self._get_present_tick(), 0, 0, []))
+        # The slots whose writers confirm an alert.
+        self.held_slots = list(self.spec.slots_by_id)
+        self.router.add(DeliverAlert, lambda _, request: HeldAlert(request.alert, self.held_slots))
         self._network = _ScriptedNetwork([bytes(32)])
         self._server_tasks = {}
         self._resources = contextlib.ExitStack()

@@ -8,6 +8,7 @@ import contextlib
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from runctl.api.alert_dispatch import AlertDispatcher
 from runctl.api.commands import Decision, ResponseT, commit_command
 from runctl.api.context import ApiContext
 from runctl.api.errors import CommandRefusedError, UnavailableError
@@ -54,8 +55,7 @@ async def commit_control_command(
             lock_compares = await check_control_lock(context, principal, partitions)
         except CommandRefusedError as error:
             return Decision(StoredResult(refusal=str(error)))
-        control, revision = await context.read_record(CONTROL)
-        await context.get_service(StoreGuard).verify_store()
+        control, revision = await read_control_for_change(context)
         present_tick = await fetch_present_tick(context)
         change = ControlChange(control, context.spec, present_tick, principal.name)
         spec_revision = context.mirror.get_view(SPEC).get_revision()
@@ -75,6 +75,15 @@ async def commit_control_command(
     if stored.refusal is not None:
         raise CommandRefusedError(stored.refusal)
     return response_type.model_validate(stored.response)
+
+
+async def read_control_for_change(context: ApiContext) -> tuple[ControlRecord | None, int]:
+    """Return the control record and its revision. It includes the alerts that were acknowledged without etcd."""
+    result = await context.read_record(CONTROL)
+    if await context.get_service(AlertDispatcher).record_held_alerts():
+        result = await context.read_record(CONTROL)
+    await context.get_service(StoreGuard).verify_store()
+    return result
 
 
 async def fetch_present_tick(context: ApiContext) -> Tick | None:

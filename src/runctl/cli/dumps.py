@@ -11,6 +11,7 @@ from runctl.api.schemas.dumps import AlertResult, Disposition, DumpInfo, DumpSta
 from runctl.cli.options import RequestIdOption, create_client, parse_tick
 from runctl.cli.output import Column, format_fields, format_table, print_notice, print_result, print_table
 from runctl.cli.runs import format_missing_data
+from runctl.model.health import format_slots
 from runctl.model.ticks import convert_tick_to_time, to_seconds
 
 MAX_NOTICE_BYTES = 2**20
@@ -56,6 +57,9 @@ def send_alert(
             raise BadInputError(f"{file} exceeds the limit of {MAX_NOTICE_BYTES} bytes; use --id and --trigger-time")
         result = create_client().send_notice(content, is_drill)
     print_result(result, _describe_alert_result(result))
+    if result.unconfirmed_slots:
+        slots = format_slots(result.unconfirmed_slots)
+        print_notice(f"Warning: no writer of slots {slots} has confirmed the alert yet; see `runctl status`")
     for warning in result.warnings:
         print_notice(f"Warning: {warning}")
 

@@ -38,10 +38,10 @@ DEFAULT_TIMEOUT_S = 60.0
 # No further pass over the endpoints starts later than this after the first failure.
 DEFAULT_FAILOVER_TIMEOUT_S = 4.0
 # The timeout of a connection attempt or a probe. It doubles with each pass, so an overloaded server is still usable.
-_INITIAL_PROBE_TIMEOUT_S = 0.5
-_MAX_PROBE_TIMEOUT_S = 4.0
+INITIAL_PROBE_TIMEOUT_S = 0.5
+MAX_PROBE_TIMEOUT_S = 4.0
 _PROBE_INTERVAL_S = 0.25
-_RETRY_INTERVAL_S = 0.2
+RETRY_INTERVAL_S = 0.2
 
 
 def build_command(request_type: type[CommandT], request_id: str | None, **fields: Any) -> CommandT:
@@ -95,8 +95,7 @@ class ClientBase:
     def get_bytes(
         self, path: str, parameters: QueryParameters | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> bytes:
-        query = httpx.QueryParams({name: str(value) for name, value in (parameters or {}).items() if value is not None})
-        return self._send_with_failover("GET", f"{path}?{query}" if query else path, None, timeout_s, True)
+        return self._send_with_failover("GET", build_target(path, parameters or {}), None, timeout_s, True)
 
     def post(
         self,
@@ -126,16 +125,13 @@ class ClientBase:
         failures: dict[str, str] = {}
         may_have_applied = False
         partial_content = b""
-        probe_timeout_s = _INITIAL_PROBE_TIMEOUT_S
+        probe_timeout_s = INITIAL_PROBE_TIMEOUT_S
         deadline = float("inf")
         while time.monotonic() < deadline:
             first_index = self._preferred_index
             for endpoint in self._endpoints[first_index:] + self._endpoints[:first_index]:
-                timeout = httpx.Timeout(timeout_s, connect=probe_timeout_s)
-                url = endpoint + API_PREFIX + target
-                request = self._http.build_request(method, url, content=content, timeout=timeout)
                 try:
-                    response = self._send_while_responsive(endpoint, request, probe_timeout_s)
+                    response = self._send_request(endpoint, method, target, content, probe_timeout_s, timeout_s)
                 except httpx.TransportError as error:
                     failures[endpoint] = f"API server {endpoint} did not respond ({error})"
                     is_unknown = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout)
@@ -146,7 +142,7 @@ class ClientBase:
                         continue
                     if response.is_success:
                         return response.content
-                    api_error = _decode_error(response)
+                    api_error = decode_error(response)
                     if may_have_applied and isinstance(api_error, UnauthenticatedError):
                         # The server did not look up the request ID, so the earlier attempt's outcome is still unknown.
                         raise OutcomeUnknownError(f"its retry was not authenticated: {api_error}")
@@ -160,12 +156,23 @@ class ClientBase:
                 deadline = min(deadline, time.monotonic() + self.failover_timeout_s)
             if partial_content:
                 return partial_content
-            probe_timeout_s = min(2 * probe_timeout_s, _MAX_PROBE_TIMEOUT_S)
-            time.sleep(_RETRY_INTERVAL_S)
+            probe_timeout_s = min(2 * probe_timeout_s, MAX_PROBE_TIMEOUT_S)
+            time.sleep(RETRY_INTERVAL_S)
         message = "; ".join(dict.fromkeys(failures.values()))
         raise OutcomeUnknownError(message) if may_have_applied else UnavailableError(message)
 
-    def _send_while_responsive(self, endpoint: str, request: httpx.Request, probe_timeout_s: float) -> httpx.Response:
+    def _send_request(
+        self,
+        endpoint: str,
+        method: str,
+        target: str,
+        content: bytes | None,
+        probe_timeout_s: float,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> httpx.Response:
+        """Send one request, and wait for as long as `endpoint` answers probes."""
+        timeout = httpx.Timeout(timeout_s, connect=probe_timeout_s)
+        request = self._http.build_request(method, endpoint + API_PREFIX + target, content=content, timeout=timeout)
         future: Future[httpx.Response] = Future()
 
         def send_request() -> None:
@@ -183,6 +190,12 @@ class ClientBase:
                 if not future.done():
                     raise httpx.ReadTimeout(f"probe failed: {error}") from error
         return future.result()
+
+
+def build_target(path: str, parameters: QueryParameters) -> str:
+    """Parameters that are None are omitted."""
+    query = httpx.QueryParams({name: str(value) for name, value in parameters.items() if value is not None})
+    return f"{path}?{query}" if query else path
 
 
 def quote_segment(name: object) -> str:
@@ -203,7 +216,7 @@ def _decode_response(content: bytes, response_type: type[ResponseT]) -> Response
     return response
 
 
-def _decode_error(response: httpx.Response) -> ApiError:
+def decode_error(response: httpx.Response) -> ApiError:
     try:
         body = response.json()
         return ERRORS_BY_KIND[body["error"]](body["message"])

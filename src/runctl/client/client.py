@@ -1,6 +1,7 @@
 """The typed client: one base class per topic."""
 
 from runctl.client.alarms import AlarmMethods
+from runctl.client.alerts import AlertMethods
 from runctl.client.archive import ArchiveMethods
 from runctl.client.config import ConfigMethods
 from runctl.client.data import DataMethods
@@ -18,6 +19,7 @@ from runctl.client.tokens import TokenMethods
 
 class Client(
     AlarmMethods,
+    AlertMethods,
     ArchiveMethods,
     ConfigMethods,
     DataMethods,

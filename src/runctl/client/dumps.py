@@ -1,13 +1,8 @@
-"""Client methods for alerts and dumps."""
-
-from datetime import datetime
+"""Client methods for dumps and alert sources."""
 
 import msgspec
 
-from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.dumps import (
-    AlertRequest,
-    AlertResult,
     CancelDrillRequest,
     DumpDescription,
     DumpInfo,
@@ -21,17 +16,6 @@ from runctl.model.control import DumpRecord
 
 
 class DumpMethods(ClientBase):
-    def send_alert(
-        self, alert_id: str | None = None, trigger_time: datetime | None = None, is_drill: bool = False
-    ) -> AlertResult:
-        alert_id = generate_request_id() if alert_id is None else alert_id
-        body = AlertRequest(id=alert_id, trigger_time=trigger_time, is_drill=is_drill)
-        return self.post("/alerts", AlertResult, body, is_idempotent=True)
-
-    def send_notice(self, content: bytes, is_drill: bool = False) -> AlertResult:
-        """`content` is the JSON of a SNEWS 2.0 alert or a GCN notice."""
-        return self.post(f"/alerts/notice?drill={is_drill}", AlertResult, content, is_idempotent=True)
-
     def list_dumps(self) -> list[DumpInfo]:
         return self.get("/dumps", list[DumpInfo])
 

@@ -11,6 +11,7 @@ from runctl.model.ticks import MIN_TICK, to_ticks
 from runctl.node.signals import Signal
 from runctl.protocol.runs import AlertStatusList, ReportAlerts
 from runctl.runs.alert_commit import commit_alert
+from runctl.runs.dumps import sort_acceptances
 from runctl.runs.tables import ALERTS, CONTROL
 from runctl.transport.connection import Connection
 
@@ -62,7 +63,7 @@ class AlertRecorder:
             await self._reported.wait()
             # Agents repeat their reports, which retries a failure.
             with contextlib.suppress(StoreUnavailableError):
-                for alert in sorted(self._unrecorded, key=lambda alert: alert.accepted_tick):
+                for alert in sort_acceptances(self._unrecorded):
                     record = await commit_alert(context.mirror, context.commit, context.spec, alert)
                     self._dump_numbers[alert] = record.dump_number
                     del self._unrecorded[alert]

@@ -88,6 +88,14 @@ class Alert(Struct, frozen=True, kw_only=True, omit_defaults=True):
     accepted_tick: Tick
     start_tick: Tick
     stop_tick: Tick
+    # Shared by the copies of one request that a client sends to several API servers.
+    request_id: str = ""
+    # No client has been given this window, so any other acceptance of the ID may replace it. Never set in etcd.
+    is_provisional: bool = False
+
+    @property
+    def key(self) -> tuple[str, bool]:
+        return self.id, self.is_drill
 
     def build_window(self) -> Window:
         return Window(

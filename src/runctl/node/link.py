@@ -66,6 +66,11 @@ class ControllerLink(Router):
     def is_connected(self) -> bool:
         return self._active is not None and not self._active.is_closed
 
+    @property
+    def is_isolated(self) -> bool:
+        """Whether no controller is connected, or a probe has gone unanswered."""
+        return not self._connections or asyncio.get_running_loop().time() >= self._reception_deadline
+
     async def run(self) -> None:
         context = self._context
         dialers: dict[Address, asyncio.Task[None]] = {}

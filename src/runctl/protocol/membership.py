@@ -3,13 +3,13 @@
 from msgspec import Struct
 
 from runctl.model.control import ControlRecord
-from runctl.model.identifiers import Address, Incarnation
+from runctl.model.identifiers import Address, Incarnation, SlotId
 from runctl.model.run_memory import RunMemory
 from runctl.model.schedule import Schedule, Window
 from runctl.model.segments import SegmentId
 from runctl.model.ticks import Tick
 from runctl.model.timing import Timing
-from runctl.protocol.base import Done, Message, Request
+from runctl.protocol.base import Message, Request
 from runctl.protocol.storage import Priority, WriterStatus
 
 # The code of the refusal with which a standby answers requests.
@@ -121,7 +121,13 @@ class GetRunMemory(Request[RunMemoryReport]):
     """From a controller that recovers an older store to readout processes and agents."""
 
 
-class SetAlertWindows(Request[Done]):
+class HeldSlots(Message):
+    """The slots that a readout process writes with the windows in force, unless it knows that it cannot save them."""
+
+    slots: list[SlotId]
+
+
+class SetAlertWindows(Request[HeldSlots]):
     """From an agent to its readout processes: the windows of all the alerts that it holds."""
 
     windows: list[Window]

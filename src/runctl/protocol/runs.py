@@ -10,14 +10,33 @@ from runctl.protocol.base import Message, Request
 
 
 class HeldAlert(Message):
-    # The earliest acceptance of this alert ID that the agent has synced.
+    # The delivered acceptance or, instead of a provisional one, the acceptance of its ID that the agent already held.
     alert: Alert
+    # The slots whose writers on this server have confirmed the window of `alert`.
+    slots: list[SlotId] = []
+    is_synced: bool = True
 
 
 class DeliverAlert(Request[HeldAlert]):
     """From an API server to an agent."""
 
     alert: Alert
+    # Whether the reply waits for the agent's disk. The agent syncs the alert in either case.
+    needs_sync: bool = True
+
+
+class SetKeepalive(Message):
+    """From an API server to an agent, for a connection that is idle between alerts."""
+
+    interval_s: float
+
+
+class UnrecordedAlerts(Message):
+    alerts: list[Alert]
+
+
+class GetUnrecordedAlerts(Request[UnrecordedAlerts]):
+    """From an API server to an agent: the alerts that it holds and that no controller has confirmed as recorded."""
 
 
 class AlertStatusList(Message):

@@ -211,9 +211,9 @@ class SlotCapture:
             )
         age_s, headroom_s = to_seconds(self._peak_age_ticks), to_seconds(self._min_headroom_ticks)
         self._peak_age_ticks, self._min_headroom_ticks = 0, self._services.ring_depth_ticks
-        return SlotProgress(self.spec.slot, self._epoch, self._get_state(), age_s, headroom_s, streams)
+        return SlotProgress(self.spec.slot, self._epoch, self.get_state(), age_s, headroom_s, streams)
 
-    def _get_state(self) -> CaptureState:
+    def get_state(self) -> CaptureState:
         writers = self.log.writers
         if not self.log.has_taken_over or not writers:
             return (

@@ -17,7 +17,7 @@ from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
 from runctl.node.signals import Signal
 from runctl.protocol.leases import Assignment, CaptureState, Lease, RebalanceReplicas, ReportProgress, StorageMap
-from runctl.protocol.membership import ScheduleUpdate, SetAlertWindows
+from runctl.protocol.membership import HeldSlots, ScheduleUpdate, SetAlertWindows
 from runctl.protocol.storage import WriterStatus
 from runctl.readout.capture import CaptureServices, SlotCapture
 from runctl.readout.chain_client import ChainClient
@@ -106,11 +106,16 @@ class Readout:
             self._cluster_clock.add_sample(update.present_tick)
         self._reconcile_slots()
 
-    def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> None:
+    def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> HeldSlots:
         # The agent repeats the windows every second, and reconciling causes an extra read and flush.
         if request.windows != self._alert_windows:
             self._alert_windows = request.windows
             self._reconcile_slots()
+        failed_states = {CaptureState.NO_CAPACITY, CaptureState.STORAGE_UNREACHABLE}
+        # A front-end's failure is recorded as a loss. If this process is cut off instead, its slots have moved.
+        if self._link.is_isolated:
+            failed_states.add(CaptureState.FRONTEND_UNREACHABLE)
+        return HeldSlots([slot for slot, capture in self.captures.items() if capture.get_state() not in failed_states])
 
     def _rebalance_replicas(self, _connection: Connection, _message: RebalanceReplicas) -> None:
         for capture in self.captures.values():

@@ -2,6 +2,8 @@
 
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from runctl.etcd.keys import SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction, TransactionResult
@@ -19,8 +21,6 @@ async def commit_alert(
     commit: Callable[[Transaction], Awaitable[TransactionResult]],
     spec: ClusterSpec,
     alert: Alert,
-    *,
-    is_request_open: bool = False,
 ) -> AlertRecord:
     """Return the record of the alert's ID, or raise StoreUnavailableError. `spec` applies if etcd holds none."""
     spec_view = mirror.get_view(SPEC)
@@ -32,13 +32,17 @@ async def commit_alert(
         # The mirror notices a rollback late. A dump that began in the older store would be cut short by the recovery.
         if mirrored and (control.schedule_version if control else 0) < mirrored.schedule_version:
             raise StoreUnavailableError("it is older than the cluster, and is being recovered")
-        if control and is_request_open:
+        if control and alert.is_provisional:
             alert = postpone_acceptance(spec, alert, control.dumps.values())
-        if alert_entry.value and is_duplicate(alert, recorded := ALERTS.decode(alert_entry.value)):
-            return recorded
+        if alert_entry.value:
+            if is_duplicate(alert, (recorded := ALERTS.decode(alert_entry.value)).alert):
+                return recorded
+            # The ID was acknowledged with a second window while etcd was unreachable.
+            alert = replace(alert, id=f"{alert.id}@{alert.accepted_tick}")
+            continue
         change = ControlChange(control, spec_view.get() or spec, None, alert.source)
-        number = record_alert(change, alert)
+        record_alert(change, replace(alert, is_provisional=False))
         transaction = change.build_transaction(control_entry.revision, spec_view.get_revision())
         if (await commit(transaction)).outcome is Outcome.APPLIED:
-            return AlertRecord(alert, number)
+            return change.alert_records[0]
     raise StoreUnavailableError(f"alert {alert.id!r} was not recorded in {MAX_ATTEMPT_COUNT} attempts")

@@ -3,18 +3,22 @@
 from collections.abc import Iterable
 from functools import partial
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from runctl.model.control import Alert, AlertRecord, DumpRecord
-from runctl.model.identifiers import DumpNumber
+from runctl.model.control import Alert, AlertRecord, ControlRecord, DumpRecord
+from runctl.model.identifiers import DumpNumber, SlotId
 from runctl.model.schedule import MAX_TRIGGER_AGE_S, list_timely_ranges
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import build_slot_groups, list_record_modules
+from runctl.runs.exclusions import collect_slots, defer_later_exclusions, is_later_exclusion
 from runctl.transport.errors import RefusedError
 
 MAX_LISTED_ALERT_COUNT = 20
+MAX_TRANSIT_S = 0.5
+# How far one API server's estimate of the detector time may be behind another's.
+MAX_CLOCK_LAG_S = 0.05
 
 
 def build_alert(
@@ -37,6 +41,20 @@ def build_alert(
     )
 
 
+def choose_accepted_tick(issued_tick: Tick, present_tick: Tick) -> Tick:
+    """A request that arrives promptly is accepted as of `issued_tick`, so all API servers give it the same window."""
+    return (
+        issued_tick
+        if -to_ticks(MAX_CLOCK_LAG_S) <= present_tick - issued_tick <= to_ticks(MAX_TRANSIT_S)
+        else present_tick
+    )
+
+
+def renew_acceptance(spec: ClusterSpec, alert: Alert, accepted_tick: Tick) -> Alert:
+    renewed = build_alert(spec, alert.id, alert.source, alert.trigger_tick, accepted_tick, alert.is_drill)
+    return replace(renewed, request_id=alert.request_id, is_provisional=alert.is_provisional)
+
+
 def postpone_acceptance(spec: ClusterSpec, alert: Alert, dumps: Iterable[DumpRecord]) -> Alert:
     """Return `alert` as accepted together with a concurrent alert that was accepted later but recorded first.
 
@@ -46,12 +64,34 @@ def postpone_acceptance(spec: ClusterSpec, alert: Alert, dumps: Iterable[DumpRec
     ticks = [dump.alerts[0].accepted_tick for dump in dumps if alert.start_tick < dump.start_tick]
     if alert.trigger_tick != alert.accepted_tick or not ticks or min(ticks) <= alert.accepted_tick:
         return alert
-    return build_alert(spec, alert.id, alert.source, None, min(ticks), alert.is_drill)
+    return renew_acceptance(spec, replace(alert, trigger_tick=min(ticks)), min(ticks))
 
 
-def is_duplicate(alert: Alert, recorded: AlertRecord) -> bool:
-    """An earlier acceptance of a recorded ID, which only the agents knew of, must still be recorded."""
-    return recorded.alert.accepted_tick <= alert.accepted_tick
+def sort_acceptances(alerts: Iterable[Alert]) -> list[Alert]:
+    """Return `alerts` in the order of recording, which is the same in every process."""
+    return sorted(alerts, key=lambda alert: (alert.is_provisional, alert.accepted_tick, astuple(alert)))
+
+
+def is_duplicate(alert: Alert, recorded: Alert) -> bool:
+    """A window that a client may have been given is a duplicate only if the `recorded` acceptance covers it."""
+    return alert.is_provisional or (recorded.start_tick <= alert.start_tick and alert.stop_tick <= recorded.stop_tick)
+
+
+def collect_required_slots(spec: ClusterSpec, control: ControlRecord, alert: Alert) -> set[SlotId]:
+    """Return the slots that were not excluded from dumps when `alert` was accepted."""
+    return spec.slots_by_id.keys() - collect_slots(
+        exclusion
+        for exclusion in control.exclusions
+        if exclusion.applies_to_dumps
+        and exclusion.stop_tick >= alert.stop_tick
+        and not is_later_exclusion(exclusion, alert, spec.grid_ticks)
+    )
+
+
+def has_dump_ended(control: ControlRecord, number: DumpNumber) -> bool:
+    """`control` may be from before the dump began."""
+    dump = control.dumps.get(number)
+    return bool(dump.is_closed or dump.cancelled_by) if dump else number <= control.last_dump_number
 
 
 def record_alert(change: ControlChange, alert: Alert) -> DumpNumber:
@@ -65,6 +105,8 @@ def record_alert(change: ControlChange, alert: Alert) -> DumpNumber:
     ]
     dump = _extend_dump(change.spec, overlapping[-1], alert) if overlapping else _start_dump(change, alert)
     change.put_record(dump)
+    if not alert.is_drill:
+        defer_later_exclusions(change, alert)
     change.alert_records.append(AlertRecord(alert, dump.number))
     verb = "extended" if overlapping else "started"
     message = f"alert {alert.id} {verb} {'drill' if alert.is_drill else 'dump'} {dump.number}"

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from runctl.model.control import ControlRecord
+from runctl.model.control import Alert, ControlRecord
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId
 from runctl.model.schedule import Exclusion
@@ -53,6 +53,25 @@ def apply_deferred_exclusions(change: ControlChange) -> None:
     if change.present_tick is not None and not change.must_defer:
         for exclusion in change.control.deferred_exclusions:
             begin_exclusion(change, replace(exclusion, start_tick=change.take_tick(change.get_dump_stop_tick())))
+
+
+def is_later_exclusion(exclusion: Exclusion, alert: Alert, grid_ticks: int) -> bool:
+    """An earlier command's tick can exceed `accepted_tick`: it is rounded up, and another server's clock gave it."""
+    return exclusion.start_tick > alert.accepted_tick + 2 * grid_ticks
+
+
+def defer_later_exclusions(change: ControlChange, alert: Alert) -> None:
+    """Make the exclusions that began between the acceptance of `alert` and its recording wait for its dump."""
+    exclusions, deferred = [], []
+    for item in change.control.exclusions:
+        is_later = is_later_exclusion(item, alert, change.spec.grid_ticks)
+        shortens_dump = is_later and item.operator and item.applies_to_dumps and item.start_tick < alert.stop_tick
+        exclusions.append(replace(item, applies_to_dumps=False) if shortens_dump else item)
+        if shortens_dump and item.stop_tick == MAX_TICK:
+            deferred.append(replace(item, start_tick=MAX_TICK))
+    change.update_control(
+        exclusions=tuple(exclusions), deferred_exclusions=(*deferred, *change.control.deferred_exclusions)
+    )
 
 
 def begin_exclusion(change: ControlChange, exclusion: Exclusion) -> None:

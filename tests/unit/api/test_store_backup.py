@@ -135,7 +135,5 @@ def test_older_store_gives_out_no_number(api):
     client = api.create_client(failover_timeout_s=0)
     with pytest.raises(UnavailableError, match="older than the cluster"):
         client.start_run()
-    # This harness has no agents to take the alert instead.
-    with pytest.raises(ApiError, match="neither etcd nor any agent"):
-        client.send_alert()
+    assert client.send_alert().number is None
     assert read_table(api, CONTROL) == read_table(api, DUMPS) == []

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from runctl.etcd.keys import LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
@@ -6,6 +7,7 @@ from runctl.etcd.store import StoreUnavailableError
 from runctl.model.ticks import to_ticks
 from runctl.runs.alert_commit import commit_alert
 from runctl.runs.dumps import build_alert
+from runctl.runs.tables import CONTROL
 from tests.support.memory_store import MemoryStore
 from tests.support.run_control import SPEC
 from tests.support.storage_node import run_in_loop
@@ -21,3 +23,13 @@ async def test_alert_is_not_recorded_in_a_store_whose_rollback_the_mirror_has_no
     with pytest.raises(StoreUnavailableError, match="older than the cluster"):
         await commit_alert(mirror, mirror.commit, SPEC, second)
     assert not mirror.store.entries
+
+
+@run_in_loop
+async def test_second_window_of_an_id_is_recorded_once_and_only_if_it_was_acknowledged():
+    mirror = Mirror(MemoryStore(), LIVE_PREFIX)
+    first, second, third = (build_alert(SPEC, "x", "source", None, to_ticks(time_s), False) for time_s in (50, 53, 56))
+    for alert in (first, second, second, replace(third, is_provisional=True)):
+        assert (await commit_alert(mirror, mirror.commit, SPEC, alert)).dump_number == 1
+    dump = mirror.get_view(CONTROL).get().dumps[1]
+    assert (dump.start_tick, dump.stop_tick, dump.alert_count) == (first.start_tick, second.stop_tick, 2)

@@ -90,3 +90,14 @@ def test_drill_defers_nothing_and_only_a_drill_can_be_cancelled(scenario):
     with pytest.raises(RefusedError, match="not a drill"):
         scenario.apply_transition(1003, dumps.cancel_drill, real.number)
     assert [item.stop_tick for item in derive_schedule(scenario.control).windows] == [to_ticks(1003), to_ticks(1102)]
+
+
+def test_exclusion_that_overtakes_the_recording_of_an_alert_waits_for_its_dump(scenario):
+    alert = dumps.build_alert(scenario.spec, "burst", "source", None, to_ticks(1000), False)
+    scenario.apply_transition(999, exclusions.exclude_slots, frozenset({1}), True, "broken")
+    scenario.apply_transition(1002, exclusions.exclude_slots, frozenset({0}), True, "noisy")
+    scenario.apply_transition(1003, dumps.record_alert, alert)
+    scenario.apply_transition(1100.1, exclusions.apply_deferred_exclusions)
+    assert describe_coverage(scenario.get_dump(1), 0) == [(995, 1100, "requested")]
+    assert describe_coverage(scenario.get_dump(1), 1) == [(995, 999, "requested"), (999, 1100, "excluded")]
+    assert describe_coverage(scenario.send_alert(1200), 0) == [(1195, 1300, "excluded")]

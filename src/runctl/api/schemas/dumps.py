@@ -2,8 +2,9 @@
 
 from datetime import datetime
 from enum import StrEnum
+from typing import Self
 
-from pydantic import AwareDatetime, Field
+from pydantic import AwareDatetime, Field, model_validator
 
 from runctl.api.schemas.base import (
     CommandRequest,
@@ -16,6 +17,7 @@ from runctl.api.schemas.base import (
     generate_request_id,
 )
 from runctl.api.schemas.runs import MAX_COMMENT_LENGTH, ExclusionInfo, RecordNumber, SlotLoss
+from runctl.model.ticks import MAX_TICK, to_seconds
 from runctl.runs.notices import MAX_ALERT_ID_LENGTH
 
 
@@ -34,11 +36,26 @@ class Disposition(StrEnum):
 
 
 class AlertRequest(RequestModel):
-    """Alerts are deduplicated by `id`. The default `trigger_time` is the time of acceptance."""
+    """Alerts are deduplicated by `id`. The trigger is given in at most one form; the default is `issued_tick`."""
 
     id: str = Field(default_factory=generate_request_id, max_length=MAX_ALERT_ID_LENGTH, pattern=r"\S")
     trigger_time: AwareDatetime | None = None
+    trigger_tick: JsonTick | None = None
+    # Counted back from `issued_tick`.
+    trigger_age_s: float | None = Field(default=None, ge=0, le=to_seconds(MAX_TICK))
     is_drill: bool = False
+
+    @model_validator(mode="after")
+    def check_single_trigger(self) -> Self:
+        if sum(value is not None for value in (self.trigger_time, self.trigger_tick, self.trigger_age_s)) > 1:
+            raise ValueError("give at most one of trigger_time, trigger_tick and trigger_age_s")
+        return self
+
+
+class ClockReading(ResponseModel):
+    """`present_tick` is null while this server does not know the detector time."""
+
+    present_tick: JsonTick | None
 
 
 class MuteRequest(CommandRequest):
@@ -109,6 +126,8 @@ class AlertResult(ResponseModel):
     stop_tick: JsonTick | None = None
     lost_ticks: JsonTickCount = 0
     pending_ticks: JsonTickCount = 0
+    # The included slots whose writers have not confirmed the window. The server keeps trying to reach them.
+    unconfirmed_slots: list[int] = []
     warnings: list[str] = []
 
 

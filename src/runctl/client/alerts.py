@@ -1,0 +1,146 @@
+"""Client methods that send an alert, to every API server at once: any one of them may be cut off from the slots."""
+
+import queue
+import shlex
+import threading
+import time
+from collections.abc import Callable
+from datetime import datetime
+
+import httpx
+
+from runctl.api.errors import ApiError, OutcomeUnknownError, UnavailableError
+from runctl.api.schemas.base import generate_request_id
+from runctl.api.schemas.dumps import AlertRequest, AlertResult, ClockReading
+from runctl.client.base import (
+    INITIAL_PROBE_TIMEOUT_S,
+    MAX_PROBE_TIMEOUT_S,
+    RETRY_INTERVAL_S,
+    ClientBase,
+    build_target,
+    decode_error,
+)
+from runctl.model.ticks import Tick, to_ticks
+
+# An alert is retried for this many failover timeouts, which by default is longer than the ring.
+_ALERT_TIMEOUT_FACTOR = 3
+
+# Takes the endpoint, the method, the target, the body and the probe timeout.
+RequestSender = Callable[[str, str, str, bytes | None, float], httpx.Response]
+
+
+class AlertBroadcast:
+    """One alert. Every attempt carries the detector time at which this object was created, however late it arrives."""
+
+    def __init__(self, send_request: RequestSender, path: str, parameters: dict[str, object], content: bytes) -> None:
+        self._issued_time = time.monotonic()
+        self._send_request = send_request
+        self._path = path
+        self._parameters = parameters | {"request_id": generate_request_id()}
+        self._content = content
+        self._outcomes: queue.SimpleQueue[tuple[str, AlertResult | Exception]] = queue.SimpleQueue()
+        self._finished = threading.Event()
+
+    def send_to_all(self, endpoints: list[str], retry_timeout_s: float) -> AlertResult:
+        """Return when all slots are confirmed, or when every server has been tried and one has accepted the alert."""
+        for endpoint in endpoints:
+            threading.Thread(target=self._retry_endpoint, args=[endpoint], daemon=True).start()
+        results: dict[str, AlertResult] = {}
+        errors: dict[str, Exception] = {}
+        try:
+            while True:
+                endpoint, outcome = self._outcomes.get()
+                if isinstance(outcome, AlertResult):
+                    results[endpoint] = outcome
+                else:
+                    errors[endpoint] = outcome
+                result = merge_results(list(results.values())) if results else None
+                are_all_tried = results.keys() | errors.keys() == set(endpoints)
+                if result and (are_all_tried or (result.state and not result.unconfirmed_slots)):
+                    return result
+                if are_all_tried and (refusal := next(filter(_is_refusal, errors.values()), None)):
+                    raise refusal
+                if are_all_tried and time.monotonic() - self._issued_time >= retry_timeout_s:
+                    raise OutcomeUnknownError("; ".join(dict.fromkeys(map(str, errors.values()))))
+        finally:
+            self._finished.set()
+
+    def _retry_endpoint(self, endpoint: str) -> None:
+        probe_timeout_s = INITIAL_PROBE_TIMEOUT_S
+        while True:
+            try:
+                self._outcomes.put((endpoint, self._send_alert(endpoint, probe_timeout_s)))
+                return
+            except httpx.TransportError as error:
+                self._outcomes.put((endpoint, UnavailableError(f"API server {endpoint} did not respond ({error})")))
+            except Exception as error:
+                self._outcomes.put((endpoint, error))
+                if _is_refusal(error):
+                    return
+            probe_timeout_s = min(2 * probe_timeout_s, MAX_PROBE_TIMEOUT_S)
+            if self._finished.wait(RETRY_INTERVAL_S):
+                return
+
+    def _send_alert(self, endpoint: str, probe_timeout_s: float) -> AlertResult:
+        if "issued_tick" not in self._parameters:
+            self._fetch_issued_tick(endpoint, probe_timeout_s)
+        target = build_target(self._path, dict(self._parameters))
+        response = self._send_request(endpoint, "POST", target, self._content, probe_timeout_s)
+        if not response.is_success:
+            raise decode_error(response)
+        return AlertResult.model_validate_json(response.content)
+
+    def _fetch_issued_tick(self, endpoint: str, probe_timeout_s: float) -> None:
+        """This machine's wall clock may be wrong, so the tick follows from the first reading of the cluster's clock."""
+        response = self._send_request(endpoint, "GET", "/clock", None, probe_timeout_s)
+        age_ticks = to_ticks(time.monotonic() - self._issued_time)
+        if response.is_success and (present_tick := ClockReading.model_validate_json(response.content).present_tick):
+            self._parameters.setdefault("issued_tick", max(0, present_tick - age_ticks))
+
+
+def merge_results(results: list[AlertResult]) -> AlertResult:
+    """Return the result with the most confirmed slots, plus the slots that other servers confirmed for its window."""
+    best = min(results, key=lambda result: (result.state is None, len(result.unconfirmed_slots), result.number is None))
+    others = (result.unconfirmed_slots for result in results if result.accepted_tick == best.accepted_tick)
+    return best.model_copy(update={"unconfirmed_slots": sorted(set(best.unconfirmed_slots).intersection(*others))})
+
+
+def _is_refusal(error: Exception) -> bool:
+    return isinstance(error, ApiError) and httpx.codes.is_client_error(error.status_code)
+
+
+class AlertMethods(ClientBase):
+    def send_alert(
+        self,
+        alert_id: str | None = None,
+        trigger_time: datetime | None = None,
+        is_drill: bool = False,
+        *,
+        trigger_tick: Tick | None = None,
+        trigger_age_s: float | None = None,
+    ) -> AlertResult:
+        """The default trigger is the time of this call. Raise OutcomeUnknownError if no slot's writer was reached."""
+        alert_id = generate_request_id() if alert_id is None else alert_id
+        body = AlertRequest(
+            id=alert_id,
+            trigger_time=trigger_time,
+            trigger_tick=trigger_tick,
+            trigger_age_s=trigger_age_s,
+            is_drill=is_drill,
+        )
+        content = body.model_dump_json(exclude_none=True).encode()
+        return self._broadcast_alert("/alerts", {}, content, f"Repeat it with --id {shlex.quote(alert_id)}")
+
+    def send_notice(self, content: bytes, is_drill: bool = False) -> AlertResult:
+        """`content` is a SNEWS 2.0 alert or a GCN notice as JSON, or a VOEvent."""
+        return self._broadcast_alert("/alerts/notice", {"drill": is_drill}, content, "It is safe to repeat it")
+
+    def get_clock(self) -> ClockReading:
+        return self.get("/clock", ClockReading)
+
+    def _broadcast_alert(self, path: str, parameters: dict[str, object], content: bytes, remedy: str) -> AlertResult:
+        broadcast = AlertBroadcast(self._send_request, path, parameters, content)
+        try:
+            return broadcast.send_to_all(self._endpoints, _ALERT_TIMEOUT_FACTOR * self.failover_timeout_s)
+        except OutcomeUnknownError as error:
+            raise OutcomeUnknownError(f"no slot is known to capture the alert: {error}. {remedy}") from error

@@ -1,0 +1,69 @@
+"""An alert succeeds only when writers hold it, and its trigger is the time at which the sender acted."""
+
+import time
+
+import pytest
+
+from runctl.api.errors import OutcomeUnknownError
+from runctl.model.ticks import to_seconds, to_ticks
+from runctl.protocol import runs
+from runctl.runs.dumps import build_alert
+from tests.support.waiting import wait_until
+from tests.unit.api.test_run_commands import store_configured_partition
+
+
+def test_alert_that_no_writer_holds_has_an_unknown_outcome_until_one_does(api):
+    slots, api.held_slots = api.held_slots, []
+    with pytest.raises(OutcomeUnknownError, match=r"no slot's writer confirmed it.*--id burst") as error:
+        api.create_client(failover_timeout_s=0).send_alert("burst")
+    assert error.value.exit_code == 3
+    api.held_slots = slots
+    assert api.client.send_alert("burst").number == 1
+
+
+def test_reply_names_the_included_slots_that_no_writer_confirmed(api, run_command):
+    api.client.exclude_slots([15], "broken")
+    api.held_slots = list(range(12))
+    result = run_command("alert", "--json")
+    assert result.parse_json()["unconfirmed_slots"] == [12, 13, 14]
+    assert "slots 12-14" in result.stderr
+
+
+def test_server_keeps_delivering_after_its_client_has_given_up(api):
+    delivered = []
+    api.router.add(runs.DeliverAlert, lambda _, request: delivered.append(request) or runs.HeldAlert(request.alert))
+    api.stop_controller()
+    api.store.is_available = False
+    with pytest.raises(OutcomeUnknownError):
+        api.create_client(failover_timeout_s=0).send_alert("burst")
+    api.store.is_available = True
+    api.start_controller()
+    wait_until(lambda: delivered and api.client.list_dumps(), 10)
+
+
+def test_alert_sent_to_every_server_is_accepted_and_recorded_once(api):
+    client = api.create_client(endpoints=[api.endpoint, api.start_server("second"), api.start_server("third")])
+    assert [client.send_alert(f"burst-{index}").disposition for index in range(10)] == ["accepted"] * 10
+    assert client.send_alert("burst-0").disposition == "duplicate"
+    assert client.get_dump(1).alert_count == 10
+    client.mute_source("admin", "stuck")
+    assert client.send_alert().disposition == "muted"
+    assert len(client.list_events(kind="alert_ignored")) == 1
+
+
+def test_delayed_request_keeps_the_trigger_time_of_the_call(api):
+    client = api.create_client()
+    client._http.event_hooks["request"] = [lambda request: request.method == "POST" and time.sleep(1.5)]
+    result = client.send_alert()
+    assert to_seconds(result.accepted_tick - result.start_tick) >= api.spec.dump.pretrigger_s + 1.4
+    assert to_seconds(result.stop_tick - result.accepted_tick) >= api.spec.dump.duration_s
+
+
+def test_commands_wait_for_the_dump_of_an_alert_that_only_the_agents_hold(api):
+    store_configured_partition(api)
+    tick = api.client.start_run(wait=False).start_tick
+    alert = build_alert(api.spec, "burst", "snews", None, tick - to_ticks(1), False)
+    api.router.add(runs.GetUnrecordedAlerts, lambda *_: runs.UnrecordedAlerts([alert]))
+    assert api.client.stop_run(wait=False).deferred_action == "stop"
+    assert api.client.exclude_slots([0], "noisy")[0].start_tick is None
+    assert [(dump.stop_tick, dump.alert_count) for dump in api.client.list_dumps()] == [(alert.stop_tick, 1)]
