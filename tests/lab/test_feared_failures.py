@@ -12,6 +12,7 @@ from runctl.model.ticks import to_ticks
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.faults import select_servers
 from tests.support.progress import get_present_tick
+from tests.support.promises import check_cluster_headroom
 from tests.support.waiting import wait_until
 
 SLOT_COUNT = 600
@@ -68,6 +69,7 @@ def check_capture(cluster, initial_slots, orphans):
     assert {slot: count for slot, count in move_counts.items() if count} == dict.fromkeys(orphans, 1)
     audit = audit_cluster(cluster)
     assert (audit.violations, audit.lost_ticks, audit.pending_ticks) == ([], 0, 0)
+    check_cluster_headroom(cluster)
     assert audit.verified_ticks >= SLOT_COUNT * (dump.stop_tick - dump.start_tick + run.stop_tick - run.start_tick)
 
 

@@ -27,6 +27,7 @@ from runctl.protocol.storage import Presence, ReadSegment
 from runctl.readout.capture import SlotCapture
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from tests.simulation.evidence import EvidenceRecorder
 from tests.simulation.world import GRID_TICKS, build_payload
 
 
@@ -72,6 +73,7 @@ class Oracle:
         self._spool_start_times = {}
         self.counts = Counter()
         self.peak_age_s = 0.0
+        self.recorder = EvidenceRecorder(world)
         handle_durable_chunks, apply_transaction = SlotCapture.handle_durable_chunks, world.store.apply_transaction
 
         def observe_chunks(capture, stream, chunks):
@@ -107,6 +109,7 @@ class Oracle:
         for chunk in chunks:
             if chunk.gap_reason is None:
                 self._check_synced(segment, chunk.end_tick - GRID_TICKS)
+                self.recorder.record_save(*log, chunk.start_tick, chunk.end_tick)
                 # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.
                 if stream.code == 0:
                     self._measure_age(capture.spec.slot, chunk)

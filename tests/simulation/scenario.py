@@ -20,12 +20,14 @@ from unittest.mock import AsyncMock, patch
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import GetSlots
 from runctl.runs.tables import CONTROL
+from runctl.sim.properties.headroom import list_lossless_saves
 from runctl.transport.errors import TransportError
 from tests.simulation.commands import Operator
 from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS
 from tests.simulation.oracle import Oracle
 from tests.simulation.virtual_loop import CURRENT_PROCESS, VirtualLoop
 from tests.simulation.world import World, build_spec
+from tests.support.headroom import assert_ring_headroom
 
 logger = logging.getLogger(__name__)
 
@@ -119,7 +121,15 @@ async def play_scenario(world, oracle, faults, is_tolerated):
         assert oracle.peak_age_s < MAX_TOLERATED_AGE_S, f"P5: a fragment was unsaved for {oracle.peak_age_s:.2f} s"
 
 
-async def run_scenario(seed, faults, is_tolerated):
+async def play_and_check_properties(world, oracle, faults, is_tolerated, headroom_exemption):
+    """These checks also apply to the tests that replace `play_scenario`."""
+    await play_scenario(world, oracle, faults, is_tolerated)
+    evidence = oracle.recorder.collect_evidence()
+    if is_tolerated:
+        assert_ring_headroom(list_lossless_saves(evidence), headroom_exemption)
+
+
+async def run_scenario(seed, faults, is_tolerated, headroom_exemption):
     random, loop = Random(seed), asyncio.get_running_loop()
     is_tolerated = seed % 4 == 0 if is_tolerated is None else is_tolerated
     # A random subset of the fault kinds reaches deeper states than an even mixture of all.
@@ -128,14 +138,14 @@ async def run_scenario(seed, faults, is_tolerated):
     loop.set_exception_handler(lambda _, event: world.errors.append(event.get("exception") or Exception(event)))
     logging.getLogger("runctl.transport.connection").addFilter(lambda record: world.errors.append(record.exc_info[1]))
     oracle = Oracle(world)
-    scenario = asyncio.create_task(play_scenario(world, oracle, faults, is_tolerated))
+    scenario = asyncio.create_task(play_and_check_properties(world, oracle, faults, is_tolerated, headroom_exemption))
     while not scenario.done() and not world.errors:
         await asyncio.sleep(0.1)
     error = world.errors[0] if world.errors else scenario.exception()
     return Result(seed, "".join(traceback.format_exception(error)) if error else "", oracle.counts, random.random())
 
 
-def run_seed(seed, faults=None, is_tolerated=None, mutate=None):
+def run_seed(seed, faults=None, is_tolerated=None, mutate=None, headroom_exemption=None):
     """Run one scenario in a forked process, which exits without finalizing the simulated daemons."""
     receiver, sender = multiprocessing.Pipe(duplex=False)
     if (pid := os.fork()) == 0:
@@ -144,7 +154,7 @@ def run_seed(seed, faults=None, is_tolerated=None, mutate=None):
             if mutate:
                 mutate()
             loop = VirtualLoop()
-            sender.send(loop.run_until_complete(run_scenario(seed, faults, is_tolerated)))
+            sender.send(loop.run_until_complete(run_scenario(seed, faults, is_tolerated, headroom_exemption)))
         except BaseException:
             sender.send(Result(seed, traceback.format_exc(), Counter(), 0.0))
         finally:
@@ -156,14 +166,14 @@ def run_seed(seed, faults=None, is_tolerated=None, mutate=None):
     return result
 
 
-def run_script(play_script, seed=1):
+def run_script(play_script, seed=1, headroom_exemption=None):
     """Await `play_script(world, operator)` during a run, without random commands. Assert that nothing is lost."""
 
     def install_script():
         patch(f"{__name__}.inject_single_faults", lambda world, operator, _: play_script(world, operator)).start()
         patch.object(Operator, "send_commands", AsyncMock()).start()
 
-    result = run_seed(seed, is_tolerated=True, mutate=install_script)
+    result = run_seed(seed, is_tolerated=True, mutate=install_script, headroom_exemption=headroom_exemption)
     assert not result.failure, result.failure
     return result.counts
 

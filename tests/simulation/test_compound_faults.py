@@ -10,6 +10,7 @@ from runctl.etcd.keys import EVENTS, SLOTS, TERM
 from runctl.model.identifiers import Stream
 from runctl.model.timing import derive_timing
 from tests.simulation import scenario
+from tests.support.headroom import HeadroomExemption
 
 
 @contextmanager
@@ -107,7 +108,9 @@ def test_compound_fault_loses_nothing(play_script, seed):
     replacement = patch.object(
         scenario, "inject_single_faults", lambda world, operator, _: play_script(world, operator)
     )
-    result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start)
+    # One append then takes up to 4 s, and the operators' look-backs start with as little as 2.5 s of headroom.
+    exemption = HeadroomExemption.TESTS_QUEUE if play_script is kill_owner_while_all_disks_are_slow else None
+    result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start, headroom_exemption=exemption)
     assert not result.failure, result.failure
 
 

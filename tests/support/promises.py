@@ -1,14 +1,22 @@
 """One check of all the promises, for the end of any test on a cluster from the fixtures."""
 
 from runctl.sim.audit.cluster import audit_cluster
-from runctl.sim.promises import RESUME_BOUND_S, finish_captures, iterate_capture_violations, iterate_saves, list_losses
+from runctl.sim.promises import (
+    RESUME_BOUND_S,
+    collect_evidence,
+    finish_captures,
+    iterate_capture_violations,
+    list_losses,
+)
+from runctl.sim.properties.headroom import list_lossless_saves
+from tests.support.headroom import assert_ring_headroom
 
 
-def check_promises(cluster, initial_slots=None, *, movable_slots=(), loss_reasons=()):
+def check_promises(cluster, initial_slots=None, *, movable_slots=(), loss_reasons=(), headroom_exemption=None):
     """Let the dumps end, stop the runs, assert P1 to P6, and return the audit's report.
 
     `initial_slots` is an earlier result of `list_slots`: since then, only `movable_slots` may have changed owner.
-    Ticks may be lost only for one of `loss_reasons`.
+    Ticks may be lost only for one of `loss_reasons`. A `headroom_exemption` permits negative ring headroom.
     """
     finish_captures(cluster)
     if initial_slots is not None:
@@ -21,11 +29,15 @@ def check_promises(cluster, initial_slots=None, *, movable_slots=(), loss_reason
     assert audit.verified_ticks > 0
     assert audit.pending_ticks == 0
     assert {reason for reason, tick_count in audit.lost_ticks_by_reason.items() if tick_count} <= set(loss_reasons)
-    # A slot that was allowed to lose data had no capacity to resume on, so the bound does not apply to it.
-    exempt_slots = {gap.slot for gap in losses if gap.reason != "alert_late"}
-    saves = (save for save in iterate_saves(cluster, ()) if save.slot not in exempt_slots)
+    saves = list_lossless_saves(collect_evidence(cluster, losses))
     assert [save for save in saves if save.unsaved_age_s >= RESUME_BOUND_S] == []
+    assert_ring_headroom(saves, headroom_exemption)
     return audit
+
+
+def check_cluster_headroom(cluster):
+    """For a test that expects no loss and does not end with `check_promises`."""
+    assert_ring_headroom(list_lossless_saves(collect_evidence(cluster, list_losses(cluster))))
 
 
 def list_moved_slots(cluster, initial_slots):

@@ -13,6 +13,7 @@ from runctl.sim.bench.failover import Failure
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.faults import FaultKind, select_servers
 from runctl.sim.profiles import build_profile
+from runctl.sim.properties.headroom import check_ring_headroom
 
 DUMP_DURATION_S = 12.0
 # Undisturbed capture before each step, so that the step meets data in flight.
@@ -71,8 +72,9 @@ def run_demo(profile: str, parent_directory: Path, report_progress: ProgressRepo
         audit = audit_cluster(cluster)
         experiment.is_kept = keep
         report_progress("Leaving the cluster running." if keep else "Stopping the cluster and deleting its data.")
+        is_lossless = not audit.lost_ticks and not check_ring_headroom(extremes.min_ring_headroom_s)
         return DemoReport(
-            ok=audit.ok and not audit.lost_ticks and dump_state == "complete",
+            ok=audit.ok and is_lossless and dump_state == "complete",
             profile=profile,
             run_number=run_number,
             dump_state=dump_state,

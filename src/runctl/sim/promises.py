@@ -1,7 +1,5 @@
 """Checks of finished runs and dumps that complement the audit. The chaos benchmark and the cluster tests share them."""
 
-from bisect import bisect_left, bisect_right
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from operator import attrgetter
@@ -10,15 +8,16 @@ from runctl.api.schemas.data import DataSelection
 from runctl.api.schemas.dumps import DumpInfo
 from runctl.api.schemas.runs import GapInfo, RunInfo
 from runctl.model.control import CaptureRecord
-from runctl.model.schedule import Window
-from runctl.model.ticks import Tick, TickRange, subtract_ranges, to_ticks
-from runctl.readout.trace import SaveRecord
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import Tick, clip_ranges, to_ticks
 from runctl.runs.coverage import iterate_logs
 from runctl.sim.bench.experiment import wait_until
-from runctl.sim.bench.saves import Save, SaveMeter, TraceReader
+from runctl.sim.bench.saves import TraceReader
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
 from runctl.sim.frontend.clock import open_clock
+from runctl.sim.properties.evidence import CaptureEvidence, RangeEvent
 
 RESUME_BOUND_S = 10.0
 SETTLE_TIMEOUT_S = 30.0
@@ -73,29 +72,26 @@ def iterate_capture_violations(cluster: SimulatedCluster) -> Iterator[str]:
             yield f"dump {dump.number} has stop_tick={dump.stop_tick}, expected at least {min_stop_tick}"
 
 
-def iterate_saves(cluster: SimulatedCluster, losses: Sequence[GapInfo]) -> Iterator[Save]:
-    """Yield the first acknowledgement of every requested range outside `losses`, timed by the generators' clock."""
-    # Both are keyed by slot and stream code. The `end_tick` of a log's records increases strictly.
-    records_by_log: defaultdict[tuple[int, int], list[SaveRecord]] = defaultdict(list)
-    lost_ranges: defaultdict[tuple[int, int], list[TickRange]] = defaultdict(list)
+def collect_evidence(cluster: SimulatedCluster, losses: Sequence[GapInfo]) -> CaptureEvidence:
+    """Read the traces of the readout processes, and the records of all runs and dumps."""
+    client, clock, evidence = cluster.client, open_clock(cluster.frontends_directory), CaptureEvidence(cluster.spec)
+    streams = {stream.code: stream for stream in Stream}
     for record in TraceReader(cluster.layout.logs_directory).read_new_records():
-        records = records_by_log[record.slot, record.stream_code]
-        if not records or record.end_tick > records[-1].end_tick:
-            records.append(record)
-    if not records_by_log:
+        save = RangeEvent(Tick(record.start_tick), Tick(record.end_tick), clock.to_tick(record.monotonic_time))
+        evidence.acknowledgements[SlotId(record.slot), streams[record.stream_code]].append(save)
+    if not evidence.acknowledgements:
         raise SimulationError("the readout processes traced no acknowledgement")
     for gap in losses:
-        lost_ranges[gap.slot, gap.stream.code].append((gap.start_tick, gap.end_tick))
-    client, clock, get_end_tick = cluster.client, open_clock(cluster.frontends_directory), attrgetter("end_tick")
-    captures: list[tuple[CaptureRecord, Tick]] = [
-        *((client.get_run_record(run.number), run.start_tick) for run in client.list_runs()),
-        *((client.get_dump_record(dump.number), dump.alerts[0].accepted_tick) for dump in client.list_dumps()),
-    ]
-    for capture, accepted_tick in captures:
-        for slot, stream, coverage in iterate_logs(capture):
-            records = records_by_log[slot, stream.code]
-            for start_tick, stop_tick in subtract_ranges(coverage.requested, lost_ranges[slot, stream.code]):
-                window = Window(stream=stream, start_tick=start_tick, stop_tick=stop_tick, accepted_tick=accepted_tick)
-                first_index = bisect_right(records, start_tick, key=get_end_tick)
-                last_index = bisect_left(records, stop_tick, key=get_end_tick)
-                yield from SaveMeter(cluster.spec, clock).measure_saves(records[first_index : last_index + 1], [window])
+        evidence.losses[gap.slot, gap.stream].append(Gap(gap.start_tick, gap.end_tick, gap.reason))
+    for run in (client.get_run_record(run.number) for run in client.list_runs()):
+        _add_requests(evidence, run, RangeEvent(run.start_tick, run.stop_tick, run.start_tick))
+    for dump in (client.get_dump_record(dump.number) for dump in client.list_dumps()):
+        for window in dump.windows:
+            _add_requests(evidence, dump, RangeEvent(window.start_tick, window.stop_tick, window.accepted_tick))
+    return evidence
+
+
+def _add_requests(evidence: CaptureEvidence, capture: CaptureRecord, window: RangeEvent) -> None:
+    for slot, stream, coverage in iterate_logs(capture):
+        parts = clip_ranges(coverage.requested, window.start_tick, window.end_tick)
+        evidence.requests[slot, stream] += [RangeEvent(*part, window.event_tick) for part in parts]

@@ -9,6 +9,7 @@ from runctl.client.client import Client
 from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.promises import check_cluster_headroom
 from tests.support.waiting import wait_until
 
 
@@ -78,6 +79,7 @@ def test_refused_files_and_slot_moves_do_not_disturb_a_run(cluster, tmp_path):
 
     run = client.stop_run()
     assert (run.number, run.lost_ticks, run.pending_ticks) == (run_number, 0, 0)
+    check_cluster_headroom(cluster)
     assert run_cli_json(cluster, "verify", "--run", run_number)["ok"]
 
 

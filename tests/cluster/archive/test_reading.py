@@ -17,6 +17,7 @@ from runctl.model.ticks import to_seconds, to_ticks
 from tests.support.archive import assert_tiling, read_records
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.progress import wait_until_saved
+from tests.support.promises import check_cluster_headroom
 from tests.support.waiting import wait_until
 
 
@@ -136,6 +137,7 @@ def test_live_and_stalled_followers_get_every_fragment_across_a_handover(cluster
 
     expected = read_records(client.export_data(DataSelection(run=run.number, slots="5"), tmp_path).files)[5, "reduced"]
     assert run.lost_ticks == 0
+    check_cluster_headroom(cluster)
     for records, follower in ((live_records, live_follower), (stalled_records, stalled_follower)):
         records += itertools.islice(follower, len(expected) - len(records))
         assert all(isinstance(record, SavedFragment) for record in records)

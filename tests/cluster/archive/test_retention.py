@@ -11,6 +11,7 @@ from runctl.model.ticks import to_ticks
 from tests.support.archive import assert_tiling, list_surface_paths, read_records, wait_until_archived
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.progress import wait_until_saved
+from tests.support.promises import check_cluster_headroom
 from tests.support.waiting import wait_until
 
 
@@ -21,6 +22,7 @@ def wait_until_trimmed(cluster):
 def assert_audit_passes(cluster):
     audit = run_cli_json(cluster, "sim", "audit", "--directory", cluster.client_config_path.parent)
     assert (audit["violations"], int(audit["lost_ticks"])) == ([], 0)
+    check_cluster_headroom(cluster)
 
 
 def has_checksum(path, sha256):

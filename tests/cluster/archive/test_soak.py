@@ -3,6 +3,7 @@ import dataclasses
 from runctl.sim.profiles import PROFILES, build_profile
 from tests.support.archive import assert_tiling, list_surface_paths, read_records
 from tests.support.cli import run_cli_json
+from tests.support.promises import check_cluster_headroom
 from tests.support.waiting import wait_until
 
 CAPACITY_BYTES = {"storage": 10_000_000, "archiver": 30_000_000}
@@ -57,3 +58,4 @@ def test_small_disks_take_five_times_their_capacity_through_a_link_cut(start_clu
         assert [record for record in records if isinstance(record[2], str)] == [(0, run.start_tick, "not_requested")]
     audit = run_cli_json(cluster, "sim", "audit", "--directory", cluster.client_config_path.parent)
     assert (audit["violations"], int(audit["lost_ticks"])) == ([], 0)
+    check_cluster_headroom(cluster)

@@ -7,7 +7,7 @@ from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.linearizability.checker import check_history
 from runctl.sim.linearizability.history import Command
 from runctl.sim.linearizability.workload import DEFAULT_WEIGHTS, RacingClients
-from tests.support.promises import finish_captures
+from tests.support.promises import check_cluster_headroom, finish_captures
 from tests.support.waiting import wait_until
 
 OVERRIDES = {
@@ -49,3 +49,4 @@ def test_history_of_eight_racing_clients_is_linearizable(start_cluster):
     finish_captures(cluster)
     assert [gap for gap in client.list_gaps() if gap.reason.is_loss and gap.reason != "alert_late"] == []
     assert audit_cluster(cluster).violations == []
+    check_cluster_headroom(cluster)

@@ -19,6 +19,7 @@ from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import FaultKind, select_servers
+from runctl.sim.properties.headroom import check_ring_headroom
 
 MAX_ELECTION_COUNT = 60
 # The fault comes in this leading fraction of the dump, so that the recovery runs under the dump's load too.
@@ -145,6 +146,7 @@ def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) ->
         affected: Mapping[int, int] = {slot: info.epoch for slot, info in slots.items() if failure.is_affected(info)}
         orphaned = {slot for slot, info in slots.items() if failure.is_owner_lost(info)}
         return conclude_trial(experiment, after_fault, pollers, slots, orphaned) | {
+            "violations": check_ring_headroom(Extremes().add_saves(saves).min_ring_headroom_s),
             "resume_s": compute_resume_time(saves, fault_time, affected, experiment.spec.grid_ticks),
             "controller_cores": controller_cores,
             "affected_slots": len(affected),

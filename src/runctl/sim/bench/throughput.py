@@ -121,6 +121,7 @@ def run_throughput_trial(settings: TrialSettings) -> Figures:
         "single_slot_bytes_per_s": single_slot["payload_bytes_per_s"],
         "healthy_moves": sum(drain["healthy_moves"] for drain in drains),
         "lost_ticks": str(sum(int(drain["lost_ticks"]) for drain in drains)),
+        "violations": [violation for drain in drains for violation in drain["violations"]],
         "audit_ok": all(drain["audit_ok"] for drain in drains),
         "audit_violations": [violation for drain in drains for violation in drain["audit_violations"]],
     }

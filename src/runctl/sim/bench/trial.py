@@ -15,6 +15,7 @@ from runctl.sim.bench.experiment import Experiment
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.documents import Document
+from runctl.sim.properties.headroom import check_ring_headroom
 
 # One JSON object.
 Figures = dict[str, Any]
@@ -60,6 +61,7 @@ def describe_trial(experiment: Experiment, extremes: Extremes, pollers: StatusPo
     return {
         "peak_unsaved_age_s": extremes.peak_unsaved_age_s,
         "min_ring_headroom_s": extremes.min_ring_headroom_s,
+        "violations": check_ring_headroom(extremes.min_ring_headroom_s),
         "resume_s": None,
         "orphaned_slots": None,
         "healthy_moves": None,

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from runctl.model.ticks import TICKS_PER_SECOND, Tick, to_seconds
+from runctl.model.ticks import TICKS_PER_SECOND, Tick, to_seconds, to_ticks
 
 NANOSECONDS_PER_TICK = 10**9 // TICKS_PER_SECOND
 
@@ -15,6 +15,9 @@ class GeneratorClock(NamedTuple):
 
     def get_present_tick(self) -> Tick:
         return Tick(time.monotonic_ns() // NANOSECONDS_PER_TICK + self.offset_ticks)
+
+    def to_tick(self, monotonic_time: float) -> Tick:
+        return Tick(to_ticks(monotonic_time) + self.offset_ticks)
 
     def to_monotonic_time(self, tick: int) -> float:
         return to_seconds(tick - self.offset_ticks)

@@ -26,7 +26,14 @@ from runctl.sim.faults import NETWORK_KINDS, FaultKind
 from runctl.sim.linearizability.checker import check_history
 from runctl.sim.linearizability.history import Command
 from runctl.sim.linearizability.workload import RacingClients
-from runctl.sim.promises import RESUME_BOUND_S, finish_captures, iterate_capture_violations, iterate_saves, list_losses
+from runctl.sim.promises import (
+    RESUME_BOUND_S,
+    collect_evidence,
+    finish_captures,
+    iterate_capture_violations,
+    list_losses,
+)
+from runctl.sim.properties.headroom import check_ring_headroom, compute_min_headroom
 
 MEAN_ACTION_INTERVAL_S = 0.6
 # These are drawn twice as often as the other kinds.
@@ -95,7 +102,10 @@ class ChaosTrial:
         excused_ticks = audit.lost_ticks_by_reason.get(GapReason.FRONTEND_DOWN, 0)
         if audit.pending_ticks:
             violations.append(f"the audit found pending_ticks={audit.pending_ticks}")
-        extremes = Extremes().add_saves(iterate_saves(cluster, losses))
+        evidence = collect_evidence(cluster, losses)
+        saves = list(evidence.iterate_saves())
+        extremes = Extremes(max(save.unsaved_age_s for save in saves), compute_min_headroom(saves))
+        violations += check_ring_headroom(extremes.min_ring_headroom_s)
         if extremes.peak_unsaved_age_s >= RESUME_BOUND_S:
             violations.append(f"peak_unsaved_age_s={extremes.peak_unsaved_age_s:.1f} exceeds {RESUME_BOUND_S}")
         trends = list(iterate_trends(self._sampler.samples))
