@@ -31,7 +31,9 @@ def run_health_script(play_script, seed=1):
         await asyncio.sleep(1)
         await play_script(world, operator)
 
-    replacement = patch.multiple(scenario, play_scenario=play_scenario, Oracle=lambda _: SimpleNamespace(counts={}))
+    replacement = patch.multiple(
+        scenario, play_and_check_properties=play_scenario, Oracle=lambda _: SimpleNamespace(counts={})
+    )
     result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start)
     assert not result.failure, result.failure
 

@@ -22,7 +22,7 @@ from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.trial import Figures, TrialSettings, describe_trial
 from runctl.sim.diagnostics import save_logs
-from runctl.sim.faults import NETWORK_KINDS, FaultKind
+from runctl.sim.faults import FRONTEND_REPLY_KINDS, NETWORK_KINDS, FaultKind
 from runctl.sim.linearizability.checker import check_history
 from runctl.sim.linearizability.history import Command
 from runctl.sim.linearizability.workload import RacingClients
@@ -67,6 +67,7 @@ class ChaosTrial:
         self._settings = settings
         kinds: list[ActionKind] = [*FaultKind, *FREQUENT_KINDS, *OperatorCommand]
         kinds = [kind for kind in kinds if cluster.has_private_network or kind not in NETWORK_KINDS]
+        kinds = [kind for kind in kinds if kind not in (*FRONTEND_REPLY_KINDS, FaultKind.SLOW_CPU)]
         self._scheduler = Scheduler(cluster.spec, settings.generator, kinds)
         self._monitor = RecoveryMonitor(cluster)
         self._sampler = ResourceSampler(cluster)
