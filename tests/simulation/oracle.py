@@ -25,6 +25,7 @@ from runctl.model.ticks import (
 from runctl.protocol.queries import GetLogLayouts
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from tests.simulation.evidence import EvidenceRecorder
 from tests.simulation.world import GRID_TICKS, build_payload
 
 
@@ -38,6 +39,7 @@ class Oracle:
         self._values = {}
         self.counts = Counter()
         self.peak_age_s = 0.0
+        self.recorder = EvidenceRecorder(world)
         record_sync, apply_transaction = LogWriter.record_sync, world.store.apply_transaction
 
         def observe_sync(writer, batch, replica):
@@ -76,6 +78,7 @@ class Oracle:
 
     def _check_save(self, log, extent):
         self._check_copies(log, extent)
+        self.recorder.record_save(*log, extent.start_tick, extent.end_tick)
         new_ranges = subtract_ranges([(extent.start_tick, extent.end_tick)], self._saved_ranges[log])
         self._saved_ranges[log] = merge_ranges(self._saved_ranges[log] + new_ranges)
         self.counts["saves" if new_ranges else "duplicate_saves"] += 1

@@ -29,7 +29,16 @@ def list_slots(
     slots = create_client().list_slots()
     if by_rate:
         slots.sort(key=lambda slot: sum(slot.bytes_per_s.values()), reverse=True)
-    columns: list[Column[SlotInfo]] = ["slot", "module", "state", "epoch", "server", "pid", "storage_servers"]
+    columns: list[Column[SlotInfo]] = [
+        "slot",
+        "module",
+        "state",
+        "epoch",
+        "server",
+        "pid",
+        "standby_server",
+        "storage_servers",
+    ]
     print_table(slots, [*columns, ("rate", _format_rate), "unsaved_age_s", "ring_headroom_s"])
 
 

@@ -13,8 +13,8 @@ from runctl.model.schedule import Schedule, Window
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
-from runctl.protocol.leases import Assignment, PeerReport, ReportProgress
-from runctl.protocol.membership import ScheduleUpdate, SetAlertWindows
+from runctl.protocol.leases import Assignment, CaptureState, PeerReport, ReportProgress
+from runctl.protocol.membership import HeldSlots, ScheduleUpdate, SetAlertWindows
 from runctl.readout.slots import CaptureSet
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import TransportError
@@ -65,11 +65,16 @@ class Readout:
             self._cluster_clock.add_sample(update.present_tick)
         self._reconcile_slots()
 
-    def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> None:
+    def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> HeldSlots:
         # The agent repeats the windows every second, and reconciling causes an extra read and flush.
         if request.windows != self._alert_windows:
             self._alert_windows = request.windows
             self._reconcile_slots()
+        failed_states = {CaptureState.STORAGE_UNREACHABLE}
+        # A front-end's failure is recorded as a loss. If this process is cut off instead, its slots have moved.
+        if self._link.is_isolated:
+            failed_states.add(CaptureState.FRONTEND_UNREACHABLE)
+        return HeldSlots([slot for slot, capture in self.slots.captures.items() if capture.state not in failed_states])
 
     def _reconcile_slots(self) -> None:
         if self._assignment and self._schedule:

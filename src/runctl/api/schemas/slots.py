@@ -40,6 +40,8 @@ class SlotInfo(ResponseModel):
     server: str | None
     process: str | None
     pid: int | None
+    standby_server: str | None
+    move_count: int
     storage_servers: list[str]
     saved_tick: JsonTick
     saved_ticks: dict[Stream, JsonTick]

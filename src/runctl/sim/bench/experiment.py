@@ -72,7 +72,7 @@ class Experiment:
         # If set, the cluster outlives `start_experiment`.
         self.is_kept = False
         self._traces = TraceReader(cluster.layout.logs_directory)
-        self._meter = SaveMeter(self.spec, self.clock)
+        self.meter = SaveMeter(self.spec, self.clock)
         self._run_windows: dict[int, Window] = {}
         self._dump_windows: dict[int, Window] = {}
 
@@ -122,7 +122,7 @@ class Experiment:
 
     def read_new_saves(self) -> Iterator[Save]:
         windows = [*self._run_windows.values(), *self._dump_windows.values()]
-        return self._meter.measure_saves(self._traces.read_new_records(), windows)
+        return self.meter.measure_saves(self._traces.read_new_records(), windows)
 
     def read_remaining_saves(self) -> list[Save]:
         """Wait until every slot has acknowledged every window, so that no fragment's age is left out."""
@@ -131,10 +131,10 @@ class Experiment:
 
         def list_unsaved_slots() -> list[int]:
             saves.extend(self.read_new_saves())
-            return [slot for window in windows for slot in self._meter.list_unsaved_slots(window)]
+            return [slot for window in windows for slot in self.meter.list_unsaved_slots(window)]
 
         def have_ended_with_losses() -> bool:
-            """The gap records that link a spool to its log are not traced."""
+            """Only data is traced."""
             captures: list[RunInfo | DumpInfo] = [*self.client.list_runs(), *self.client.list_dumps()]
             return any(item.lost_ticks for item in captures) and not any(item.pending_ticks for item in captures)
 

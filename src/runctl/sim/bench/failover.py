@@ -3,7 +3,7 @@
 import random
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -19,10 +19,12 @@ from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import FaultKind, select_servers
+from runctl.sim.properties.headroom import check_ring_headroom
 
 MAX_ELECTION_COUNT = 60
 # The fault comes in this leading fraction of the dump, so that the recovery runs under the dump's load too.
 FAULT_WINDOW_FRACTION = 0.6
+CONTROL_OUTAGE_S = 30.0
 
 
 class Failure(NamedTuple):
@@ -30,6 +32,8 @@ class Failure(NamedTuple):
     target: str
     # Empty if only one process fails.
     servers: Collection[str] = ()
+    # From just before the fault, every controller and etcd member is paused for this long.
+    control_outage_s: float = 0.0
 
     def is_owner_lost(self, slot: SlotInfo) -> bool:
         return slot.server in self.servers or self.target == f"process/{slot.process}"
@@ -57,11 +61,15 @@ def wait_for_leaders(cluster: SimulatedCluster) -> dict[NodeKind, str | None]:
     return leaders
 
 
-def start_cpu_meter(pid: int) -> Callable[[], float]:
-    """Return a function that gives the mean number of cores that process `pid` has used since this call."""
-    process = psutil.Process(pid)
-    start_time, start_cpu_s = time.monotonic(), sum(process.cpu_times()[:2])
-    return lambda: (sum(process.cpu_times()[:2]) - start_cpu_s) / (time.monotonic() - start_time)
+def start_cpu_meter(pids: Iterable[int]) -> Callable[[], float]:
+    """Return a function that gives the mean number of cores that the processes `pids` have used since this call."""
+    processes = [psutil.Process(pid) for pid in pids]
+
+    def read_cpu_time() -> float:
+        return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+    start_time, start_cpu_s = time.monotonic(), read_cpu_time()
+    return lambda: (read_cpu_time() - start_cpu_s) / (time.monotonic() - start_time)
 
 
 def move_leaders(cluster: SimulatedCluster, servers: Collection[str]) -> None:
@@ -111,6 +119,37 @@ def plan_leader_rack_loss(experiment: Experiment, generator: random.Random) -> F
     return Failure(FaultKind.POWER_LOSS, target, servers)
 
 
+def plan_no_control_rack_loss(experiment: Experiment, generator: random.Random) -> Failure:
+    return plan_group_loss(FaultKind.POWER_LOSS, "rack", experiment, generator)._replace(
+        control_outage_s=CONTROL_OUTAGE_S
+    )
+
+
+def inject_failure(cluster: SimulatedCluster, failure: Failure) -> float:
+    """Return the time of the fault, after any outage of the control plane has ended."""
+    kinds = (NodeKind.CONTROLLER, NodeKind.ETCD) if failure.control_outage_s else ()
+    nodes = [node for kind in kinds for node in cluster.spec.list_nodes(kind)]
+    for node in nodes:
+        cluster.inject_fault(FaultKind.PAUSE, f"process/{node.name}")
+    fault_time = cluster.inject_fault(failure.kind, failure.target)
+    time.sleep(failure.control_outage_s)
+    for node in nodes:
+        if node.server.name not in failure.servers:
+            cluster.restore(f"process/{node.name}")
+    return fault_time
+
+
+def measure_readable_time(experiment: Experiment, slot: int, fault_time: float) -> float:
+    """Return the time from the fault until the API shows data of `slot` from after it as saved."""
+
+    def is_readable() -> bool:
+        saved_tick = experiment.client.describe_slot(slot).saved_tick or 0
+        return experiment.clock.to_monotonic_time(saved_tick) > fault_time
+
+    wait_until(is_readable, f"slot {slot} can be read past the fault")
+    return time.monotonic() - fault_time
+
+
 def plan_process_kill(experiment: Experiment, generator: random.Random) -> Failure:
     rates: Counter[str | None] = Counter()
     for slot in experiment.client.list_slots():
@@ -129,23 +168,30 @@ def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) ->
         with StatusPollers(experiment.client.settings) as pollers:
             experiment.start_run()
             slots, leaders = experiment.get_slots(), wait_for_leaders(experiment.cluster)
-            measure_controller_cores = start_cpu_meter(controllers[leaders[NodeKind.CONTROLLER]])
+            measure_controller_cores = start_cpu_meter([controllers[leaders[NodeKind.CONTROLLER]]])
             # The dump starts when the alert arrives. The reply can take seconds longer, so the fault does not await it.
             with ThreadPoolExecutor(1) as executor:
                 alert = executor.submit(experiment.start_dump)
                 time.sleep(fault_delay_s)
                 controller_cores = measure_controller_cores()
-                fault_time = experiment.cluster.inject_fault(failure.kind, failure.target)
+                fault_time = inject_failure(experiment.cluster, failure)
+                orphaned = {slot for slot, info in slots.items() if failure.is_owner_lost(info)}
+                readable_s = measure_readable_time(experiment, min(orphaned), fault_time)
             dump = alert.result()
             dump_state = experiment.wait_for_dump()
+            wait_until(
+                lambda: all(info.state == "capturing" for info in experiment.client.list_slots()),
+                "every slot has a working owner",
+            )
             experiment.stop_run()
         saves = experiment.read_remaining_saves()
         after_fault = Extremes().add_saves(save for save in saves if save.time >= fault_time)
         lookback = Extremes().add_saves(save for save in saves if save.is_lookback)
         affected: Mapping[int, int] = {slot: info.epoch for slot, info in slots.items() if failure.is_affected(info)}
-        orphaned = {slot for slot, info in slots.items() if failure.is_owner_lost(info)}
         return conclude_trial(experiment, after_fault, pollers, slots, orphaned) | {
+            "violations": check_ring_headroom(Extremes().add_saves(saves).min_ring_headroom_s),
             "resume_s": compute_resume_time(saves, fault_time, affected, experiment.spec.grid_ticks),
+            "readable_s": readable_s,
             "controller_cores": controller_cores,
             "affected_slots": len(affected),
             "lookback_peak_unsaved_age_s": lookback.peak_unsaved_age_s,

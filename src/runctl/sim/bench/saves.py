@@ -2,14 +2,25 @@
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from runctl.model.identifiers import SlotId, Stream
 from runctl.model.schedule import Window
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import ceil_to_grid, to_seconds
+from runctl.model.ticks import (
+    Tick,
+    TickRange,
+    ceil_to_grid,
+    clip_ranges,
+    count_ticks,
+    merge_ranges,
+    subtract_ranges,
+    to_seconds,
+)
 from runctl.readout.trace import SAVE_RECORD, TRACE_SUFFIX, SaveRecord
 from runctl.sim.frontend.clock import GeneratorClock
 
@@ -66,35 +77,47 @@ class SaveMeter:
     def __init__(self, spec: ClusterSpec, clock: GeneratorClock) -> None:
         self._spec = spec
         self._clock = clock
-        self._saved_ticks: dict[tuple[int, int], int] = {}
+        self._saved_ranges: defaultdict[tuple[int, int], list[TickRange]] = defaultdict(list)
+        # At the declared rates.
+        self._unique_bytes = self._saved_bytes = 0.0
+
+    @property
+    def duplicate_fraction(self) -> float:
+        """The bytes that writers saved again, relative to those that they saved."""
+        return self._saved_bytes / self._unique_bytes - 1 if self._unique_bytes else 0.0
 
     def measure_saves(self, records: Iterable[SaveRecord], windows: Iterable[Window]) -> Iterator[Save]:
         """`records` must be in time order, over all calls. The windows of one stream must not overlap."""
         to_time, grid_ticks = self._clock.to_monotonic_time, self._spec.grid_ticks
         coded_windows = [(window.stream.code, window) for window in windows]
-        for save_time, slot, stream_code, epoch, _, end_tick in records:
-            # A takeover acknowledges the recovered tail again, and only the first acknowledgement counts.
-            saved_tick = self._saved_ticks.get((slot, stream_code), 0)
-            self._saved_ticks[slot, stream_code] = max(saved_tick, end_tick)
-            for window_stream_code, window in coded_windows:
-                first_tick, last_tick = max(saved_tick, window.start_tick), min(end_tick, window.stop_tick)
-                if window_stream_code == stream_code and first_tick < last_tick:
+        for record in records:
+            new_ranges = self._add_record(record)
+            for window in [window for code, window in coded_windows if code == record.stream_code]:
+                for first_tick, last_tick in clip_ranges(new_ranges, window.start_tick, window.stop_tick):
                     fragment_end_tick = ceil_to_grid(first_tick + 1, grid_ticks)
                     yield Save(
-                        save_time,
-                        slot,
-                        stream_code,
-                        epoch,
+                        *record[:4],
                         last_tick,
                         produced_time=to_time(last_tick),
-                        unsaved_age_s=save_time - to_time(max(fragment_end_tick, window.accepted_tick)),
-                        ring_headroom_s=to_time(first_tick) + self._spec.ring_depth_s - save_time,
+                        unsaved_age_s=record.monotonic_time - to_time(max(fragment_end_tick, window.accepted_tick)),
+                        ring_headroom_s=to_time(first_tick) + self._spec.ring_depth_s - record.monotonic_time,
                         is_lookback=fragment_end_tick <= window.accepted_tick,
                     )
 
     def list_unsaved_slots(self, window: Window) -> list[int]:
-        code = window.stream.code
-        return [slot for slot in self._spec.slots_by_id if self._saved_ticks.get((slot, code), 0) < window.stop_tick]
+        requested, code = [(window.start_tick, window.stop_tick)], window.stream.code
+        return [slot for slot in self._spec.slots_by_id if subtract_ranges(requested, self._saved_ranges[slot, code])]
+
+    def _add_record(self, record: SaveRecord) -> list[TickRange]:
+        """Return the ticks that no writer had saved before."""
+        log, tick_range = (record.slot, record.stream_code), (Tick(record.start_tick), Tick(record.end_tick))
+        new_ranges = subtract_ranges([tick_range], self._saved_ranges[log])
+        self._saved_ranges[log] = merge_ranges([*self._saved_ranges[log], tick_range])
+        if slot := self._spec.slots_by_id.get(SlotId(record.slot)):
+            bytes_per_s = slot.raw_bytes_per_s if record.stream_code == Stream.RAW.code else slot.reduced_bytes_per_s
+            self._saved_bytes += bytes_per_s * to_seconds(count_ticks([tick_range]))
+            self._unique_bytes += bytes_per_s * to_seconds(count_ticks(new_ranges))
+        return new_ranges
 
 
 def compute_resume_time(

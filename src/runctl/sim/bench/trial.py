@@ -15,6 +15,7 @@ from runctl.sim.bench.experiment import Experiment
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.documents import Document
+from runctl.sim.properties.headroom import check_ring_headroom
 
 # One JSON object.
 Figures = dict[str, Any]
@@ -45,7 +46,9 @@ def conclude_trial(
     orphaned_slots: Collection[int] = (),
 ) -> Figures:
     """Count the changes of owner since `initial_slots`, and audit the cluster."""
-    move_counts = {slot: info.epoch - initial_slots[slot].epoch for slot, info in experiment.get_slots().items()}
+    move_counts = {
+        slot: info.move_count - initial_slots[slot].move_count for slot, info in experiment.get_slots().items()
+    }
     load_average = os.getloadavg()[0]
     return describe_trial(experiment, extremes, pollers, audit_cluster(experiment.cluster)) | {
         "orphaned_slots": len(orphaned_slots),
@@ -60,6 +63,8 @@ def describe_trial(experiment: Experiment, extremes: Extremes, pollers: StatusPo
     return {
         "peak_unsaved_age_s": extremes.peak_unsaved_age_s,
         "min_ring_headroom_s": extremes.min_ring_headroom_s,
+        "violations": check_ring_headroom(extremes.min_ring_headroom_s),
+        "duplicate_fraction": experiment.meter.duplicate_fraction,
         "resume_s": None,
         "orphaned_slots": None,
         "healthy_moves": None,

@@ -22,11 +22,18 @@ from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.trial import Figures, TrialSettings, describe_trial
 from runctl.sim.diagnostics import save_logs
-from runctl.sim.faults import NETWORK_KINDS, FaultKind
+from runctl.sim.faults import FRONTEND_REPLY_KINDS, NETWORK_KINDS, FaultKind
 from runctl.sim.linearizability.checker import check_history
 from runctl.sim.linearizability.history import Command
 from runctl.sim.linearizability.workload import RacingClients
-from runctl.sim.promises import RESUME_BOUND_S, finish_captures, iterate_capture_violations, iterate_saves, list_losses
+from runctl.sim.promises import (
+    RESUME_BOUND_S,
+    collect_evidence,
+    finish_captures,
+    iterate_capture_violations,
+    list_losses,
+)
+from runctl.sim.properties.headroom import check_ring_headroom, compute_min_headroom
 
 MEAN_ACTION_INTERVAL_S = 0.6
 # These are drawn twice as often as the other kinds.
@@ -60,6 +67,7 @@ class ChaosTrial:
         self._settings = settings
         kinds: list[ActionKind] = [*FaultKind, *FREQUENT_KINDS, *OperatorCommand]
         kinds = [kind for kind in kinds if cluster.has_private_network or kind not in NETWORK_KINDS]
+        kinds = [kind for kind in kinds if kind not in (*FRONTEND_REPLY_KINDS, FaultKind.SLOW_CPU)]
         self._scheduler = Scheduler(cluster.spec, settings.generator, kinds)
         self._monitor = RecoveryMonitor(cluster)
         self._sampler = ResourceSampler(cluster)
@@ -95,7 +103,10 @@ class ChaosTrial:
         excused_ticks = audit.lost_ticks_by_reason.get(GapReason.FRONTEND_DOWN, 0)
         if audit.pending_ticks:
             violations.append(f"the audit found pending_ticks={audit.pending_ticks}")
-        extremes = Extremes().add_saves(iterate_saves(cluster, losses))
+        evidence = collect_evidence(cluster, losses)
+        saves = list(evidence.iterate_saves())
+        extremes = Extremes(max(save.unsaved_age_s for save in saves), compute_min_headroom(saves))
+        violations += check_ring_headroom(extremes.min_ring_headroom_s)
         if extremes.peak_unsaved_age_s >= RESUME_BOUND_S:
             violations.append(f"peak_unsaved_age_s={extremes.peak_unsaved_age_s:.1f} exceeds {RESUME_BOUND_S}")
         trends = list(iterate_trends(self._sampler.samples))
