@@ -41,8 +41,8 @@ def check_cluster_headroom(cluster):
 
 
 def list_moved_slots(cluster, initial_slots):
-    epochs = {slot.slot: slot.epoch for slot in cluster.client.list_slots()}
-    return {slot.slot for slot in initial_slots if epochs.get(slot.slot, slot.epoch) != slot.epoch}
+    move_counts = {slot.slot: slot.move_count for slot in cluster.client.list_slots()}
+    return {slot.slot for slot in initial_slots if move_counts.get(slot.slot, slot.move_count) != slot.move_count}
 
 
 def list_owned_slots(slots, servers):

@@ -60,8 +60,8 @@ class ControllerLink(Router):
 
     @property
     def is_isolated(self) -> bool:
-        """Whether no controller is connected, or a probe has gone unanswered."""
-        return not self._connections or asyncio.get_running_loop().time() >= self._reception_deadline
+        """Whether no controller, active or not, is connected."""
+        return not self._connections
 
     async def run(self) -> None:
         context = self._context

@@ -25,6 +25,7 @@ from runctl.sim.bench.failover import (
     FailurePlanner,
     plan_group_loss,
     plan_leader_rack_loss,
+    plan_no_control_rack_loss,
     plan_process_kill,
     run_failover_trial,
 )
@@ -43,6 +44,8 @@ WORST_SELECTORS: dict[str, Callable[[list[float]], float]] = {
     "peak_unsaved_age_s": max,
     "min_ring_headroom_s": min,
     "resume_s": max,
+    "readable_s": max,
+    "duplicate_fraction": max,
     "controller_cores": max,
     "lookback_peak_unsaved_age_s": max,
     "lookback_min_ring_headroom_s": min,
@@ -73,6 +76,7 @@ def _define_failover(
 BENCHMARKS = {
     "rack-loss": _define_failover(partial(plan_group_loss, FaultKind.POWER_LOSS, "rack")),
     "leader-rack-loss": _define_failover(plan_leader_rack_loss),
+    "no-control-rack-loss": _define_failover(plan_no_control_rack_loss),
     "process-kill": _define_failover(plan_process_kill),
     "row-loss": _define_failover(partial(plan_group_loss, FaultKind.POWER_LOSS, "row"), "large", 5, 15.0),
     "peer-rack-loss": _define_failover(partial(plan_group_loss, FaultKind.PAUSE, "rack"), "peer"),
