@@ -8,6 +8,15 @@ groups:
         annotations:
           summary: Partition {{ $labels.partition }} is degraded, and new runs are refused.
           remedy: "`runctl status` names the cause and the remedy."
+      - alert: RunctlDataLost
+        # A run that drops a few milliseconds is only a notice.
+        expr: >-
+          max by (kind, reason) (increase(runctl_lost_slot_seconds_total{kind="dump"}[15m])) > 0
+          or max by (kind, reason) (increase(runctl_lost_slot_seconds_total{kind="run"}[15m])) > 1
+        labels: {severity: critical}
+        annotations:
+          summary: A {{ $labels.kind }} lost data in the last 15 minutes ({{ $labels.reason }}).
+          remedy: "`runctl get alarms` names it, and `runctl get gaps` lists the ranges."
       - alert: RunctlAtRisk
         expr: min by (partition) (runctl_partition_health) == 1
         for: 5m

@@ -11,7 +11,7 @@ from runctl.controller.context import ActiveContext
 from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import floor_to_grid, to_ticks
-from runctl.protocol.queries import GetSlots
+from runctl.protocol.queries import GetHealth, GetSlots
 from tests.simulation.health_checks import (
     list_health_changes,
     read_alarms,
@@ -69,6 +69,18 @@ def test_window_that_no_writer_knows_of_is_a_stall():
         await asyncio.sleep(1)
         await withhold_dump_from_writers(world, operator)
         assert list_health_changes(await sample_health(world, operator, 4), after_s=2.5) == ["degraded"]
+
+    run_health_script(play_script)
+
+
+def test_silent_writers_have_no_data_rate():
+    async def play_script(world, operator):
+        await operator.start_run()
+        await asyncio.sleep(2)
+        assert (await operator.controller.call(GetHealth())).bytes_per_s > 0
+        await pause_all_writers(world, operator)
+        await asyncio.sleep(3)
+        assert (await operator.controller.call(GetHealth())).bytes_per_s == 0
 
     run_health_script(play_script)
 

@@ -12,6 +12,7 @@ from runctl.api.alert_dispatch import AlertDispatcher
 from runctl.api.commands import Decision, ResponseT, commit_command
 from runctl.api.context import ApiContext
 from runctl.api.errors import CommandRefusedError, UnavailableError
+from runctl.api.health_reports import fetch_health_report
 from runctl.api.locks import check_control_lock
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
@@ -20,7 +21,6 @@ from runctl.etcd.keys import SPEC
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition
 from runctl.model.ticks import MIN_TICK, Tick, to_seconds
-from runctl.protocol.queries import GetHealth
 from runctl.protocol.runs import GetLogProgress
 from runctl.runs.change import ControlChange
 from runctl.runs.tables import CONTROL
@@ -29,6 +29,7 @@ from runctl.transport.errors import RefusedError, TransportError
 
 # Allows for a change of controller, which restarts the controller's timeouts.
 WAIT_MARGIN_S = 10.0
+HEALTH_TIMEOUT_S = 2.0
 
 
 class StoredResult(ResponseModel):
@@ -50,12 +51,13 @@ async def commit_control_command(
     """Apply a command once. It needs the control locks of `partitions`, and gets conditions if `needs_health`."""
 
     async def decide_change() -> Decision[StoredResult]:
-        conditions = await _fetch_conditions(context) if needs_health else []
         try:
             lock_compares = await check_control_lock(context, principal, partitions)
         except CommandRefusedError as error:
             return Decision(StoredResult(refusal=str(error)))
         control, revision = await read_control_for_change(context)
+        # After the reads of etcd, which can take seconds, so that health is current at `present_tick`.
+        conditions = await _fetch_conditions(context) if needs_health else []
         present_tick = await fetch_present_tick(context)
         change = ControlChange(control, context.spec, present_tick, principal.name)
         spec_revision = context.mirror.get_view(SPEC).get_revision()
@@ -119,6 +121,6 @@ async def wait_for_transition(
 
 async def _fetch_conditions(context: ApiContext) -> list[Condition]:
     try:
-        return (await context.controller.call(GetHealth())).conditions
+        return (await fetch_health_report(context, HEALTH_TIMEOUT_S)).conditions
     except TransportError as error:
         raise UnavailableError(f"health cannot be checked: {error}; see `runctl status`") from error

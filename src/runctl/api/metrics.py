@@ -5,15 +5,16 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 from prometheus_client import generate_latest
-from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from runctl.api.schemas.status import ClusterStatus
-from runctl.model.health import Health
+from runctl.model.control import DumpRecord, RunRecord
+from runctl.model.gaps import GapReason
+from runctl.model.ticks import to_seconds
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.maintenance import DiskStatus
 from runctl.protocol.queries import ServerState, ServerStatus, SlotStatus
-
-_HEALTH_LEVELS = {health: level for level, health in enumerate(Health)}
+from runctl.runs.accounting import CaptureSnapshot
 
 
 class MetricSet:
@@ -36,7 +37,7 @@ class MetricSet:
 
     def add_status(self, status: ClusterStatus) -> None:
         for name, description, value in (
-            ("health", "0 healthy, 1 at_risk, 2 degraded.", _HEALTH_LEVELS[status.health]),
+            ("health", "0 healthy, 1 at_risk, 2 degraded.", status.health.level),
             ("store_available", "1 if this API server reaches a quorum of etcd.", status.is_store_available),
             ("controller_available", "1 if it reaches an active controller.", bool(status.active_controller)),
             ("controller_term", "Increases with each controller failover.", status.term),
@@ -54,7 +55,7 @@ class MetricSet:
             "partition_health",
             "0 healthy, 1 at_risk, 2 degraded.",
             ["partition"],
-            ((partition.name, _HEALTH_LEVELS[partition.health]) for partition in status.partitions),
+            ((partition.name, partition.health.level) for partition in status.partitions),
         )
         self._add_gauge(
             "partition_running",
@@ -69,6 +70,20 @@ class MetricSet:
             ((partition.name, partition.run_number) for partition in status.partitions if status.is_store_available),
         )
 
+    def add_losses(self, runs: Sequence[RunRecord], dumps: Sequence[DumpRecord], snapshot: CaptureSnapshot) -> None:
+        """Every series starts at 0, because Prometheus sees no increase in the first sample of a series."""
+        description = "The requested detector time that was lost, summed over slots and streams."
+        family = CounterMetricFamily("runctl_lost_slot_seconds", description, labels=["kind", "reason"])
+        for kind, records in (("run", runs), ("dump", dumps)):
+            tick_counts: Counter[GapReason] = Counter()
+            for record in records:
+                for _, _, gap in snapshot.iterate_missing(record):
+                    tick_counts[gap.reason] += gap.end_tick - gap.start_tick
+            for reason in GapReason:
+                if reason.is_loss:
+                    family.add_metric([kind, reason], to_seconds(tick_counts[reason]))
+        self._families.append(family)
+
     def add_servers(self, servers: Sequence[ServerStatus]) -> None:
         counts = Counter((server.rack, server.state) for server in servers)
         racks = dict.fromkeys(server.rack for server in servers)
@@ -76,6 +91,7 @@ class MetricSet:
         self._add_gauge("servers", "Servers by rack and state.", ["rack", "state"], rows)
 
     def add_disks(self, disks: Sequence[DiskStatus]) -> None:
+        reporting_disks = [disk for disk in disks if disk.capacity_bytes and disk.write_bytes_per_s is not None]
         for name, field, description in (
             ("capacity_bytes", "capacity_bytes", "The space that the storage node or archiver may use."),
             ("free_bytes", "free_bytes", "Free space, the dump reserve included."),
@@ -83,7 +99,7 @@ class MetricSet:
             ("backlog_bytes", "backlog_bytes", "Data that waits to be archived (storage) or released (archiver)."),
             ("sync_latency_seconds", "sync_latency_s", "The recent duration of a sync."),
         ):
-            rows = ((disk.server, disk.kind, getattr(disk, field)) for disk in disks if disk.capacity_bytes)
+            rows = ((disk.server, disk.kind, getattr(disk, field)) for disk in reporting_disks)
             self._add_gauge(f"disk_{name}", description, ["server", "kind"], rows)
 
     def add_slots(self, slots: Sequence[SlotStatus]) -> None:

@@ -19,6 +19,7 @@ from runctl.api.health_reports import fetch_health_report
 from runctl.api.schemas.status import ClusterStatus, PartitionStatus, StatusSample
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import StoreUnavailableError
+from runctl.model.alarms import list_reasons, sort_conditions
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition, Health, compute_health, format_names
 from runctl.model.identifiers import NodeKind
@@ -172,7 +173,7 @@ class StatusCache:
         context, report = self._context, self._health
         control = self._control or ControlRecord()
         conditions_by_key = {item.key: item for item in (*(report.conditions if report else ()), outage) if item}
-        conditions = sorted(conditions_by_key.values(), key=lambda item: -list(Health).index(item.health))
+        conditions = sort_conditions(conditions_by_key.values())
         partitions = [
             PartitionStatus(
                 name=partition.name,
@@ -188,7 +189,7 @@ class StatusCache:
         fields = {
             "name": context.spec.name,
             "health": compute_health(conditions),
-            "reasons": [f"{item.cause}; remedy: {item.remedy}" for item in conditions if item.health != Health.HEALTHY],
+            "reasons": list_reasons(conditions),
             "conditions": conditions,
             "excluded": sorted({slot for exclusion in exclusions for slot in exclusion.slots}),
             "exclusions": [asdict(item) | {"slots": sorted(item.slots)} for item in exclusions],

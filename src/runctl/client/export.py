@@ -8,6 +8,7 @@ import hashlib
 import os
 import secrets
 import threading
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from runctl.client.export_module import LogReader, ModuleExport, WrittenBlock
 from runctl.client.export_workers import run_workers
 from runctl.client.settings import ClientSettings
 from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId
 from runctl.model.ticks import to_ticks
 from runctl.node.files import sync_directory
 
@@ -43,6 +45,7 @@ class Export:
         self._written_ticks = 0
         self._payload_bytes = 0
         self._lost_ticks = 0
+        self._corrupt_fragment_counts: Counter[SlotId] = Counter()
 
     def write_files(self, selection: DataSelection, output_directory: Path) -> ExportReport:
         plan = self._plan
@@ -72,6 +75,8 @@ class Export:
             payload_bytes=self._payload_bytes,
             lost_ticks=self._lost_ticks,
             pending_ticks=plan.count_pending_ticks(),
+            corrupt_fragment_count=self._corrupt_fragment_counts.total(),
+            corrupt_slots=sorted(self._corrupt_fragment_counts),
         )
 
     def _write_modules(self, paths: dict[str, Path]) -> None:
@@ -87,6 +92,8 @@ class Export:
             self._payload_bytes += block.payload_bytes
             if block.is_loss:
                 self._lost_ticks += block.tick_count
+            if block.corrupt_fragment_count:
+                self._corrupt_fragment_counts[block.slot] += block.corrupt_fragment_count
             if self._on_progress:
                 self._on_progress(self._written_ticks / self._total_ticks, self._payload_bytes)
 

@@ -12,8 +12,9 @@ from runctl.api.errors import UnavailableError
 from runctl.api.schemas.data import PlannedLog, ReadPlan
 from runctl.archive.disk import sync_and_evict
 from runctl.archive.hdf5_writer import Hdf5Writer
-from runctl.model.blocks import Block, LogRange, build_gap_block, mark_requested
+from runctl.model.blocks import Block, LogRange, build_gap_block, iterate_corrupt_fragments, mark_requested
 from runctl.model.gaps import Gap
+from runctl.model.identifiers import SlotId
 
 _THREAD_COUNT = 4
 # Writeback overlaps the transfer, instead of stalling the disk at the end of each file.
@@ -24,9 +25,11 @@ LogReader = Callable[[LogRange, float], list[Block]]
 
 
 class WrittenBlock(NamedTuple):
+    slot: SlotId
     tick_count: int
     payload_bytes: int
     is_loss: bool
+    corrupt_fragment_count: int
 
 
 class ModuleExport:
@@ -68,12 +71,17 @@ class ModuleExport:
         for block in self._iterate_blocks(log):
             if self._is_cancelled:
                 return
+            corrupt_count = len(list(iterate_corrupt_fragments(block)))
             with self._lock:
                 writer.append_block(block)
                 if block.end_tick == plan.stop_tick:
                     writer.finish_log(log.slot, log.stream)
                 is_loss = block.gap_reason is not None and block.gap_reason.is_loss
-                self._report_block(WrittenBlock(block.end_tick - block.start_tick, len(block.payload), is_loss))
+                self._report_block(
+                    WrittenBlock(
+                        log.slot, block.end_tick - block.start_tick, len(block.payload), is_loss, corrupt_count
+                    )
+                )
 
     def _iterate_blocks(self, log: PlannedLog) -> Iterator[Block]:
         position = self._plan.start_tick

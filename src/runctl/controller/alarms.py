@@ -52,6 +52,7 @@ class AlarmReconciler:
 
     async def _reconcile_alarms(self) -> None:
         conditions = {item.key: item for item in group_conditions(self._context.list_conditions())}
+        conditions |= {item.key: item for source in self._context.alarm_sources for item in source()}
         is_rack_down = any(key.startswith(RACK_KEY_PREFIX) for key in conditions)
         self._polls_since_rack_failure = 0 if is_rack_down else self._polls_since_rack_failure + 1
         if self._polls_since_rack_failure < RACK_RECOVERY_POLL_COUNT:

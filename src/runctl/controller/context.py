@@ -82,6 +82,8 @@ class ActiveContext:
         # Setting this ends the term. The next one starts by recovering the store.
         self.is_store_older = False
         self.condition_sources: list[Callable[[], Iterable[Condition]]] = []
+        # Conditions that raise alarms but do not affect health, such as a past loss.
+        self.alarm_sources: list[Callable[[], Iterable[Condition]]] = []
         # The rows of `get storage` besides those of the storage nodes.
         self.disk_sources: list[Callable[[], Iterable[DiskStatus]]] = []
         # Returns the ticks of a range of one log that the archive holds, or None while that is not known.

@@ -86,6 +86,12 @@ def add_query_handlers(context: ActiveContext) -> None:
     context.router.add(GetLogLayouts, get_log_layouts)
 
 
+def list_reporting_slots(context: ActiveContext, slots: Collection[SlotId]) -> list[SlotId]:
+    """Return those of `slots` whose reported rates are current."""
+    overdue_time = context.membership.clock.time - context.timing.lag_timeout_s
+    return [slot for slot in slots if context.progress.report_times.get(slot, overdue_time) > overdue_time]
+
+
 def estimate_lag(context: ActiveContext, slots: Collection[SlotId]) -> tuple[float, float]:
     """Return the worst unsaved age and ring headroom of `slots`. While a report is overdue, both get worse."""
     progress, now = context.progress, context.membership.clock.time
@@ -129,7 +135,7 @@ def build_health_report(context: ActiveContext) -> HealthReport:
         observed_generation=spec.generation,
         present_tick=context.clock.get_present_tick(),
         conditions=context.list_conditions(),
-        bytes_per_s=sum(map(context.progress.get_rate, spec.slots_by_id)),
+        bytes_per_s=sum(map(context.progress.get_rate, list_reporting_slots(context, spec.slots_by_id))),
         max_unsaved_age_s=max_unsaved_age_s,
         min_ring_headroom_s=min_ring_headroom_s,
         stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
@@ -152,7 +158,7 @@ def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
     chains = record.chains.values() if record else ()
     nodes = [context.spec.nodes_by_name.get(item.node) for chain in chains for item in chain.open_segment.replicas]
     unsaved_age_s, ring_headroom_s = estimate_lag(context, [slot])
-    streams = report.streams if report else []
+    streams = report.streams if report and list_reporting_slots(context, [slot]) else []
     return SlotStatus(
         slot=slot,
         module=spec.module,

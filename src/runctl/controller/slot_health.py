@@ -18,6 +18,7 @@ from runctl.model.outcomes import (
 )
 from runctl.model.ticks import MAX_TICK
 from runctl.protocol.leases import CaptureState
+from runctl.runs.losses import SMALL_LOSSES_KEY
 
 
 class Diagnosis(NamedTuple):
@@ -31,13 +32,18 @@ class Diagnosis(NamedTuple):
 
 
 CAPACITY_REMEDY = "restore or undrain servers, raise slot_capacity, or `runctl exclude` slots"
+FRONTEND_REMEDY = "check the front-end and its network, or `runctl exclude` the slots"
 SLOT_CONDITIONS = {
-    CaptureState.UNOWNED: (Health.DEGRADED, "have no owner", "apply the configuration, and start readout servers"),
+    CaptureState.UNOWNED: (
+        Health.DEGRADED,
+        "have no working owner",
+        "restore readout servers; `runctl get servers` shows which are down",
+    ),
     CaptureState.NO_CAPACITY: (Health.DEGRADED, "fit on no server, so their data is lost", CAPACITY_REMEDY),
     CaptureState.FRONTEND_UNREACHABLE: (
         Health.DEGRADED,
         "get no data from their front-end",
-        "check the front-end and its network, or `runctl exclude` the slots",
+        FRONTEND_REMEDY,
     ),
     CaptureState.STORAGE_UNREACHABLE: (
         Health.DEGRADED,
@@ -92,7 +98,7 @@ OUTCOME_DIAGNOSES = {
         "slots_falling_behind", Health.AT_RISK, "are losing ring headroom", THROUGHPUT_REMEDY
     ),
     SlotOutcome.SMALL_LOSS: Diagnosis(
-        "slots_small_losses",
+        SMALL_LOSSES_KEY,
         Health.HEALTHY,
         f"lost up to {MAX_LOSS_FRACTION:.0%} of their last {LOSS_WINDOW_S:g} s",
         LOSS_REMEDY,
@@ -132,6 +138,7 @@ class SlotHealth:
                 remedy=next(iter(group)).remedy,
                 modules=tuple(sorted({self._context.spec.slots_by_id[slot].module for slot in slots})),
                 slots=tuple(slots),
+                is_latched=key == SMALL_LOSSES_KEY,
             )
 
     def _diagnose_slots(self) -> dict[SlotId, Diagnosis]:
@@ -155,10 +162,20 @@ class SlotHealth:
     def _diagnose_states(self, slots: Set[SlotId]) -> dict[SlotId, Diagnosis]:
         context = self._context
         unconfirmed_slots = set(slots - context.progress.capturing_slots)
+        unconfirmed_slots |= {
+            slot for slot, report in context.progress.reports.items() if report.frontend_fault
+        } & slots
         for node in context.slots_by_node.keys() - context.membership.alive_nodes:
             unconfirmed_slots |= context.slots_by_node[node] & slots
-        return {
-            slot: diagnosis
-            for slot in unconfirmed_slots
-            if (diagnosis := STATE_DIAGNOSES.get(get_slot_state(context, slot)))
-        }
+        return {slot: diagnosis for slot in unconfirmed_slots if (diagnosis := self._diagnose_state(slot))}
+
+    def _diagnose_state(self, slot: SlotId) -> Diagnosis | None:
+        context = self._context
+        state, report = get_slot_state(context, slot), context.progress.reports.get(slot)
+        fault = report.frontend_fault if report else None
+        if fault and state in (CaptureState.CAPTURING, CaptureState.FRONTEND_UNREACHABLE):
+            health = Health.AT_RISK if state is CaptureState.CAPTURING else Health.DEGRADED
+            return Diagnosis(f"slots_frontend_{fault}", health, fault.description, FRONTEND_REMEDY)
+        if state in (CaptureState.UNOWNED, CaptureState.RECOVERING) and not context.is_store_reachable:
+            return STATE_DIAGNOSES[state]._replace(remedy="restore the quorum of etcd, without which no slot can move")
+        return STATE_DIAGNOSES.get(state)

@@ -4,7 +4,7 @@ A cleared alarm stays listed until it is acknowledged, so a fault that healed wh
 Times are seconds since the Unix epoch. They affect only what is displayed and notified.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from enum import StrEnum
 
 from msgspec import Struct
@@ -15,7 +15,16 @@ from runctl.model.health import Condition, Health, compute_health
 # An unacknowledged alarm leaves the list this long after it cleared. It stays in the history.
 CLEARED_RETENTION_S = 86400.0
 RACK_KEY_PREFIX = "rack_down/"
-CONSEQUENCE_KEYS = ("no_spare_capacity", "slots_recovering", "storage_copy_missing", "store_members_missing")
+OUTAGE_KEYS = ("store_unavailable", "controller_unavailable")
+CONSEQUENCE_KEYS = (
+    "no_spare_capacity",
+    "slots_recovering",
+    "storage_copy_missing",
+    "store_members_missing",
+    "archive_copy_unreachable",
+)
+# A failure in a rack can cause these too, but they keep their own alarms.
+SEPARATE_CONSEQUENCE_KEYS = ("slots_no_capacity", "slots_unowned", "storage_insufficient", "storage_unreadable")
 
 
 class AlarmState(StrEnum):
@@ -33,6 +42,8 @@ class Alarm(Struct, frozen=True, kw_only=True, omit_defaults=True):
     shelved_by: str | None = None
     shelved_until: float | None = None
     shelve_reason: str = ""
+    # What the operator saw when shelving it. The shelving covers nothing beyond that.
+    shelved_condition: Condition | None = None
     # Counts raisings, escalations and clearings. The webhook has been sent the state at `notified_change_count`.
     change_count: int = 1
     notified_change_count: int = 0
@@ -58,12 +69,17 @@ def advance_alarm(alarm: Alarm | None, condition: Condition | None, now: float, 
     """Return the record that follows `alarm` while `condition` holds, or None to delete it."""
     if alarm is None:
         return Alarm(condition=condition, raised_time=now) if condition else None
+    exceeds_shelving = condition and condition.exceeds_condition(alarm.shelved_condition or alarm.condition)
+    if exceeds_shelving or not alarm.is_shelved(now):
+        alarm = end_shelving(alarm)
     if condition:
         if alarm.cleared_time is not None:
             alarm = replace(alarm, raised_time=now, cleared_time=None)
-        elif compute_health([alarm.condition, condition]) is alarm.condition.health:
+        elif not condition.exceeds_condition(alarm.condition):
             return replace(alarm, condition=condition)
-        return replace(alarm, condition=condition, acknowledged_by=None, change_count=alarm.change_count + 1)
+        return _renew_alarm(replace(alarm, condition=condition))
+    if alarm.condition.is_latched and alarm.cleared_time is None and not alarm.acknowledged_by:
+        return alarm
     if alarm.cleared_time is None:
         return replace(alarm, cleared_time=now, change_count=alarm.change_count + 1)
     is_handled = alarm.acknowledged_by and not (has_webhook and alarm.needs_notification(now))
@@ -71,8 +87,38 @@ def advance_alarm(alarm: Alarm | None, condition: Condition | None, now: float, 
     return None if (is_handled or is_expired) and not alarm.is_shelved(now) else alarm
 
 
+def end_shelving(alarm: Alarm) -> Alarm:
+    """An alarm that was shelved and has not cleared is new again."""
+    if alarm.shelved_until is None:
+        return alarm
+    alarm = replace(alarm, shelved_by=None, shelved_until=None, shelve_reason="", shelved_condition=None)
+    return _renew_alarm(alarm) if alarm.cleared_time is None else alarm
+
+
+def _renew_alarm(alarm: Alarm) -> Alarm:
+    return replace(alarm, acknowledged_by=None, change_count=alarm.change_count + 1)
+
+
 def get_severity(condition: Condition) -> str:
     return {Health.HEALTHY: "notice", Health.AT_RISK: "warning", Health.DEGRADED: "critical"}[condition.health]
+
+
+def sort_conditions(conditions: Collection[Condition]) -> list[Condition]:
+    """Put the most severe first, except that each root cause precedes the conditions that it can explain."""
+    consequences = [item for item in conditions if item.key in CONSEQUENCE_KEYS + SEPARATE_CONSEQUENCE_KEYS]
+
+    def compute_rank(condition: Condition) -> tuple[bool, int, bool]:
+        is_rack_failure = condition.key.startswith(RACK_KEY_PREFIX)
+        health = compute_health([condition, *(consequences if is_rack_failure else ())])
+        return condition.key in OUTAGE_KEYS, health.level, is_rack_failure
+
+    return sorted(conditions, key=compute_rank, reverse=True)
+
+
+def list_reasons(sorted_conditions: Sequence[Condition]) -> list[str]:
+    """Return a sentence for each condition that lowers health, and for each root cause that precedes one."""
+    indexes = [index for index, condition in enumerate(sorted_conditions) if condition.health is not Health.HEALTHY]
+    return [f"{item.cause}; remedy: {item.remedy}" for item in sorted_conditions[: max(indexes, default=-1) + 1]]
 
 
 def group_conditions(conditions: Sequence[Condition]) -> list[Condition]:

@@ -81,12 +81,15 @@ def compute_blocks_checksum(blocks: Iterable[Block]) -> int:
 
 
 def find_corrupt_fragment(block: Block) -> Tick | None:
-    """Return the start_tick of the first fragment whose payload does not match its CRC-32C."""
+    return next(iterate_corrupt_fragments(block), None)
+
+
+def iterate_corrupt_fragments(block: Block) -> Iterator[Tick]:
+    """Yield the start_tick of each fragment whose payload does not match its CRC-32C."""
     payload = block.payload.view
     for start_tick, _, _, offset, size, checksum in FRAGMENT_ROW.iter_unpack(block.table.view):
         if crc32c(payload[offset : offset + size]) != checksum:
-            return Tick(start_tick)
-    return None
+            yield Tick(start_tick)
 
 
 def iterate_records(block: Block) -> Iterator[SavedFragment | Gap]:

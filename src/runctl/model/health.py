@@ -23,7 +23,7 @@ class Health(StrEnum):
         return list(Health).index(self)
 
 
-class Condition(Struct, frozen=True, kw_only=True):
+class Condition(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One cause that an operator should know of. With `Health.HEALTHY` it is only a notice."""
 
     # Constant while the cause lasts, for example "rack_down/r3". It identifies the alarm.
@@ -34,6 +34,15 @@ class Condition(Struct, frozen=True, kw_only=True):
     # None means every module.
     modules: tuple[str, ...] | None = None
     slots: tuple[SlotId, ...] = ()
+    # The names of whatever else it affects, such as servers. With `slots`, they are its scope.
+    subjects: tuple[str, ...] = ()
+    # Its alarm does not clear until it is acknowledged.
+    is_latched: bool = False
+
+    def exceeds_condition(self, other: "Condition") -> bool:
+        """Return whether this is more severe than `other`, or affects something that `other` does not."""
+        is_covered = set(self.slots).issubset(other.slots) and set(self.subjects).issubset(other.subjects)
+        return self.health.level > other.health.level or not is_covered
 
     def affects_partition(self, partition: PartitionSpec) -> bool:
         return self.modules is None or any(module in partition.modules for module in self.modules)

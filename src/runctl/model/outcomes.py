@@ -124,6 +124,9 @@ class OutcomeTracker:
             self._expiry_times[slot, SlotOutcome.OVERRUNNING] = now + CLEAR_DELAY_S
         elif history.headroom.is_falling(noise_s):
             self._expiry_times[slot, SlotOutcome.FALLING_BEHIND] = now + CLEAR_DELAY_S
+            # A slot that keeps losing headroom has not recovered.
+            for key in self._expiry_times.keys() & {(slot, SlotOutcome.STALLED), (slot, SlotOutcome.OVERRUNNING)}:
+                self._expiry_times[key] = now + CLEAR_DELAY_S
 
     def record_loss(self, slot: SlotId, loss: Gap) -> None:
         """Losses may repeat or overlap. A tick that several streams of `slot` lost counts once."""

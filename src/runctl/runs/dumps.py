@@ -136,9 +136,9 @@ def close_dump(change: ControlChange, number: DumpNumber, is_settled: bool) -> N
     dump = change.control.dumps[number]
     if (dump.is_closed, dump.is_settled) != (True, is_settled):
         change.put_record(replace(dump, is_closed=True, is_settled=is_settled))
-        outcome = "no pending ticks" if is_settled else f"pending ticks; `runctl get gaps --dump {number}` lists them"
+        suffix = "" if is_settled else f" with pending ticks; `runctl get gaps --dump {number}` lists them"
         kind = "dump_settled" if dump.is_closed else "dump_ended"
-        change.add_event(kind, f"dump {number} has ended with {outcome}", dump_number=number)
+        change.add_event(kind, f"dump {number} has ended{suffix}", dump_number=number)
 
 
 def mute_source(change: ControlChange, source: str, reason: str) -> None:

@@ -209,7 +209,7 @@ def close_run(change: ControlChange, number: RunNumber, is_settled: bool) -> Non
         suffix = "" if is_settled else f" with pending ticks; `runctl get gaps --run {number}` lists them"
         change.add_event("run_stopped", f"run {number} stopped{suffix}", run_number=number)
     elif is_settled:
-        change.add_event("run_settled", f"run {number} has no pending ticks any more", run_number=number)
+        change.add_event("run_settled", f"run {number} is settled", run_number=number)
 
 
 def _check_no_run(change: ControlChange, name: str, action: str) -> None:

@@ -52,7 +52,10 @@ def test_declare_lost_links_the_spool_and_records_the_loss(spooling_slot):
     )
 
     assert sum("flooded" in event.message for event in cluster.client.list_events()) == 2
-    check_promises(cluster, loss_reasons={"storage_lost"})
+    audit = check_promises(cluster, loss_reasons={"storage_lost"})
+    assert audit.lost_ticks == sum(
+        gap.end_tick - gap.start_tick for gap in cluster.client.list_gaps(run_number=run.number)
+    )
     assert list_gap_reasons(cluster, run) == ["storage_lost"]
 
     cluster.restore(*list_replica_targets(slot))

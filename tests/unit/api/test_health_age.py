@@ -2,6 +2,9 @@
 
 import asyncio
 
+import pytest
+
+from runctl.api.errors import CommandRefusedError
 from runctl.protocol.queries import GetHealth
 from tests.support.waiting import wait_until
 
@@ -19,6 +22,8 @@ def test_status_is_degraded_while_every_report_is_late(api):
     delay_health_reports(api, [0.9] * 100)
     [reason] = wait_until(lambda: api.client.get_status().reasons, 10)
     assert "does not confirm" in reason and api.client.get_status().health == "degraded"
+    with pytest.raises(CommandRefusedError, match="does not confirm"):
+        api.client.start_run()
 
 
 def test_one_late_report_is_requested_again(api):

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from runctl.api import outage_alarm
 from runctl.controller import alarms, history_retention
@@ -72,6 +73,7 @@ def run_alarm_reconciler(api):
                 slot_records={0: None},
                 is_store_reachable=True,
                 list_conditions=lambda: api.conditions,
+                alarm_sources=[],
                 record_event=lambda *_: None,
             )
             await alarms.AlarmReconciler(context).run()
@@ -144,6 +146,47 @@ def test_shelved_alarm_recurs_silently_until_unshelved(api, webhook):
         api.client.unshelve_alarm(CONDITION.key)
         wait_until(lambda: len(webhook.accepted) == 2)
         assert list_states(api) == ["active"]
+
+
+def build_frontend_condition(slots):
+    return Condition(key="slots_frontend_unreachable", health=Health.DEGRADED, cause="no data", remedy="r", slots=slots)
+
+
+@pytest.mark.parametrize("is_shelved", [False, True])
+def test_alarm_that_grows_is_new(api, webhook, is_shelved):
+    api.conditions = [build_frontend_condition((0, 1))]
+    with run_alarm_reconciler(api):
+        [(key, _)] = wait_until(lambda: webhook.accepted)
+        api.client.acknowledge_alarm(key)
+        if is_shelved:
+            api.client.shelve_alarm(key, 3600, "module m1 is being repaired")
+        api.conditions = [build_frontend_condition((0,))]
+        wait_until(lambda: api.client.list_alarms()[0].slots == [0])
+        assert list_states(api) == ["shelved" if is_shelved else "acknowledged"]
+        notification_count = len(webhook.accepted)
+        api.conditions = [build_frontend_condition((0, 4))]
+        wait_until(lambda: api.client.list_alarms()[0].slots == [0, 4])
+        assert list_states(api) == ["active"]
+        wait_until(lambda: len(webhook.accepted) > notification_count)
+
+
+def test_shelved_alarm_that_becomes_more_severe_is_new(api):
+    api.conditions = [replace(CONDITION, health=Health.HEALTHY)]
+    with run_alarm_reconciler(api):
+        wait_until(api.client.list_alarms)
+        api.client.shelve_alarm(CONDITION.key, 3600, "one server is being repaired")
+        api.conditions = [CONDITION]
+        wait_until(lambda: api.client.list_alarms()[0].severity == "warning")
+        assert list_states(api) == ["active"]
+
+
+def test_acknowledged_alarm_is_new_when_its_shelving_expires(api, webhook):
+    api.conditions = [CONDITION]
+    with run_alarm_reconciler(api):
+        wait_until(lambda: webhook.accepted)
+        api.client.acknowledge_alarm(CONDITION.key)
+        api.client.shelve_alarm(CONDITION.key, 0.3, "a short repair")
+        wait_until(lambda: list_states(api) == ["active"] and len(webhook.accepted) > 1, 10)
 
 
 def test_api_notifies_the_webhook_when_no_controller_is_left(api, webhook):

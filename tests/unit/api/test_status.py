@@ -3,6 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import pytest
+
 from runctl.api import status_cache
 from runctl.etcd.store import Transaction
 from runctl.model.control import ControlRecord, PartitionRecord, PartitionState
@@ -42,6 +44,21 @@ def test_health_is_per_partition(api):
     status = api.client.get_status()
     assert [partition.health for partition in status.partitions] == [Health.HEALTHY, Health.DEGRADED]
     assert status.reasons == ["slot 4 is down; remedy: fix"]
+
+
+@pytest.mark.parametrize(
+    ("key", "expected_causes"),
+    [("slots_no_capacity", ["rack", "slots", "spare"]), ("slots_frontend_unreachable", ["slots", "rack", "spare"])],
+)
+def test_root_cause_precedes_only_the_reasons_that_it_can_explain(api, key, expected_causes):
+    api.conditions = [
+        Condition(key="storage_slow", health=Health.HEALTHY, cause="notice", remedy=""),
+        Condition(key="no_spare_capacity", health=Health.AT_RISK, cause="spare", remedy=""),
+        Condition(key=key, health=Health.DEGRADED, cause="slots", remedy=""),
+        Condition(key="rack_down/r1", health=Health.HEALTHY, cause="rack", remedy=""),
+    ]
+    reasons = wait_until(lambda: api.client.get_status().reasons)
+    assert [reason.split(";")[0] for reason in reasons] == expected_causes
 
 
 def test_run_state_is_current_although_the_watch_lags_and_clients_poll(api):

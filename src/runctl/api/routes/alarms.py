@@ -1,7 +1,8 @@
 """Listing, acknowledging and shelving alarms. The active controller raises and clears them."""
 
 import time
-from typing import Any
+from collections.abc import Callable
+from functools import partial
 
 from fastapi import APIRouter, Response
 from msgspec.structs import asdict, replace
@@ -17,7 +18,7 @@ from runctl.api.schemas.base import PARTIAL_HEADER
 from runctl.api.schemas.tokens import Principal
 from runctl.api.status_cache import StatusCache
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
-from runctl.model.alarms import Alarm, get_severity
+from runctl.model.alarms import OUTAGE_KEYS, Alarm, end_shelving, get_severity
 
 router = APIRouter()
 SERVICES = [OutageAlarm]
@@ -46,7 +47,7 @@ async def list_alarms(context: Context, _: Viewer, response: Response) -> list[A
         response.headers[PARTIAL_HEADER] = "1"
     now = time.time()
     listed = (alarm for alarm in alarms if alarm.is_shelved(now) or not (alarm.cleared_time and alarm.acknowledged_by))
-    return sorted(map(_build_alarm_info, listed), key=lambda alarm: alarm.raised_time)
+    return sorted(map(_build_alarm_info, listed), key=lambda alarm: (alarm.key not in OUTAGE_KEYS, alarm.raised_time))
 
 
 @router.get("/alarms/history")
@@ -58,27 +59,42 @@ async def list_alarm_history(context: Context, _: Viewer, selection: HistoryQuer
 
 @router.post("/alarms/acknowledge")
 async def acknowledge_alarm(context: Context, principal: Operator, request: AlarmRequest) -> AlarmInfo:
-    """Acknowledge an alarm, until it recurs or becomes more severe."""
-    return await _change_alarm(context, principal, request, "acknowledged", "", acknowledged_by=principal.name)
+    """Acknowledge an alarm, until it recurs or grows in scope or severity."""
+    return await _change_alarm(
+        context, principal, request, "acknowledged", "", partial(replace, acknowledged_by=principal.name)
+    )
 
 
 @router.post("/alarms/shelve")
 async def shelve_alarm(context: Context, principal: Operator, request: ShelveAlarmRequest) -> AlarmInfo:
-    """Suppress an alarm and its recurrences for `duration_s`. Health is not affected."""
+    """Suppress an alarm and its recurrences for `duration_s`, unless it grows in scope or severity."""
     detail = f" for {request.duration_s:.0f} s: {request.reason}"
-    fields = {"shelved_by": principal.name, "shelved_until": time.time() + request.duration_s}
-    return await _change_alarm(context, principal, request, "shelved", detail, shelve_reason=request.reason, **fields)
+
+    def apply_shelving(alarm: Alarm) -> Alarm:
+        return replace(
+            alarm,
+            shelved_by=principal.name,
+            shelved_until=time.time() + request.duration_s,
+            shelve_reason=request.reason,
+            shelved_condition=alarm.condition,
+        )
+
+    return await _change_alarm(context, principal, request, "shelved", detail, apply_shelving)
 
 
 @router.post("/alarms/unshelve")
 async def unshelve_alarm(context: Context, principal: Operator, request: AlarmRequest) -> AlarmInfo:
-    """End an alarm's suppression."""
-    fields = {"shelved_by": None, "shelved_until": None, "shelve_reason": ""}
-    return await _change_alarm(context, principal, request, "unshelved", "", **fields)
+    """End an alarm's suppression. If it has not cleared, it is active again."""
+    return await _change_alarm(context, principal, request, "unshelved", "", end_shelving)
 
 
 async def _change_alarm(
-    context: ApiContext, principal: Principal, request: AlarmRequest, action: str, detail: str, **fields: Any
+    context: ApiContext,
+    principal: Principal,
+    request: AlarmRequest,
+    action: str,
+    detail: str,
+    edit_alarm: Callable[[Alarm], Alarm],
 ) -> AlarmInfo:
     key = ALARMS.build_key(request.key)
 
@@ -87,7 +103,7 @@ async def _change_alarm(
         if alarm is None:
             known_keys = (known.condition.key for known in context.mirror.get_view(ALARMS).values.values())
             raise NotFoundError.from_name("alarm", request.key, known_keys)
-        alarm = replace(alarm, **fields)
+        alarm = edit_alarm(alarm)
         message = f"{action} alarm {request.key}{detail}"
         return Decision(_build_alarm_info(alarm), message, {key: revision}, {key: ALARMS.encode(alarm)})
 

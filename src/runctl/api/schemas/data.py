@@ -78,6 +78,9 @@ class ExportReport(ResponseModel):
     payload_bytes: int
     lost_ticks: JsonTickCount
     pending_ticks: JsonTickCount
+    # Fragments whose payload does not match its CRC-32C. The files hold them as they were received.
+    corrupt_fragment_count: int = 0
+    corrupt_slots: list[SlotId] = []
 
 
 class LogPosition(ResponseModel):

@@ -43,7 +43,7 @@ class OpenDump(ResponseModel):
 
 
 class ClusterStatus(ResponseModel):
-    """`health` is the worst partition's. `reasons` are the `conditions` that lower it, as sentences.
+    """`health` is the worst partition's. `reasons` describe the `conditions` that lower it, each after its root cause.
 
     Figures are null without an active controller. If `is_store_available` is false, run state is the last known.
     """

@@ -1,0 +1,30 @@
+from itertools import groupby
+
+import pytest
+
+from runctl.api.errors import CommandRefusedError
+from runctl.model.identifiers import NodeKind
+from tests.support.progress import wait_for_capture
+from tests.support.waiting import wait_until
+
+
+def test_slot_that_storage_cannot_keep_up_with_is_at_risk_and_then_degraded_before_the_first_loss(start_cluster):
+    overrides = {"simulation.traffic_classes.busy.raw_bytes_per_s": 60_000_000, "dump.pretrigger_s": 0.1}
+    cluster = start_cluster("small", overrides)
+    client, statuses = cluster.client, []
+    client.start_run(is_raw=True)
+    wait_for_capture(cluster, 2)
+    cluster.inject_fault(
+        "slow-disk", *(f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.STORAGE)), delay_s=1
+    )
+
+    def is_overrun_near():
+        statuses.append(client.get_status())
+        return statuses[-1].min_ring_headroom_s < 0.5
+
+    wait_until(is_overrun_near, 120)
+    assert statuses[-1].health == "degraded" and client.list_runs()[0].lost_ticks == 0
+    with pytest.raises(CommandRefusedError, match="degraded"):
+        client.next_run()
+    assert [health for health, _ in groupby(status.health for status in statuses)][-2:] == ["at_risk", "degraded"]
+    assert "healthy" not in {status.health for status in statuses if status.min_ring_headroom_s < 6}
