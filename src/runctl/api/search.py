@@ -8,6 +8,7 @@ from typing import Annotated, TypeVar
 
 from fastapi import Depends, Query
 
+from runctl.api.context import Context
 from runctl.api.schemas.runs import RecordNumber
 from runctl.model.control import CaptureRecord, RunRecord
 from runctl.model.ticks import to_seconds
@@ -30,6 +31,7 @@ class RecordSelection:
     limit: int | None
     before: int | None
     search: str
+    utc_offset_s: float
 
     def select_records(self, records: Sequence[RecordT]) -> list[RecordT]:
         return list(islice(filter(self._is_selected, reversed(records)), self.limit))[::-1]
@@ -37,13 +39,14 @@ class RecordSelection:
     def _is_selected(self, record: CaptureRecord) -> bool:
         if self.before is not None and record.number >= self.before:
             return False
-        return not self.search or matches_search(self.search, to_seconds(record.start_tick), _format_record(record))
+        time_s = to_seconds(record.start_tick) - self.utc_offset_s
+        return not self.search or matches_search(self.search, time_s, _format_record(record))
 
 
 async def _parse_record_selection(
-    limit: RecordNumber | None = None, before: RecordNumber | None = None, search: SearchText = ""
+    context: Context, limit: RecordNumber | None = None, before: RecordNumber | None = None, search: SearchText = ""
 ) -> RecordSelection:
-    return RecordSelection(limit, before, search)
+    return RecordSelection(limit, before, search, context.spec.utc_offset_s)
 
 
 RecordQuery = Annotated[RecordSelection, Depends(_parse_record_selection)]

@@ -8,19 +8,19 @@ down, requests do not wait for it.
 
 import asyncio
 import time
-from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import NamedTuple
 
 from msgspec.structs import asdict
 
+from runctl.api.alert_dispatch import AlertDispatcher
 from runctl.api.context import ApiContext
 from runctl.api.health_reports import fetch_health_report
-from runctl.api.schemas.status import ClusterStatus, PartitionStatus, StatusSample
+from runctl.api.schemas.status import ClusterStatus, PartitionStatus
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.alarms import list_reasons, sort_conditions
-from runctl.model.control import ControlRecord
+from runctl.model.control import Alert, ControlRecord
 from runctl.model.health import Condition, Health, compute_health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import derive_timing
@@ -32,9 +32,6 @@ from runctl.transport.errors import TransportError
 PROBE_INTERVAL_S = 0.25
 # Longer than an election of etcd's leader and of a controller.
 SOURCE_TIMEOUT_S = 1.5
-# Samples come from health reports that are fetched anyway, so they add no load to the controller.
-MIN_SAMPLE_INTERVAL_S = 0.5
-MAX_SAMPLE_COUNT = 600
 
 
 class StatusSnapshot(NamedTuple):
@@ -82,23 +79,15 @@ class StatusCache:
         self._is_controller_available = True
         self._snapshot: StatusSnapshot | None = None
         self._snapshot_inputs: tuple[object, ...] = ()
-        # Each is the loop time, bytes_per_s and min_ring_headroom_s.
-        self._samples: deque[tuple[float, float, float]] = deque(maxlen=MAX_SAMPLE_COUNT)
-
-    def list_samples(self) -> list[StatusSample]:
-        now = asyncio.get_running_loop().time()
-        return [
-            StatusSample(age_s=now - sample_time, bytes_per_s=bytes_per_s, min_ring_headroom_s=headroom_s)
-            for sample_time, bytes_per_s, headroom_s in self._samples
-        ]
 
     async def get_snapshot(self) -> StatusSnapshot:
         await self._refresh_sources()
         context = self._context
-        inputs = (self._control, self._is_store_available, self._health, context.mirror.revision, context.spec)
+        alerts = context.get_service(AlertDispatcher).list_unrecorded_alerts()
+        inputs = (self._control, self._is_store_available, self._health, context.mirror.revision, context.spec, alerts)
         if self._snapshot is None or inputs != self._snapshot_inputs:
             outage = self._describe_outage()
-            status = self._build_status(outage)
+            status = self._build_status(outage, alerts)
             self._snapshot = StatusSnapshot(status, status.model_dump_json().encode(), outage)
             self._snapshot_inputs = inputs
         return self._snapshot
@@ -149,8 +138,6 @@ class StatusCache:
             self._health = None
         self._is_controller_available = self._health is not None
         self._health_time, self._health_inputs = asyncio.get_running_loop().time(), inputs
-        if self._health and (not self._samples or self._health_time - self._samples[-1][0] >= MIN_SAMPLE_INTERVAL_S):
-            self._samples.append((self._health_time, self._health.bytes_per_s, self._health.min_ring_headroom_s))
 
     def _describe_outage(self) -> Condition | None:
         if self._is_store_available and self._health:
@@ -169,7 +156,7 @@ class StatusCache:
             remedy=f"check the power and network of the {kind} servers {format_names(servers)}",
         )
 
-    def _build_status(self, outage: Condition | None) -> ClusterStatus:
+    def _build_status(self, outage: Condition | None, unrecorded_alerts: list[Alert]) -> ClusterStatus:
         context, report = self._context, self._health
         control = self._control or ControlRecord()
         conditions_by_key = {item.key: item for item in (*(report.conditions if report else ()), outage) if item}
@@ -195,6 +182,7 @@ class StatusCache:
             "exclusions": [asdict(item) | {"slots": sorted(item.slots)} for item in exclusions],
             "partitions": partitions,
             "dump_number": max((dump.number for dump in control.dumps.values() if not dump.is_closed), default=None),
+            "open_dumps": [*(dump for dump in control.dumps.values() if not dump.is_closed), *unrecorded_alerts],
             "active_controller": report.controller_server if report else None,
             "store_leader": context.store.get_leader_server() if self._is_store_available else None,
             "is_store_available": self._is_store_available,

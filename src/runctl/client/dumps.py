@@ -16,8 +16,10 @@ from runctl.model.control import DumpRecord
 
 
 class DumpMethods(ClientBase):
-    def list_dumps(self) -> list[DumpInfo]:
-        return self.get("/dumps", list[DumpInfo])
+    def list_dumps(
+        self, *, limit: int | None = None, before: int | None = None, search: str | None = None
+    ) -> list[DumpInfo]:
+        return self.get("/dumps", list[DumpInfo], {"limit": limit, "before": before, "search": search})
 
     def get_dump(self, number: int) -> DumpDescription:
         return self.get(f"/dumps/{number}", DumpDescription)

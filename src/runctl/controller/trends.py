@@ -67,7 +67,8 @@ class TrendRecorder:
         context, slots = self._context, self._context.spec.slots_by_id
         self._min_headroom_s = min(self._min_headroom_s, estimate_lag(context, slots)[1])
         if context.is_store_reachable and (tick := context.clock.get_present_tick()):
-            sample = SampleRecord(to_seconds(tick), sum(map(context.progress.get_rate, slots)), self._min_headroom_s)
+            time_s = to_seconds(tick) - context.spec.utc_offset_s
+            sample = SampleRecord(time_s, sum(map(context.progress.get_rate, slots)), self._min_headroom_s)
             key = SAMPLES.build_key(int(sample.time * 1e6))
             context.batches.submit(Transaction({key: ABSENT_REVISION}, {key: SAMPLES.encode(sample)}))
             self._min_headroom_s = float("inf")

@@ -42,7 +42,7 @@ class ConfigRecord(Struct, frozen=True, kw_only=True):
 
 
 class SampleRecord(Struct, frozen=True):
-    # Detector time, in seconds since the Unix epoch.
+    # UTC according to the detector clock, in seconds since the Unix epoch.
     time: float
     bytes_per_s: float
     # The lowest of any slot since the previous sample.
@@ -66,5 +66,5 @@ CONFIG_FILES = Table(HISTORY_PREFIX + "config-files/", bytes)
 ALARMS = Table(STATE_PREFIX + "alarms/", Alarm)
 # Keyed by the time of clearing in microseconds, and the condition's key.
 ALARM_HISTORY = Table(HISTORY_PREFIX + "alarms/", Alarm)
-# Keyed by detector time in microseconds.
+# Keyed by time in microseconds.
 SAMPLES = Table(HISTORY_PREFIX + "samples/", SampleRecord)

@@ -26,9 +26,9 @@ def _describe_file(location: FileLocation) -> FileInfo:
     return FileInfo.model_validate(asdict(file) | {"slots": slots, "copies": location.copies})
 
 
-def _matches_file(search: str, file: FileInfo) -> bool:
+def _matches_file(search: str, file: FileInfo, utc_offset_s: float) -> bool:
     words = [file.name, file.stream, file.sha256, *(copy.server for copy in file.copies)]
-    return matches_search(search, to_seconds(file.start_tick), " ".join(words))
+    return matches_search(search, to_seconds(file.start_tick) - utc_offset_s, " ".join(words))
 
 
 @router.get("/files")
@@ -49,7 +49,9 @@ async def list_files(
         page = await context.controller.call(GetArchiveFiles(selection, after), _LIST_TIMEOUT_S)
         if not page.files:
             break
-        files += (file for file in map(_describe_file, page.files) if _matches_file(search, file))
+        files += (
+            file for file in map(_describe_file, page.files) if _matches_file(search, file, context.spec.utc_offset_s)
+        )
         after = page.files[-1].file.name
     return files[:limit]
 

@@ -11,11 +11,12 @@ router = APIRouter()
 
 @router.get("/console/settings")
 async def get_console_settings(context: Context, _: Viewer) -> ConsoleSettings:
-    """Return the API servers between which the console fails over, and the cluster's size."""
+    """Return the API servers between which the console fails over, and the settings that its views depend on."""
     spec = context.spec
     return ConsoleSettings(
         endpoints=spec.list_api_endpoints(),
         ring_depth_s=spec.ring_depth_s,
         slot_count=len(spec.slots),
-        server_count=len(spec.servers),
+        replica_count=spec.replica_count,
+        utc_offset_s=spec.utc_offset_s,
     )

@@ -29,5 +29,5 @@ async def get_status(context: Context, _: Viewer) -> Response:
 async def list_status_samples(context: Context, _: Viewer, selection: HistoryQuery) -> list[StatusSample]:
     """List the samples of the data rate and the lowest ring headroom, oldest first."""
     samples = await read_history(context.store, SAMPLES, selection)
-    present_s = to_seconds(await fetch_present_tick(context) or MIN_TICK)
+    present_s = to_seconds(await fetch_present_tick(context) or MIN_TICK) - context.spec.utc_offset_s
     return [StatusSample(age_s=max(0.0, present_s - sample.time), **asdict(sample)) for sample in samples]

@@ -75,7 +75,7 @@ class ClusterStatus(ResponseModel):
 class StatusSample(ResponseModel):
     """`time` and `age_s` are by the detector clock. The headroom is the lowest since the previous sample."""
 
-    time: datetime | None = None
+    time: datetime
     age_s: float
     bytes_per_s: float
     min_ring_headroom_s: float
@@ -85,4 +85,5 @@ class ConsoleSettings(ResponseModel):
     endpoints: list[str]
     ring_depth_s: float
     slot_count: int
-    server_count: int
+    replica_count: int
+    utc_offset_s: int
