@@ -174,6 +174,8 @@ class DumpSection(Section):
 
     pretrigger_s: Annotated[float, Field(ge=0, le=86400)] = 5.0
     duration_s: Seconds = 100.0
+    # The kinds of notice that start a dump although they do not report a present supernova.
+    notice_kinds: list[Literal["em", "gw", "archival", "planned", "commanded", "utility"]] = []
 
 
 class ArchiveSection(Section):

@@ -125,6 +125,7 @@ class ProcessSpec(Struct, frozen=True, kw_only=True):
 class DumpSpec(Struct, frozen=True, kw_only=True):
     pretrigger_s: float = 5.0
     duration_s: float = 100.0
+    notice_kinds: tuple[str, ...] = ()
 
 
 class ArchiveSpec(Struct, frozen=True, kw_only=True):
