@@ -10,9 +10,12 @@ from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
 from runctl.api import console_files
+from runctl.api.alert_log import RefusedAlertMiddleware
 from runctl.api.context import ApiContext
 from runctl.api.errors import ApiError, BadInputError, NotFoundError, TooLargeError, describe_validation_errors
 from runctl.api.middleware import RequestGuard, build_error_response
+from runctl.api.query_check import check_query_parameters
+from runctl.api.read_queues import ReadQueueMiddleware, ReadQueues
 from runctl.api.routes import load_route_modules, metrics
 from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, ErrorBody
 from runctl.api.token_registry import TokenRegistry
@@ -40,8 +43,8 @@ def create_app(context: ApiContext) -> FastAPI:
         docs_url=None,
         redoc_url=None,
         redirect_slashes=False,
-        # This only documents the scheme. RequestGuard enforces it.
-        dependencies=[Depends(HTTPBearer(auto_error=False))],
+        # HTTPBearer only documents the scheme. RequestGuard enforces it.
+        dependencies=[Depends(HTTPBearer(auto_error=False)), Depends(check_query_parameters)],
         responses={"4XX": {"model": ErrorBody}, "5XX": {"model": ErrorBody}},
         exception_handlers={RequestValidationError: _handle_invalid_request, HTTPException: _handle_http_exception},
     )
@@ -51,7 +54,9 @@ def create_app(context: ApiContext) -> FastAPI:
     # Prometheus scrapes this path by default.
     app.include_router(metrics.router, include_in_schema=False)
     app.include_router(console_files.router)
+    app.add_middleware(ReadQueueMiddleware, queues=context.get_service(ReadQueues))
     app.add_middleware(RequestGuard, tokens=context.get_service(TokenRegistry), public_roots=PUBLIC_ROOTS)
+    app.add_middleware(RefusedAlertMiddleware, context=context)
     # Any origin is safe: there are no cookies, so a page can use only a token that it was given.
     app.add_middleware(
         CORSMiddleware,

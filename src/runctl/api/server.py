@@ -9,10 +9,8 @@ import uvicorn
 
 from runctl.api.app import create_app, list_service_types
 from runctl.api.context import ApiContext
+from runctl.api.http_protocol import IDLE_TIMEOUT_S, BoundedHttpProtocol
 from runctl.node.credentials import API_IDENTITY_FILE
-
-# Longer than a client's idle timeout, so that the server never closes a connection as a command is sent on it.
-_KEEP_ALIVE_TIMEOUT_S = 75
 
 
 class _Server(uvicorn.Server):
@@ -27,7 +25,7 @@ async def serve_api(context: ApiContext, listener: socket.socket) -> None:
     config = uvicorn.Config(
         create_app(context),
         ssl_certfile=context.node_context.credentials_directory / API_IDENTITY_FILE,
-        http="httptools",
+        http=BoundedHttpProtocol,
         ws="none",
         lifespan="off",
         log_config=None,
@@ -35,7 +33,7 @@ async def serve_api(context: ApiContext, listener: socket.socket) -> None:
         access_log=False,
         proxy_headers=False,
         server_header=False,
-        timeout_keep_alive=_KEEP_ALIVE_TIMEOUT_S,
+        timeout_keep_alive=IDLE_TIMEOUT_S,
     )
     server = _Server(config)
     try:

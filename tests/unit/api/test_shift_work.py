@@ -13,6 +13,7 @@ from runctl.etcd.store import Transaction
 from runctl.model.events import Event
 from runctl.protocol.maintenance import CheckDrain
 from runctl.protocol.queries import MoveSlots, SlotMove, SlotMoveList
+from tests.unit.api.test_run_commands import store_configured_partition
 
 
 def test_lock_refuses_other_operators_until_a_logged_takeover(api):
@@ -92,8 +93,10 @@ def test_events_are_filtered_across_pages(api):
     assert list_numbers(kind="test", limit=2) == [4998, 4999]
 
 
-def test_text_of_users_stays_text_in_the_terminal(run_command):
+def test_text_of_users_stays_text_in_the_terminal(api, run_command):
     text = "[bold red]Größe[/x] :smile: \x1b[2J\x9b\u202e\nsecond line"
+    store_configured_partition(api, last_run_number=2)
+    api.client.start_run(wait=False)
     assert run_command("logbook", "add", text, "--run", 3).exit_code == 0
     assert run_command("logbook", "--run", 3, "--json").parse_json()[0]["text"] == text
     assert run_command("logbook", "--run", 4, "--json").parse_json() == []

@@ -13,6 +13,7 @@ from runctl.api.auth import Viewer
 from runctl.api.context import ApiContext, Context
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnavailableError
 from runctl.api.read_plans import build_read_plan
+from runctl.api.read_queues import ReadQueues
 from runctl.api.schemas.data import DataSelection, LogPosition, PlannedLog, ReadPlan, VerificationReport
 from runctl.archive.following import SavedTickWatcher
 from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError, SavedLog
@@ -51,25 +52,8 @@ async def plan_export(context: Context, _: Viewer, selection: SelectionQuery) ->
 @router.get("/verify")
 async def verify_data(context: Context, _: Viewer, selection: SelectionQuery) -> VerificationReport:
     """Read every stored byte of a run or dump, and check its order, completeness and checksums."""
-    plan, logs = await build_read_plan(context, context.get_service(DataService).source, selection)
-    semaphore = asyncio.Semaphore(_VERIFIED_LOG_CONCURRENCY)
-
-    async def verify_planned_log(planned: PlannedLog) -> LogVerification:
-        saved_ranges = plan.list_saved_ranges(planned)
-        if not saved_ranges:
-            return LogVerification()
-        async with semaphore:
-            return await verify_log(logs[planned.slot, planned.stream], saved_ranges, context.spec.grid_ticks)
-
-    # Neighbouring logs are in one archive file, so concurrent reads are taken far apart, from different archivers.
-    stride = max(1, len(plan.logs) // _VERIFIED_LOG_CONCURRENCY)
-    interleaved_logs = [planned for offset in range(stride) for planned in plan.logs[offset::stride]]
-    async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(verify_planned_log(planned)) for planned in interleaved_logs]
-    report = VerificationReport(pending_ticks=plan.count_pending_ticks())
-    for task in tasks:
-        report.add_report(VerificationReport.model_validate(task.result()))
-    return report
+    async with context.get_service(ReadQueues).verifications.admit_read():
+        return await _verify_selection(context, selection)
 
 
 @router.get("/slots/{slot}/position")
@@ -109,8 +93,34 @@ async def read_log(
         log = await context.get_service(DataService).wait_for_data(log_range, wait_s)
     else:
         log = await _open_log(context, log_range)
-    blocks = await _read_page(log, start_tick, min(end_tick, log.layout.find_readable_end(start_tick))) if log else []
+    blocks = []
+    if log:
+        async with context.get_service(ReadQueues).log_reads.admit_read():
+            blocks = await _read_page(log, start_tick, min(end_tick, log.layout.find_readable_end(start_tick)))
     return Response(b"".join(encode_blocks(blocks)), media_type=_BINARY_MEDIA_TYPE)
+
+
+async def _verify_selection(context: ApiContext, selection: DataSelection) -> VerificationReport:
+    plan, logs = await build_read_plan(context, context.get_service(DataService).source, selection)
+    semaphore = asyncio.Semaphore(_VERIFIED_LOG_CONCURRENCY)
+
+    async def verify_planned_log(planned: PlannedLog) -> LogVerification:
+        saved_ranges = plan.list_saved_ranges(planned)
+        if not saved_ranges:
+            return LogVerification()
+        async with semaphore:
+            await context.get_service(ReadQueues).priority.wait_for_alerts()
+            return await verify_log(logs[planned.slot, planned.stream], saved_ranges, context.spec.grid_ticks)
+
+    # Neighbouring logs are in one archive file, so concurrent reads are taken far apart, from different archivers.
+    stride = max(1, len(plan.logs) // _VERIFIED_LOG_CONCURRENCY)
+    interleaved_logs = [planned for offset in range(stride) for planned in plan.logs[offset::stride]]
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(verify_planned_log(planned)) for planned in interleaved_logs]
+    report = VerificationReport(pending_ticks=plan.count_pending_ticks())
+    for task in tasks:
+        report.add_report(VerificationReport.model_validate(task.result()))
+    return report
 
 
 async def _open_log(context: ApiContext, log_range: LogRange) -> SavedLog:

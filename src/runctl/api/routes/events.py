@@ -10,11 +10,13 @@ from runctl.api.auth import Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import Context
 from runctl.api.history import HistoryQuery, read_history_with_ids
+from runctl.api.run_registry import read_numbered_record
 from runctl.api.schemas.base import NormalizedName
 from runctl.api.schemas.events import AddNoteRequest, EventInfo, LogbookNote
 from runctl.etcd.keys import EVENTS
 from runctl.etcd.shift_tables import LOGBOOK, LogbookRecord
 from runctl.model.events import Event
+from runctl.runs.tables import RUNS
 
 router = APIRouter()
 
@@ -58,6 +60,8 @@ async def add_note(context: Context, principal: Operator, request: AddNoteReques
     """Add a logbook note. Notes are never changed or deleted."""
 
     async def decide_note() -> Decision[LogbookNote]:
+        if request.run_number is not None:
+            await read_numbered_record(context, RUNS, request.run_number)
         note = LogbookRecord(time=time.time(), author=principal.name, text=request.text, run_number=request.run_number)
         key = LOGBOOK.build_key(int(note.time * 1e6), secrets.token_hex(4))
         return Decision(
