@@ -14,9 +14,10 @@ from runctl.controller.backfill import list_unindexed_gaps
 from runctl.controller.context import ActiveContext
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
+from runctl.model.blocks import LogId
 from runctl.model.gaps import list_skipped_ranges
 from runctl.model.schedule import compute_max_lookback_s
-from runctl.model.ticks import MIN_TICK, subtract_ranges, to_seconds
+from runctl.model.ticks import MIN_TICK, TickRange, subtract_ranges, to_seconds
 from runctl.protocol.archive import (
     CopyLocation,
     FileLocation,
@@ -33,6 +34,8 @@ from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
 
 _PAGE_SIZE = 500
+# Of a file with a span, between two turns of the event loop. A controller that stalls loses its term.
+_COMPARISONS_PER_STEP = 500
 
 
 class CatalogueService:
@@ -80,8 +83,8 @@ class CatalogueService:
         return FileLocation(file, copies)
 
     async def _select_spans(self, selection: FileSelection) -> list[Span]:
-        records = [("run", number, RUNS.build_key(number)) for number in selection.run_numbers]
-        records += [("dump", number, DUMPS.build_key(number)) for number in selection.dump_numbers]
+        records = [("run", number, RUNS.build_key(number)) for number in sorted(set(selection.run_numbers))]
+        records += [("dump", number, DUMPS.build_key(number)) for number in sorted(set(selection.dump_numbers))]
         try:
             await self._history.refresh_spans()
         except StoreUnavailableError as error:
@@ -101,8 +104,12 @@ class CatalogueService:
             if name not in files:
                 raise RefusedError(f"the catalogue has no file {name[:200]!r}; see `runctl get files`", "not_found")
         selected = {name: files[name] for name in selection.names}
-        if spans:
-            selected |= {name: file for name, file in files.items() if list_overlapping_spans(file, spans)}
+        candidates = list(files.values()) if spans else []
+        step = 1 + _COMPARISONS_PER_STEP // max(1, len(spans))
+        for index in range(0, len(candidates), step):
+            batch = candidates[index : index + step]
+            selected |= {file.name: file for file in batch if list_overlapping_spans(file, spans)}
+            await asyncio.sleep(0)
         return selected
 
     async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
@@ -110,8 +117,11 @@ class CatalogueService:
         if not self._context.is_store_reachable:
             raise RefusedError("etcd has no quorum, so no file can be released; try again later", "unavailable")
         async with self._catalogue.lock:
-            for span in await self._select_spans(request.selection):
-                self._check_archived(span)
+            spans = await self._select_spans(request.selection)
+            archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
+            for span in spans:
+                self._check_archived(span, archived)
+                await asyncio.sleep(0)
             result = ReleasedFiles([], {})
             for name, file in sorted((await self._select_files(request.selection)).items()):
                 if reason := self._find_reason_to_keep(file, request.selection):
@@ -126,14 +136,13 @@ class CatalogueService:
                 self._context.record_event("files_released", message, actor=request.operator)
             return result
 
-    def _check_archived(self, span: Span) -> None:
+    def _check_archived(self, span: Span, archived: dict[LogId, list[TickRange]]) -> None:
         """Refuse to release a run or dump to which files will still be added."""
         label = _describe_span(span)
         if (
             DUMPS.build_key(span.number) if span.is_dump else RUNS.build_key(span.number)
         ) in self._history.unsettled_keys:
             raise RefusedError(f"{label} has not ended, or has pending ticks; wait, or release its files by name")
-        archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
         for slot in sorted(span.slots):
             log = (slot, span.stream)
             start_tick = max(span.start_tick, self._copies.trimmed_ticks.get(log, MIN_TICK))
