@@ -6,10 +6,12 @@ then no longer provisional, so it becomes part of a dump even if its ID is recor
 
 import asyncio
 import contextlib
+import logging
 import time
 from functools import partial
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from runctl.api.alert_delivery import CALL_TIMEOUT_S, RETRY_INTERVAL_S, AlertDelivery, Confirmation
@@ -27,6 +29,10 @@ from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acce
 from runctl.runs.tables import CONTROL
 from runctl.transport.peers import PeerPool
 
+logger = logging.getLogger(__name__)
+
+# The audit reads the lines with this prefix.
+LOG_PREFIX = "acknowledged alert: "
 # Only etcd knows old alert IDs, so it gets this long to answer before the agents are told.
 DIRECT_PATH_DELAY_S = 0.25
 # Longer than an etcd election, so that the response normally has the dump's number.
@@ -163,7 +169,9 @@ class AlertDispatcher:
             raise self._build_error(alert, f"{recorded}, and no slot's writer confirmed it")
         if number is None and not confirmation.is_synced:
             raise self._build_error(alert, "writers hold it, but neither etcd nor any agent has synced it to disk")
-        return Acknowledgement(alert, number, confirmation.list_unconfirmed_slots())
+        acknowledgement = Acknowledgement(alert, number, confirmation.list_unconfirmed_slots())
+        logger.info("%s%s", LOG_PREFIX, msgspec.json.encode(acknowledgement).decode())
+        return acknowledgement
 
     async def _deliver_alert(self, request: DeliverAlert) -> Confirmation:
         slots = collect_required_slots(self._context.spec, self._get_control(), request.alert)

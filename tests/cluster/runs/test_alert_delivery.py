@@ -9,6 +9,7 @@ from runctl.api.errors import OutcomeUnknownError
 from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_ticks
+from runctl.sim.acknowledgements import read_acknowledged_alerts
 from tests.support.progress import sleep_until_tick
 from tests.support.promises import check_promises
 from tests.support.run_checks import wait_for_dump, wait_for_run
@@ -56,3 +57,4 @@ def test_commands_that_commit_as_etcd_returns_wait_for_the_unrecorded_dump(start
     assert wait_for_run(cluster, 1).stop_tick >= alert.stop_tick
     assert cluster.client.get_status().excluded == [5]
     check_promises(cluster)
+    assert [item.stop_tick for item in read_acknowledged_alerts(cluster.layout)] == [alert.stop_tick]

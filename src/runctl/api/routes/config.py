@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from runctl.api.auth import Expert, Operator, Viewer
 from runctl.api.commands import Decision, commit_command, describe_store_outage
 from runctl.api.context import ApiContext, Context
+from runctl.api.control_commands import read_control_for_change
 from runctl.api.errors import CommandRefusedError, NotFoundError, TooLargeError, UnavailableError
 from runctl.api.locks import check_control_lock
 from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion
@@ -27,7 +28,6 @@ from runctl.protocol.maintenance import DrainState, GetDrainStatus
 from runctl.protocol.queries import GetSlots
 from runctl.runs.change import ControlChange
 from runctl.runs.spec_change import apply_spec_change
-from runctl.runs.tables import CONTROL
 from runctl.transport.errors import UnreachableError
 
 router = APIRouter()
@@ -112,7 +112,7 @@ async def _plan_transition(
 ) -> Transaction:
     """Refuse an unsafe change, or return the guards and the run-control writes that go with it."""
     (control, control_revision), (directives, directives_revision) = await asyncio.gather(
-        context.read_record(CONTROL), context.read_record(DIRECTIVES)
+        read_control_for_change(context), context.read_record(DIRECTIVES)
     )
     added_keys = [SLOTS.build_key(slot) for slot in spec.slots_by_id if slot not in old_spec.slots_by_id]
     entries = (await context.store.get_keys(added_keys)).entries

@@ -12,6 +12,7 @@ from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MIN_TICK
 from runctl.node.controller_client import ControllerClient
 from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
+from runctl.sim.acknowledgements import read_acknowledged_alerts
 from runctl.sim.audit.digest import MachineDigest, digest_nodes, find_node_directories
 from runctl.sim.audit.merge import merge_digests
 from runctl.sim.audit.report import AuditError, AuditReport
@@ -40,8 +41,10 @@ def audit_directory(layout: ClusterLayout) -> AuditReport:
     """Audit a cluster whose directories are all on this machine. The caller must be on the cluster's network."""
     spec = layout.read_spec()
     server_directories = list(layout.servers_directory.iterdir())
+    acknowledged_alerts = read_acknowledged_alerts(layout)
     for _ in range(MAX_ATTEMPT_COUNT):
         state = asyncio.run(fetch_cluster_state(spec, layout.credentials_directory))
+        state.acknowledged_alerts = acknowledged_alerts
         traffic = [item for ledger in read_ledgers(layout.frontends_directory) for item in ledger.plan.streams]
         storage = digest_nodes(find_node_directories(server_directories, NodeKind.STORAGE), traffic)
         # Whatever was deleted from storage before it was read is below these trimmed ticks, and in the archive.

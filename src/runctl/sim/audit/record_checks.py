@@ -10,6 +10,7 @@ from runctl.model.control import CaptureRecord, DumpRecord, RunRecord, RunState
 from runctl.model.schedule import list_timely_ranges
 from runctl.model.ticks import MAX_TICK, Tick, TickRange, intersect_ranges, merge_ranges, subtract_ranges, to_ticks
 from runctl.runs.coverage import compute_coverage, group_equivalent_slots
+from runctl.sim.acknowledgements import check_acknowledged_alerts
 from runctl.sim.audit.report import Violation, ViolationKind
 from runctl.sim.audit.state import ClusterState
 
@@ -56,6 +57,8 @@ def collect_capture_starts(state: ClusterState) -> set[Tick]:
 
 
 def check_dumps(state: ClusterState) -> Iterator[Violation]:
+    for message in check_acknowledged_alerts(state.acknowledged_alerts, state.dumps, state.spec.grid_ticks):
+        yield Violation(ViolationKind.SHORT_DUMP, message)
     # A dump does not name its configuration, so its length is compared only while the first one is in force.
     expected = state.spec.dump if state.spec.generation <= 1 else None
     for dump in state.dumps:

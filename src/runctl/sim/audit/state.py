@@ -9,7 +9,7 @@ from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, LOSSES, SEGMENTS, SLOTS, S
 from runctl.etcd.store import Entry, Store, compute_prefix_end
 from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import LogId
-from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.control import Alert, ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap
 from runctl.model.segments import Segment
 from runctl.model.spec import ClusterSpec
@@ -37,6 +37,7 @@ class ClusterState:
     control: ControlRecord = field(default_factory=ControlRecord)
     runs: list[RunRecord] = field(default_factory=list)
     dumps: list[DumpRecord] = field(default_factory=list)
+    acknowledged_alerts: list[Alert] = field(default_factory=list)
 
 
 async def read_cluster_state(store: Store, controller: ControllerClient) -> ClusterState:
