@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from fastapi import Depends, Query
-from pydantic import AwareDatetime
 
+from runctl.api.schemas.base import RequestTime
 from runctl.api.schemas.events import DEFAULT_ROW_LIMIT, MAX_ROW_LIMIT
 from runctl.api.search import SearchText, matches_search
 from runctl.etcd.keys import Table, ValueT
@@ -28,8 +28,8 @@ class HistoryRange:
 
 
 async def _parse_history_range(
-    since: AwareDatetime | None = None,
-    until: AwareDatetime | None = None,
+    since: RequestTime | None = None,
+    until: RequestTime | None = None,
     limit: Annotated[int | None, Query(ge=1, le=MAX_ROW_LIMIT)] = None,
     before: Annotated[str | None, Query(pattern="^[0-9]{19}/", max_length=500)] = None,
     search: SearchText = "",

@@ -1,19 +1,32 @@
-"""SNEWS 2.0 coincidence alerts and GCN notices.
+"""SNEWS 2.0 coincidence alerts, GCN notices and VOEvents.
 
 A message that is recognized as an alert is never rejected for a bad field: missing a supernova costs more than a
 dump with an inexact trigger time.
 """
 
+import codecs
 import hashlib
 import json
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Any
 
 from msgspec import Struct
 
+from runctl.model.times import parse_timestamp
+from runctl.runs.voevents import decode_voevent
+
 MAX_ALERT_ID_LENGTH = 200
 # Values of `alert_type` and `alert_tense` that mark a test. "mock" and "injected" occur in early GCN schemas.
 _TEST_MARKERS = frozenset({"test", "injection", "injected", "mock"})
+# The values of `alert_tense`, and a VOEvent's roles, that rule out a present event.
+_KINDS_BY_TENSE = {
+    "archival": "archival",
+    "planned": "planned",
+    "prediction": "planned",
+    "commanded": "commanded",
+    "utility": "utility",
+}
+_IDENTIFYING_FIELDS = frozenset({"alert_type", "alert_tense", "neutrino_times", "trigger_time"})
 
 
 class Notice(Struct, frozen=True, kw_only=True):
@@ -21,18 +34,23 @@ class Notice(Struct, frozen=True, kw_only=True):
     trigger_time: datetime | None
     is_test: bool
     is_retraction: bool
+    # What the notice says it is instead of a present supernova. It is empty if the notice could be one.
+    kinds: frozenset[str]
     warnings: list[str]
 
 
 def decode_notice(content: bytes) -> dict[str, Any]:
-    """Raise ValueError unless `content` is a JSON object with a field that identifies one of the formats."""
+    """Raise ValueError unless `content` is a VOEvent, or a JSON object with a field that identifies a format."""
+    if content.lstrip(codecs.BOM_UTF8 + codecs.BOM_UTF16 + b"\0 \t\r\n").startswith(b"<"):
+        return decode_voevent(content.lstrip())
     try:
         document = json.loads(content)
     except (ValueError, RecursionError) as error:
         raise ValueError(f"the alert is not valid JSON: {error}") from error
-    if not isinstance(document, dict) or document.keys().isdisjoint({"alert_type", "neutrino_times", "trigger_time"}):
+    if not isinstance(document, dict) or document.keys().isdisjoint(_IDENTIFYING_FIELDS):
         raise ValueError(
-            "expected a JSON object with alert_type and either neutrino_times (SNEWS 2.0) or trigger_time (GCN)"
+            "expected a JSON object with alert_type and either neutrino_times (SNEWS 2.0) or trigger_time (GCN), "
+            "or a VOEvent"
         )
     return document
 
@@ -49,10 +67,19 @@ def parse_notice(document: dict[str, Any]) -> Notice:
     return Notice(
         id=_build_id(document, "subsequent" in markers),
         trigger_time=min(times, default=None),
-        is_test=not _TEST_MARKERS.isdisjoint(markers),
+        is_test=not _TEST_MARKERS.isdisjoint(markers) or document.get("is_test") is True,
         is_retraction="retraction" in markers,
+        kinds=_find_kinds(document, markers),
         warnings=warnings,
     )
+
+
+def _find_kinds(document: dict[str, Any], markers: list[str]) -> frozenset[str]:
+    # The gravitational-wave observatories' own format has no `messenger`.
+    default_messenger = "gw" if "superevent_id" in document else None
+    messengers = {str(value).strip().lower() for value in _to_list(document.get("messenger", default_messenger))}
+    tenses = {_KINDS_BY_TENSE[marker] for marker in markers if marker in _KINDS_BY_TENSE}
+    return frozenset(tenses | messengers if messengers <= {"em", "gw"} else tenses)
 
 
 def _to_list(value: object) -> list[object]:
@@ -60,12 +87,10 @@ def _to_list(value: object) -> list[object]:
 
 
 def _parse_time(value: object) -> datetime | None:
-    """SNEWS writes UTC without an offset."""
     try:
-        time = datetime.fromisoformat(str(value).strip())
+        return parse_timestamp(str(value))
     except ValueError:
         return None
-    return time if time.tzinfo else time.replace(tzinfo=UTC)
 
 
 def _build_id(document: dict[str, Any], is_new_detection: bool) -> str:

@@ -4,10 +4,20 @@ import secrets
 from typing import Annotated
 from unicodedata import normalize
 
-from pydantic import AfterValidator, BaseModel, ConfigDict, Field, PlainSerializer, WithJsonSchema
+from pydantic import (
+    AfterValidator,
+    AwareDatetime,
+    BaseModel,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    PlainSerializer,
+    WithJsonSchema,
+)
 
 from runctl.model.names import validate_name
 from runctl.model.ticks import MAX_TICK, Tick
+from runctl.model.times import parse_timestamp
 
 API_PREFIX = "/api/v1"
 # Marks a response of a server that cannot reach etcd or the controller. Another server may know more.
@@ -28,6 +38,14 @@ UserText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH)]
 NonBlankText = Annotated[str, Field(max_length=MAX_TEXT_LENGTH, pattern=r"\S")]
 # A precondition of a command. It is left out when null, so a request without one has the same body in every version.
 ExpectedValue = Annotated[NormalizedName | None, Field(exclude_if=lambda value: value is None)]
+
+
+def _parse_time_text(value: object) -> object:
+    """Unix seconds are left to pydantic."""
+    return parse_timestamp(value) if isinstance(value, str) and not value.replace(".", "", 1).isdecimal() else value
+
+
+RequestTime = Annotated[AwareDatetime, BeforeValidator(_parse_time_text)]
 
 
 def generate_request_id() -> str:
