@@ -1,6 +1,7 @@
 """Sends the batches of all the logs of one process, with one message per storage node per flush."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -23,7 +24,9 @@ LATENCY_FACTOR = 3
 AVOIDANCE_S = 10.0
 MAX_MESSAGE_BYTES = 4 * 2**20
 # Limits the bytes that are sent but not saved, so that a backlog waits here, where urgent data can overtake it.
-WINDOW_BYTES = 16 * 2**20
+# The window is the minimum plus what is saved in this time.
+MIN_WINDOW_BYTES = 8 * 2**20
+WINDOW_S = 0.1
 
 
 @dataclass(eq=False, slots=True)
@@ -53,6 +56,7 @@ class Replicator:
         self._pending_by_batch: dict[Batch, dict[Replica, PendingAppend]] = {}
         self._pending_by_node: defaultdict[str, dict[PendingAppend, None]] = defaultdict(dict)
         self._reply_times: defaultdict[str, float] = defaultdict(float)
+        self._recent_bytes = self._save_time = 0.0
         self.nodes: defaultdict[str, NodeStatus] = defaultdict(NodeStatus)
         self.writers: list[LogWriter] = []
 
@@ -83,7 +87,8 @@ class Replicator:
         self._is_flush_scheduled = self._is_window_full = False
         batches = [batch for writer in self.writers for batch in writer.queue]
         batches.sort(key=lambda batch: (-batch.priority, batch.tick_range))
-        window_bytes = WINDOW_BYTES - sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
+        window_bytes = MIN_WINDOW_BYTES + self._add_saved_bytes(0)
+        window_bytes -= sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
         messages: defaultdict[Replica, list[Batch]] = defaultdict(list)
         message_sizes: defaultdict[Replica, int] = defaultdict(int)
         for batch in batches:
@@ -104,6 +109,12 @@ class Replicator:
                     self._send_append(replica, messages.pop(replica))
         for replica, message in messages.items():
             self._send_append(replica, message)
+
+    def _add_saved_bytes(self, byte_count: int) -> float:
+        """Return the bytes saved in about the last WINDOW_S."""
+        elapsed_s, self._save_time = self._loop.time() - self._save_time, self._loop.time()
+        self._recent_bytes = self._recent_bytes * math.exp(-elapsed_s / WINDOW_S) + byte_count
+        return self._recent_bytes
 
     def _send_append(self, replica: Replica, batches: list[Batch]) -> None:
         connection = self._connections.get_connection(replica.node)
@@ -148,7 +159,7 @@ class Replicator:
                 self._on_stale_epoch(batch)
             elif result is AppendResult.BELOW_FENCE:
                 batch.writer.skip_ticks(reply.fence_ticks[index])
-            else:
+            elif node.min_priority <= batch.priority:
                 # The next flush sends the batch again, to another node if there is one.
                 node.late_time = now
         if self._is_window_full or pending.is_late:
@@ -156,6 +167,7 @@ class Replicator:
 
     def _record_sync(self, batch: Batch, replica: Replica, latency_s: float, now: float) -> None:
         if extent := batch.writer.record_sync(batch, replica):
+            self._add_saved_bytes(batch.byte_count)
             self._on_save(batch, extent)
             return
         for other in self._pending_by_batch.get(batch, {}).values():

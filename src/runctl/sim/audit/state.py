@@ -9,7 +9,7 @@ from runctl.etcd.keys import DIRECTIVES, EXTENTS, LIVE_PREFIX, LOSSES, SLOTS, SP
 from runctl.etcd.store import Entry, Store, compute_prefix_end
 from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import LogId
-from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.control import Alert, ControlRecord, DumpRecord, RunRecord
 from runctl.model.extents import Extent
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId
@@ -38,6 +38,7 @@ class ClusterState:
     control: ControlRecord = field(default_factory=ControlRecord)
     runs: list[RunRecord] = field(default_factory=list)
     dumps: list[DumpRecord] = field(default_factory=list)
+    acknowledged_alerts: list[Alert] = field(default_factory=list)
 
 
 async def read_cluster_state(store: Store, controller: ControllerClient) -> ClusterState:
