@@ -84,7 +84,7 @@ def add_query_handlers(context: ActiveContext) -> None:
 
 def list_reporting_slots(context: ActiveContext, slots: Collection[SlotId]) -> list[SlotId]:
     """Return those of `slots` whose reported rates are current."""
-    overdue_time = context.membership.clock.time - context.timing.lag_timeout_s
+    overdue_time = context.membership.clock.time - context.timing.eviction_timeout_s / 2
     return [slot for slot in slots if context.progress.report_times.get(slot, overdue_time) > overdue_time]
 
 
