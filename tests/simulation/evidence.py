@@ -4,16 +4,11 @@ from itertools import pairwise
 
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.etcd.store import Outcome
-from runctl.model.identifiers import Stream
 from runctl.model.schedule import compute_requested_ranges
 from runctl.model.ticks import MAX_TICK, MIN_TICK, clip_ranges, intersect_ranges
 from runctl.runs.coverage import derive_schedule, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.sim.properties.evidence import CaptureEvidence, RangeEvent
-
-
-def resolve_log(slot, stream):
-    return slot, Stream.RAW if stream is Stream.BACKFILL else stream
 
 
 class EvidenceRecorder:
@@ -34,16 +29,14 @@ class EvidenceRecorder:
 
     def record_save(self, slot, stream, start_tick, end_tick):
         """Storage has just acknowledged fragments, and no gap record, for [start_tick, end_tick)."""
-        self._saves.append(
-            (resolve_log(slot, stream), RangeEvent(start_tick, end_tick, self._world.get_present_tick()))
-        )
+        self._saves.append(((slot, stream), RangeEvent(start_tick, end_tick, self._world.get_present_tick())))
 
     def collect_evidence(self):
         evidence = CaptureEvidence(self._world.spec)
         for log, save in self._saves:
             evidence.acknowledgements[log].append(save)
         for key, gap in self._world.read_table(LOSSES).items():
-            evidence.losses[resolve_log(*parse_log_key(LOSSES, key))].append(gap)
+            evidence.losses[parse_log_key(LOSSES, key)].append(gap)
         for log, request in self._iterate_requests():
             evidence.requests[log].append(request)
         return evidence

@@ -9,14 +9,13 @@ from runctl.log.reader import LogReader
 from runctl.log.writer import LogWriter
 from runctl.model.chunks import iterate_fragments
 from runctl.model.extents import list_extent_ranges
-from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_gap_ranges
+from runctl.model.gaps import GapReason, intersect_gaps, list_gap_ranges
 from runctl.model.leases import LogState, Role
 from runctl.model.schedule import LATE_FRACTION
 from runctl.model.ticks import (
     MAX_TICK,
     ceil_to_grid,
     clip_ranges,
-    intersect_ranges,
     merge_ranges,
     subtract_ranges,
     to_seconds,
@@ -80,6 +79,9 @@ class Oracle:
         self._check_copies(log, extent)
         self.recorder.record_save(*log, extent.start_tick, extent.end_tick)
         new_ranges = subtract_ranges([(extent.start_tick, extent.end_tick)], self._saved_ranges[log])
+        self.counts["late_extents"] += bool(
+            new_ranges and clip_ranges(self._saved_ranges[log], extent.end_tick, MAX_TICK)
+        )
         self._saved_ranges[log] = merge_ranges(self._saved_ranges[log] + new_ranges)
         self.counts["saves" if new_ranges else "duplicate_saves"] += 1
         # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.

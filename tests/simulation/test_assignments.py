@@ -8,8 +8,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.queries import MoveSlots
-from runctl.readout.daemon import HANDOVER_TIMEOUT_S
 from tests.simulation.scenario import run_script
 
 
@@ -20,11 +20,11 @@ async def omit_lease(world, operator, duration_s):
     await asyncio.sleep(0.5)
     owner = world.daemons[record.owner.node]
     assignment = owner._assignment
-    assert [lease.record.slot for lease in assignment.leases] == [0, 1]
-    owner._set_assignment(None, replace(assignment, leases=assignment.leases[:1]))
+    assert [slot.spec.slot for slot in assignment.slots[:2]] == [0, 1]
+    owner._set_assignment(None, replace(assignment, slots=assignment.slots[:1]))
     await asyncio.sleep(duration_s)
     owner._set_assignment(None, assignment)
-    await asyncio.sleep(HANDOVER_TIMEOUT_S + world.spec.ring_depth_s)
+    await asyncio.sleep(STALL_TIMEOUT_S + world.spec.ring_depth_s)
     return world.read_slot_record(1).epoch - record.epoch
 
 
@@ -33,7 +33,7 @@ async def restore_lease_before_release(world, operator):
 
 
 async def restore_lease_after_release(world, operator):
-    assert await omit_lease(world, operator, HANDOVER_TIMEOUT_S + 0.1) == 1
+    assert await omit_lease(world, operator, STALL_TIMEOUT_S + 0.5) == 0
 
 
 @pytest.mark.parametrize("play_script", [restore_lease_before_release, restore_lease_after_release])

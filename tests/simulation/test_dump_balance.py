@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from runctl.etcd.keys import SLOTS
+from runctl.log.writer import LogWriter
 from runctl.model.identifiers import Stream
 from runctl.storage.space import SpaceAccount
 from tests.simulation import scenario
@@ -15,44 +15,47 @@ from tests.simulation.commands import Operator
 DISK_BYTES = 2**30
 
 
-def count_raw_writers(world):
-    chains = [record.chains[Stream.RAW] for record in world.read_table(SLOTS).values()]
-    return Counter(replica.node for chain in chains for replica in chain.open_segment.replicas)
-
-
-async def wait_until_raw_writers(world, predicate, timeout_s):
-    deadline = world.loop.time() + timeout_s
-    while not predicate(writer_counts := count_raw_writers(world)):
-        assert world.loop.time() < deadline, f"the raw writers per node are {writer_counts} after {timeout_s} s"
-        await asyncio.sleep(0.01)
-
-
 async def play_dump_on_reserve(world, oracle, _faults, _is_tolerated, *, is_raw):
     # Simulated payloads fill no disk, so a disk that is made smaller consists of its dump reserve alone.
     SpaceAccount.dump_reserve_bytes = property(lambda space: space.capacity_bytes % DISK_BYTES)
-    operator = Operator(world)
+    operator, record_sync, copysets = Operator(world), LogWriter.record_sync, {}
+
+    def observe_sync(writer, batch, replica):
+        if (extent := record_sync(writer, batch, replica)) and writer.stream is Stream.RAW:
+            copysets[writer.slot] = extent.replicas
+        return extent
+
+    async def count_raw_writers(delay_s):
+        await asyncio.sleep(delay_s)
+        counts = Counter(replica.node for copyset in copysets.values() for replica in copyset)
+        copysets.clear()
+        return counts
+
+    LogWriter.record_sync = observe_sync
     await world.boot()
     await scenario.wait_until_capturing(world, operator)
     await operator.rebalance_slots()
+    await operator.send_alert()
+    balanced_counts = await count_raw_writers(world.spec.dump.duration_s + 1)
+    assert len(balanced_counts) > world.spec.replica_count
     await operator.start_run(is_raw=is_raw)
-    await asyncio.sleep(2)
-    balanced_counts = count_raw_writers(world)
     run_nodes = set(sorted(world.disks, key=balanced_counts.__getitem__)[: world.spec.replica_count])
     for name in world.disks.keys() - run_nodes:
         world.disks[name].total_bytes = DISK_BYTES // 2
     # The run needs the raw stream of slot 0, which has no other, or of all slots.
-    await wait_until_raw_writers(world, lambda counts: counts != balanced_counts, 3)
-    await asyncio.sleep(2)
-    assert (set(count_raw_writers(world)) == run_nodes) == is_raw
+    assert set(await count_raw_writers(3)) == run_nodes
 
     await operator.send_alert()
-    await wait_until_raw_writers(world, lambda counts: counts == balanced_counts, 0.5)
-    await wait_until_raw_writers(world, lambda counts: counts != balanced_counts, world.spec.dump.duration_s + 1)
+    assert sorted((await count_raw_writers(0.5)).values()) == sorted(balanced_counts.values())
+    await count_raw_writers(world.spec.dump.duration_s)
+    assert set(await count_raw_writers(0.5)) == run_nodes
     await asyncio.sleep(world.spec.ring_depth_s + 1)
 
     for disk in world.disks.values():
         disk.total_bytes = DISK_BYTES
-    await wait_until_raw_writers(world, lambda counts: counts == balanced_counts, 3)
+    await asyncio.sleep(2.5)
+    await operator.send_alert()
+    assert sorted((await count_raw_writers(0.5)).values()) == sorted(balanced_counts.values())
     await scenario.settle_runs(world, operator)
     await asyncio.sleep(0.5)
     assert await oracle.check_stored_logs(operator) == 0

@@ -5,13 +5,11 @@ import asyncio
 import pytest
 
 from runctl.log.replication import Replicator
-from runctl.log.writer import QueuedChunk, SegmentWriter, WriterState
+from runctl.log.writer import LogWriter
 from runctl.model.chunks import Chunk
+from runctl.model.extents import Replica
 from runctl.model.identifiers import Address, Stream
-from runctl.model.segments import Segment, SegmentId
-from runctl.model.spec import ClusterSpec
-from runctl.model.timing import derive_timing
-from runctl.protocol.leases import StorageMap, StorageNode
+from runctl.model.leases import Lease, Role
 from runctl.protocol.storage import AppendReply, AppendResult, Priority
 from tests.simulation.virtual_loop import VirtualLoop
 
@@ -19,46 +17,48 @@ PAYLOAD = bytes(2**20)
 
 
 class SharedLink:
-    """The peer pool and all its connections: messages are sent one at a time, and answered `latency_s` later."""
+    """The network and all its connections: messages are sent one at a time, and answered `latency_s` later."""
 
     def __init__(self, bytes_per_s, latency_s):
         self.bytes_per_s, self.latency_s = bytes_per_s, latency_s
-        self.idle_time = 0.0
+        self.idle_time, self.is_closed = 0.0, False
 
-    def get_connection(self, address):
+    async def connect(self, address):
         return self
+
+    async def wait_closed(self):
+        await asyncio.Event().wait()
+
+    def close(self):
+        self.is_closed = True
 
     def call(self, request, timeout_s):
         loop = asyncio.get_running_loop()
         size = sum(len(chunk.data) for entry in request.entries for chunk in entry.chunks)
         self.idle_time = max(self.idle_time, loop.time()) + size / self.bytes_per_s
-        future, reply = loop.create_future(), AppendReply([AppendResult.SYNCED] * len(request.entries))
+        future, reply = loop.create_future(), AppendReply([AppendResult.SYNCED] * len(request.entries), 1, Priority.RUN)
         loop.call_at(self.idle_time + self.latency_s, future.set_result, reply)
         return future
 
 
-class DiscardingObserver:
-    def handle_sync(self, writer):
-        writer.pop_durable_chunks()
-
-
 async def measure_drain_rate(link, slot_count, chunk_count):
-    nodes = [StorageNode(name, Address(name, 7405), name, None, boot_id=1) for name in "abc"]
-    replicator = Replicator(link, lambda: derive_timing(ClusterSpec(name="test")))
-    replicator.set_storage_map(StorageMap(nodes, replica_count=2))
-    replicas = replicator.selector.selection
-    chunks = [QueuedChunk(Chunk(tick, tick + 1, 1, None, 1, 0, PAYLOAD), Priority.DUMP) for tick in range(chunk_count)]
-    for slot in range(slot_count):
-        writer = SegmentWriter(Segment(SegmentId(slot, Stream.RAW, 1, 0), replicas, 0), chunks)
-        writer.state = WriterState.LISTED
-        replicator.writers[writer] = DiscardingObserver()
+    lease, copysets = Lease(1, Role.OWNER, None, tuple(Replica(name, 1, name) for name in "abc"), 2), set()
+    replicator = Replicator(link, lambda _, extent: copysets.add(extent.replicas), pytest.fail, lambda: None)
+    writers = [LogWriter(slot, Stream.RAW, lease) for slot in range(slot_count)]
+    replicator.set_writers(writers, {name: Address(name, 7405) for name in "abc"})
+    await asyncio.sleep(1)
+    for writer in writers:
+        for tick in range(chunk_count):
+            writer.queue_chunks([Chunk(tick, tick + 1, 1, None, 1, 0, PAYLOAD)], Priority.DUMP)
     loop = asyncio.get_running_loop()
     start_time = loop.time()
     replicator.schedule_flush()
     while any(writer.queue for writer in replicator.writers):
         await asyncio.sleep(0.01)
-        assert replicator.selector.are_working(replicas), "the writer's own backlog made it suspect a healthy node"
+        assert copysets <= {lease.nodeset[:2]}, "the writer's own backlog made it suspect a healthy node"
         assert loop.time() - start_time < 60
+    replicator.set_writers([], {})
+    await asyncio.sleep(0)
     return slot_count * chunk_count * len(PAYLOAD) / (loop.time() - start_time)
 
 

@@ -13,7 +13,7 @@ from runctl.runs.tables import DUMPS, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
 from tests.simulation.scenario import settle_runs, wait_until_capturing
-from tests.simulation.test_backfill import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
+from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
 from tests.simulation.test_store_rollback import roll_back_store
 
 
@@ -46,13 +46,13 @@ async def check_losses(world, operator, record, expected_losses):
     assert merge_gaps(gaps) == expected_losses
 
 
-@pytest.mark.parametrize("is_backfilled", [False, True])
+@pytest.mark.parametrize("has_later_data", [False, True])
 @pytest.mark.parametrize("is_same_dump", [False, True])
-def test_delayed_alert_has_an_overrun_where_another_alert_was_late(is_same_dump, is_backfilled, monkeypatch):
+def test_delayed_alert_has_an_overrun_where_another_alert_was_late(is_same_dump, has_later_data, monkeypatch):
     async def play_script(world, operator, _oracle):
         delayed_alert = operator.build_alert(3.9)
         await asyncio.sleep(1.5)
-        if is_backfilled:
+        if has_later_data:
             await operator.send_alert(is_drill=True)
         await asyncio.sleep(0.5)
         await operator.send_alert(8.0, is_drill=not is_same_dump)

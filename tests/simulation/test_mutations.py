@@ -4,14 +4,14 @@ import inspect
 import textwrap
 
 import pytest
+from runctl.controller.slots.chains import ChainService
+from runctl.log.slot_log import SlotLog
+from runctl.storage.admission import Batch
 
 from runctl.controller.runs import SaveTracker
-from runctl.controller.slots.chains import ChainService
 from runctl.controller.slots.leases import LeaseReconciler
 from runctl.log import chain, recovery
-from runctl.log.slot_log import SlotLog
 from runctl.log.writer import SegmentWriter
-from runctl.storage.admission import Batch
 from runctl.storage.group_commit import GroupCommitter
 from runctl.storage.log_files import LogFiles
 from runctl.storage.service import StorageService

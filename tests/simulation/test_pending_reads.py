@@ -13,7 +13,7 @@ from runctl.model.identifiers import Stream
 from runctl.model.ticks import MAX_TICK, clip_ranges, count_ticks
 from runctl.readout.capture import SlotCapture
 from tests.simulation.scenario import run_script, settle_runs
-from tests.simulation.test_backfill import read_last_dump
+from tests.simulation.test_lookback import read_last_dump
 from tests.simulation.world import GRID_TICKS
 from tests.support.archive import assert_tiling, read_records
 

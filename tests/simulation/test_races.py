@@ -1,7 +1,6 @@
 """Orders of events that random faults seldom produce. `test_mutations.py` uses the first four too."""
 
 import asyncio
-from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -12,7 +11,6 @@ from runctl.model.identifiers import NodeKind, Stream
 from runctl.protocol.membership import Heartbeat, HighWaterMarks
 from runctl.protocol.queries import MoveSlots
 from runctl.runs.tables import CONTROL
-from runctl.transport.errors import RefusedError
 from tests.simulation import faults
 from tests.simulation.scenario import hold_fault, run_script
 from tests.simulation.store import STORE_HOST
@@ -21,45 +19,41 @@ from tests.simulation.world import FRONTEND, GRID_TICKS, build_payload
 COMMIT_DELAY_S = 0.6
 
 
-def read_open_segment(world):
-    return world.read_slot_record(1).chains[Stream.REDUCED].open_segment
-
-
-async def lose_power_when_takeover_is_listed(world, operator):
+async def lose_power_when_retired_lease_is_dropped(world, operator):
     await asyncio.sleep(1)
     world.kill_node(world.read_slot_record(1).owner.node)
     with patch.dict(world.disk_latencies_s, dict.fromkeys(world.disks, 0.1)):
         async with asyncio.timeout(5):
-            while read_open_segment(world).id.epoch == 1:
+            while world.read_slot_record(1).leases[0].epoch == 1:
                 await asyncio.sleep(0.001)
     await hold_fault(world, faults.lose_all_power, 0.1)
 
 
-async def race_grant_and_chain_change(world, operator, grant_delay_s, change_delay_s):
-    """Both are built from the same revision of slot 1's record, because neither commits before the other starts."""
-    commit = world.store.commit
+async def race_grant_and_log_commit(world, operator, grant_delay_s, log_delay_s):
+    """Without the slot table's care, both would be built from the same revision of slot 1's record."""
+    commit, table = world.store.commit, world.daemons[world.read_table(TERM)[TERM.prefix].node].active.slots
 
     async def commit_slowly(*arguments):
         await asyncio.sleep(COMMIT_DELAY_S)
         return await commit(*arguments)
 
-    await asyncio.sleep(1)
-    replica_node = read_open_segment(world).replicas[0].node
+    await asyncio.sleep(2)
+    record = world.read_slot_record(1)
     with patch.object(world.store, "commit", commit_slowly):
-        world.loop.call_later(change_delay_s, world.kill_node, replica_node)
+        world.loop.call_later(log_delay_s, table.request_commit, [1])
         await asyncio.sleep(grant_delay_s)
-        with pytest.raises(RefusedError, match="0 of 1 moves") if grant_delay_s > change_delay_s else nullcontext():
-            await operator.controller.call(MoveSlots([1], None, "operator"))
+        await operator.controller.call(MoveSlots([1], None, "operator"))
         await asyncio.sleep(2 * COMMIT_DELAY_S)
-    world.start_node(replica_node)
+    assert world.read_slot_record(1).owner != record.owner
+    assert world.read_slot_record(1).logs[Stream.REDUCED].final_tick > record.logs[Stream.REDUCED].final_tick
 
 
-async def grant_during_chain_change(world, operator):
-    await race_grant_and_chain_change(world, operator, grant_delay_s=0.3, change_delay_s=0)
+async def grant_during_log_commit(world, operator):
+    await race_grant_and_log_commit(world, operator, grant_delay_s=0.3, log_delay_s=0)
 
 
-async def change_chain_during_grant(world, operator):
-    await race_grant_and_chain_change(world, operator, grant_delay_s=0, change_delay_s=0.1)
+async def commit_log_during_grant(world, operator):
+    await race_grant_and_log_commit(world, operator, grant_delay_s=0, log_delay_s=0.1)
 
 
 async def start_run_while_stop_is_unanswered(world, operator):
@@ -94,10 +88,12 @@ async def lose_reply_to_term_commit(world, operator):
     await asyncio.sleep(1)
     with patch.object(world.store, "apply_transaction", apply_and_cut_replies):
         world.kill_node(world.read_table(TERM)[TERM.prefix].node)
-        witness = world.daemons[await winner].witness
+        rollback_detector = world.daemons[await winner].rollback_detector
     for _ in range(3):
         await operator.send_alert()
-    witness.add_marks([HighWaterMarks(schedule_version=world.read_table(CONTROL)[CONTROL.prefix].schedule_version)])
+    rollback_detector.add_marks(
+        [HighWaterMarks(schedule_version=world.read_table(CONTROL)[CONTROL.prefix].schedule_version)]
+    )
     world.fabric.cut_counts.clear()
     await asyncio.sleep(2)
     assert "store_older" not in {event.kind for event in world.read_table(EVENTS).values()}
@@ -112,39 +108,37 @@ async def cut_owner_from_frontend_before_late_alert(world, operator):
 
 
 async def take_over_idle_log_with_damaged_end(world, operator):
-    """One replica proves the end of an idle log even if it cannot read the last chunk, so there is no spool."""
+    """Damage below the final tick does not keep a node from proving that a lease is fenced."""
     await asyncio.sleep(1)
     await operator.stop_run()
     await asyncio.sleep(1)
-    segment = read_open_segment(world)
-    damaged_node, down_node = segment.list_nodes()
-    end_tick = world.daemons[damaged_node].service.log.index.segments[segment.id].end_tick
+    _, damaged_node, down_node = faults.list_slot_nodes(world)
+    end_tick = world.read_slot_record(1).logs[Stream.REDUCED].final_tick
     disk, payload = world.disks[damaged_node], build_payload(1, Stream.REDUCED, end_tick - GRID_TICKS)
     [(file_name, data)] = [item for item in disk.files.items() if payload in item[1]]
     disk.flip_byte(file_name, data.index(payload))
     world.damaged_nodes.append(damaged_node)
     for _ in faults.cut_power(world, [world.read_slot_record(1).owner.node, down_node]):
-        await asyncio.sleep(2)
-        assert world.read_slot_record(1).chains[Stream.REDUCED].linked_segment.id.epoch == 2
+        await asyncio.sleep(5)
+        assert world.read_slot_record(1).leases[0].epoch > 1
 
 
 async def deliver_heartbeat_of_ended_process(world, operator):
     """The process ran so briefly that no controller heard of it before its successor."""
-    name = read_open_segment(world).replicas[0].node
+    name = faults.list_slot_nodes(world)[1]
     addresses = [node.address for node in world.spec.list_nodes(NodeKind.CONTROLLER)]
     world.create_network(faults.get_host(world, name)).send_datagram(addresses, Heartbeat(name, 12345, 1))
     await asyncio.sleep(2)
-    for readout in world.list_names(NodeKind.READOUT):
-        node = world.daemons[readout].services.replicator.selector.nodes[name]
-        assert node.boot_id == world.daemons[name].service.boot_id
+    for controller in world.list_names(NodeKind.CONTROLLER):
+        assert world.daemons[controller]._membership.members[name].incarnation == world.daemons[name].service.boot_id
 
 
 @pytest.mark.parametrize(
     "play_script",
     [
-        lose_power_when_takeover_is_listed,
-        grant_during_chain_change,
-        change_chain_during_grant,
+        lose_power_when_retired_lease_is_dropped,
+        grant_during_log_commit,
+        commit_log_during_grant,
         start_run_while_stop_is_unanswered,
         lose_reply_to_term_commit,
         deliver_heartbeat_of_ended_process,

@@ -1,4 +1,4 @@
-"""The failure of a whole rack is detected quickly, and its stalls are tolerated."""
+"""The failure of a whole rack moves its slots, and its stalls move nothing."""
 
 import asyncio
 import itertools
@@ -31,8 +31,8 @@ def choose_standby_rack(world):
     return next(rack for rack in RACKS if rack != world.nodes[get_active_controller(world)].server.rack)
 
 
-def list_epochs(world):
-    return [record.epoch for record in world.read_table(SLOTS).values()]
+def list_move_counts(world):
+    return [record.move_count for record in world.read_table(SLOTS).values()]
 
 
 def list_owners(world):
@@ -55,12 +55,12 @@ def isolate_nodes(world, names):
 @pytest.mark.parametrize("stall_nodes", [pause_nodes, isolate_nodes])
 def test_stall_of_a_whole_rack_moves_nothing(stall_nodes, seed):
     async def play_script(world, operator):
-        epochs, term = list_epochs(world), world.read_table(TERM)
+        move_counts, term = list_move_counts(world), world.read_table(TERM)
         for rack in 3 * RACKS:
             for _ in stall_nodes(world, list_rack_nodes(world, rack)):
                 await asyncio.sleep(STALL_TOLERANCE_S)
             await asyncio.sleep(world.random.uniform(1.0, 1.1))
-        assert (list_epochs(world), world.read_table(TERM)) == (epochs, term)
+        assert (list_move_counts(world), world.read_table(TERM)) == (move_counts, term)
 
     scenario.run_script(play_script, seed)
 
@@ -69,35 +69,39 @@ def test_stall_of_a_whole_rack_moves_nothing(stall_nodes, seed):
 def test_rack_that_is_cut_off_only_from_the_controllers_keeps_its_slots(seed):
     async def play_script(world, operator):
         await asyncio.sleep(1)
-        epochs, hosts = list_epochs(world), list_hosts(world, list_rack_nodes(world, choose_standby_rack(world)))
+        move_counts, hosts = (
+            list_move_counts(world),
+            list_hosts(world, list_rack_nodes(world, choose_standby_rack(world))),
+        )
         for _ in faults.cut_links(world, hosts, list_hosts(world, world.list_names(NodeKind.CONTROLLER))):
             await asyncio.sleep(3)
-        assert list_epochs(world) == epochs
+        assert list_move_counts(world) == move_counts
 
     scenario.run_script(play_script, seed)
 
 
-@pytest.mark.parametrize("surviving_count", [0, 1])
-def test_rack_timeout_applies_only_if_every_server_is_silent(surviving_count):
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("stall_nodes", [pause_nodes, isolate_nodes])
+def test_outage_of_2_s_of_a_whole_rack_moves_nothing(stall_nodes, seed):
     async def play_script(world, operator):
-        timing, names = derive_timing(world.spec), list_rack_nodes(world, choose_standby_rack(world))
-        members = world.daemons[get_active_controller(world)].active.membership.members
-        for _ in faults.cut_power(world, names[surviving_count:]):
-            await asyncio.sleep(timing.rack_timeout_s + timing.heartbeat_interval_s)
-            assert [members[name].is_alive for name in names] == [surviving_count > 0] * len(names)
+        for rack in 3 * RACKS:
+            for _ in stall_nodes(world, list_rack_nodes(world, rack)):
+                await asyncio.sleep(2)
+            await asyncio.sleep(world.random.uniform(2, 4))
+        assert list_move_counts(world) == [0, 0, 0]
 
-    scenario.run_script(play_script)
+    scenario.run_script(play_script, seed)
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_rack_that_receives_nothing_loses_its_slots_before_the_lag_timeout(seed):
+def test_rack_that_receives_nothing_loses_its_slots(seed):
     async def play_script(world, operator):
         await asyncio.sleep(1)
         names = list_rack_nodes(world, choose_standby_rack(world))
         links = list(itertools.product(faults.list_hosts(world), list_hosts(world, names)))
         assert list_owners(world) & set(names)
         world.fabric.cut_counts.update(links)
-        await asyncio.sleep(derive_timing(world.spec).lag_timeout_s)
+        await asyncio.sleep(derive_timing(world.spec).eviction_timeout_s + 2)
         assert not list_owners(world) & set(names)
         world.fabric.cut_counts.subtract(links)
         await asyncio.sleep(5)
@@ -112,7 +116,7 @@ def test_stalled_server_does_not_expire_with_another_rack():
         members = world.daemons[get_active_controller(world)].active.membership.members
         stalled_name = next(name for name in world.list_names(NodeKind.READOUT) if name not in names)
         for _ in faults.cut_power(world, names):
-            await asyncio.sleep(timing.rack_timeout_s + timing.heartbeat_interval_s - STALL_TOLERANCE_S)
+            await asyncio.sleep(timing.failure_timeout_s + timing.heartbeat_interval_s - STALL_TOLERANCE_S)
             for _ in pause_nodes(world, [stalled_name]):
                 await asyncio.sleep(STALL_TOLERANCE_S)
                 assert [name for name in (*names, stalled_name) if members[name].is_alive] == [stalled_name]
@@ -128,11 +132,11 @@ def test_outage_of_all_controllers_moves_nothing_while_the_frontend_is_down(fail
         await scenario.wait_until_capturing(world, Operator(world))
         for _ in faults.cut_links(world, [FRONTEND.host], faults.list_hosts(world)):
             await asyncio.sleep(5)
-            epochs = list_epochs(world)
+            move_counts = list_move_counts(world)
             for _ in fail_nodes(world, world.list_names(NodeKind.CONTROLLER)):
                 await asyncio.sleep(5 + world.random.random())
             await asyncio.sleep(5)
-            assert list_epochs(world) == epochs
+            assert list_move_counts(world) == move_counts
 
     monkeypatch.setattr(scenario, "play_scenario", play_scenario)
     result = scenario.run_seed(seed, is_tolerated=True)
@@ -151,11 +155,11 @@ def test_short_isolation_of_all_controllers_moves_nothing(is_frontend_down, has_
             await operator.start_run()
         for _ in faults.cut_links(world, [FRONTEND.host] if is_frontend_down else [], faults.list_hosts(world)):
             await asyncio.sleep(3 + world.random.random())
-            epochs = list_epochs(world)
+            move_counts = list_move_counts(world)
             for _ in isolate_nodes(world, world.list_names(NodeKind.CONTROLLER)):
                 await asyncio.sleep(duration_s)
             await asyncio.sleep(5)
-            assert list_epochs(world) == epochs
+            assert list_move_counts(world) == move_counts
 
     monkeypatch.setattr(scenario, "play_scenario", play_scenario)
     result = scenario.run_seed(1, is_tolerated=True)
@@ -169,8 +173,7 @@ def test_controller_that_hears_a_minority_replaces_failed_owners(has_stalling_no
         names = [name for rack in RACKS if rack != active_rack for name in list_rack_nodes(world, rack)]
         assert list_owners(world) & set(names)
         for _ in faults.cut_power(world, names):
-            # Only the first stall begins with the power loss, so only that one may postpone the takeover.
-            for _ in range(3 if has_stalling_node else 1):
+            for _ in range(13):
                 for _ in pause_nodes(world, list_rack_nodes(world, "rack3") if has_stalling_node else []):
                     await asyncio.sleep(STALL_TOLERANCE_S)
                 await asyncio.sleep(0.07)

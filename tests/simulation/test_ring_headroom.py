@@ -40,5 +40,4 @@ def test_fragment_that_only_the_queue_preserved_fails_the_scenario():
 
 
 def test_replica_that_fails_without_a_store_quorum_costs_no_lookback():
-    exemption = HeadroomExemption.WAITS_FOR_CONTROL_PLANE
-    run_script(lose_replica_and_store_quorum_during_lookback, headroom_exemption=exemption)
+    run_script(lose_replica_and_store_quorum_during_lookback)

@@ -5,9 +5,9 @@ from unittest.mock import patch
 
 import msgspec
 import pytest
+from runctl.controller.store.witness import WitnessState
 
 from runctl.controller.daemon import Controller
-from runctl.controller.store.witness import WitnessState
 from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, TERM
 from runctl.etcd.store import Snapshot
 from runctl.model.control import RunState

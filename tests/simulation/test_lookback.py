@@ -8,7 +8,7 @@ import pytest
 from runctl.controller.archive.catalogue import CATALOGUE
 from runctl.etcd.keys import LOSSES, TERM, TRIMS, parse_log_key
 from runctl.etcd.store import Transaction
-from runctl.model.archive import ArchiveFile, FileState, build_extents
+from runctl.model.archive import ArchiveFile, FileState, build_file_ranges
 from runctl.model.blocks import LogRange
 from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import NodeKind, Stream
@@ -89,12 +89,12 @@ def test_successively_earlier_alerts_lose_nothing(begin_capture):
             assert (await read_layout(operator)).saved_tick > 0
             await operator.send_alert(trigger_age_s)
 
-    assert run_script(play_script)["backfilled_fragments"] > 0
+    assert run_script(play_script)["late_extents"] > 0
 
 
 @pytest.mark.parametrize("alert_delay_s", [-0.02, -0.01, -0.005, 0.1, 0.35, 1.5])
 @pytest.mark.parametrize("fault", [faults.kill_owner, faults.lose_rack_power, faults.lose_owner_and_replicas])
-def test_backfill_survives_a_fault(fault, alert_delay_s):
+def test_late_lookback_survives_a_fault(fault, alert_delay_s):
     async def send_earlier_alert(operator):
         await asyncio.sleep(0.5 + alert_delay_s)
         await operator.send_alert(2.5)
@@ -107,7 +107,7 @@ def test_backfill_survives_a_fault(fault, alert_delay_s):
         await hold_fault(world, fault, 4.6)
         await sending
 
-    assert run_script(play_script)["backfilled_fragments"] > 0
+    assert run_script(play_script)["late_extents"] > 0
 
 
 def test_earlier_alert_loses_nothing_while_a_raw_run_has_no_space(monkeypatch):
@@ -130,7 +130,7 @@ def test_earlier_alert_loses_nothing_while_a_raw_run_has_no_space(monkeypatch):
     assert not scenario.run_seed(1, is_tolerated=True).failure
 
 
-def test_backfill_needs_neither_etcd_nor_a_controller():
+def test_late_lookback_needs_neither_etcd_nor_a_controller():
     async def play_script(world, operator):
         await operator.send_alert()
         await asyncio.sleep(0.5)
@@ -142,7 +142,7 @@ def test_backfill_needs_neither_etcd_nor_a_controller():
         await operator.record_alert(alert)
         assert read_last_dump(world).start_tick == alert.start_tick
 
-    assert run_script(play_script)["backfilled_fragments"] > 0
+    assert run_script(play_script)["late_extents"] > 0
 
 
 def test_alert_fills_every_range_between_many_short_runs_after_a_takeover(monkeypatch):
@@ -154,28 +154,26 @@ def test_alert_fills_every_range_between_many_short_runs_after_a_takeover(monkey
             await asyncio.sleep(0.2)
         await hold_fault(world, faults.kill_owner, 0.6)
         await operator.controller.call(MoveSlots([SLOT], None, "operator"))
+        assert len((await read_layout(operator)).pending) == 8
         for trigger_age_s in (1.5, 8.0):
             await asyncio.sleep(0.2)
             await operator.send_alert(trigger_age_s)
-        assert len(world.read_slot_record(SLOT).chains[Stream.RAW].skipped) == 8
 
     monkeypatch.setattr(scenario, "build_spec", partial(build_spec, pretrigger_fraction=0))
-    assert run_script(play_script)["backfilled_fragments"] > 0
+    assert run_script(play_script)["late_extents"] > 0
 
 
-def test_skipped_range_is_pending_until_it_leaves_the_ring_and_an_ordinary_dump_backfills_nothing():
+def test_skipped_range_is_pending_until_it_leaves_the_ring():
     async def play_script(world, operator):
         await operator.send_alert()
         await asyncio.sleep(4.5)
         dump, layout = read_last_dump(world), await read_layout(operator)
-        assert (layout.pending, layout.backfill.saved_tick, dump.is_settled) == ([(0, dump.start_tick)], 0, True)
+        assert (layout.pending, dump.is_settled) == ([(0, dump.start_tick)], True)
         await asyncio.sleep(1.5)
         assert (await read_layout(operator)).pending == []
-        progress = await operator.controller.call(GetLogProgress(0))
-        [skipped] = [log.skipped for log in progress.logs if (log.slot, log.stream) == (SLOT, Stream.RAW)]
-        assert skipped == [Gap(0, dump.start_tick, GapReason.NOT_REQUESTED)]
+        assert world.read_slot_record(SLOT).logs[Stream.RAW].skipped == ((0, dump.start_tick),)
 
-    assert run_script(play_script)["backfilled_fragments"] == 0
+    assert run_script(play_script)["late_extents"] == 0
 
 
 async def reach_beyond_the_ring(world, operator, _first_dump):
@@ -201,10 +199,10 @@ async def delay_alert_on_its_way_to_the_owners(world, operator, first_dump):
 async def trim_and_move_before_a_late_alert(world, operator, first_dump):
     """Neither the new owner nor the new controller has seen the `not_requested` records."""
     await settle_runs(world, operator)
-    extents = build_extents([LogRange(SLOT, Stream.RAW, 0, first_dump.stop_tick)])
+    ranges = build_file_ranges([LogRange(SLOT, Stream.RAW, 0, first_dump.stop_tick)])
     bounds = {"start_tick": first_dump.start_tick, "stop_tick": first_dump.stop_tick}
     file = ArchiveFile(
-        name="dump", stream=Stream.RAW, extents=extents, size_bytes=0, sha256="", state=FileState.RELEASED, **bounds
+        name="dump", stream=Stream.RAW, ranges=ranges, size_bytes=0, sha256="", state=FileState.RELEASED, **bounds
     )
     world.store.apply_transaction(Transaction({}, {CATALOGUE.build_key(file.name): CATALOGUE.encode(file)}))
     for _ in range(2):
@@ -213,29 +211,13 @@ async def trim_and_move_before_a_late_alert(world, operator, first_dump):
         await asyncio.sleep(12)
         world.start_node(controller)
         await operator.controller.call(MoveSlots([SLOT], None, "operator"))
-    assert world.read_table(TRIMS)[TRIMS.build_key(SLOT, Stream.BACKFILL)] == first_dump.start_tick
-    assert world.read_slot_record(SLOT).chains[Stream.RAW].skipped == ()
+    assert world.read_table(TRIMS)[TRIMS.build_key(SLOT, Stream.RAW)] == first_dump.stop_tick
+    assert (await read_layout(operator)).extents == []
     await operator.send_alert(40.0)
     await settle_runs(world, operator)
     dump = read_last_dump(world)
     gaps = await list_dump_gaps(world, operator, dump)
     assert gaps[0] == Gap(dump.start_tick, first_dump.start_tick, GapReason.ALERT_LATE)
-
-
-async def lose_backfill_replicas_after_many_later_dumps(world, operator, first_dump):
-    """Only the backfill log's loss is indexed, as when repair has put its copies on other nodes than the raw log's."""
-    await operator.send_alert(2.0)
-    await settle_runs(world, operator)
-    dump = read_last_dump(world)
-    for _ in range(6):
-        await asyncio.sleep(16)
-        await operator.send_alert()
-    await asyncio.sleep(1)
-    loss = Gap(0, (await read_layout(operator)).backfill.saved_tick, GapReason.STORAGE_LOST)
-    world.store.apply_transaction(Transaction({}, {LOSSES.build_key(SLOT, Stream.BACKFILL, 0): LOSSES.encode(loss)}))
-    await asyncio.sleep(0.5)
-    expected_gap = Gap(dump.start_tick, first_dump.start_tick, GapReason.STORAGE_LOST)
-    assert await list_dump_gaps(world, operator, dump) == [expected_gap]
 
 
 @pytest.mark.parametrize(
@@ -244,7 +226,6 @@ async def lose_backfill_replicas_after_many_later_dumps(world, operator, first_d
         reach_beyond_the_ring,
         delay_alert_on_its_way_to_the_owners,
         trim_and_move_before_a_late_alert,
-        lose_backfill_replicas_after_many_later_dumps,
     ],
 )
 def test_lost_lookback_is_reported_exactly(play_script, monkeypatch):
