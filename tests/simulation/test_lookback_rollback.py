@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.identifiers import NodeKind
+from runctl.model.leases import Role
 from runctl.runs.tables import DUMPS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
@@ -23,7 +24,7 @@ async def play_rollback_during_lookback(world, oracle, _faults, _is_tolerated):
     await operator.send_alert()
     await asyncio.sleep(0.01)
     record = world.read_slot_record(1)
-    replica = record.chains[Stream.RAW].open_segment.replicas[0]
+    replica = record.find_lease(Role.OWNER).nodeset[0]
     for _ in cut_power(world, [*world.list_names(NodeKind.CONTROLLER), record.owner.node, replica.node]):
         roll_back_store(world, oracle, snapshot)
         await asyncio.sleep(1)

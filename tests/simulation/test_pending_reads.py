@@ -1,4 +1,4 @@
-"""The API's handlers and the client's export, on a dump whose backfill is not saved yet."""
+"""The API's handlers and the client's export, on a dump whose look-back is not saved yet."""
 
 import asyncio
 from types import SimpleNamespace
@@ -10,14 +10,18 @@ from runctl.api.schemas.data import DataSelection
 from runctl.client.export import Export
 from runctl.model.blocks import LogRange, decode_blocks
 from runctl.model.identifiers import Stream
-from runctl.model.ticks import MAX_TICK, clip_ranges, count_ticks
-from runctl.readout.capture import SlotCapture
+from runctl.model.ticks import count_ticks, subtract_ranges
+from runctl.log.writer import LogWriter
 from tests.simulation.scenario import run_script, settle_runs
-from tests.simulation.test_backfill import read_last_dump
+from runctl.runs.tables import DUMPS
 from tests.simulation.world import GRID_TICKS
 from tests.support.archive import assert_tiling, read_records
 
 SELECTION = DataSelection(dump=1)
+
+
+def read_last_dump(world):
+    return list(world.read_table(DUMPS).values())[-1]
 
 
 def build_api_context(world, operator):
@@ -58,26 +62,24 @@ async def check_reports(world, operator, output_directory, pending_ranges):
         assert [row for row in records if isinstance(row[2], str)] == [(*item, "pending") for item in pending_ranges]
 
 
-@pytest.mark.parametrize("backfilled_ticks", [0, 10 * GRID_TICKS])
-def test_verify_and_export_report_an_unsaved_backfill_as_pending(backfilled_ticks, tmp_path, monkeypatch):
-    plan_reads = SlotCapture.plan_reads
+@pytest.mark.parametrize("saved_ticks", [0, 10 * GRID_TICKS])
+def test_verify_and_export_report_an_unsaved_lookback_as_pending(saved_ticks, tmp_path, monkeypatch):
+    list_unsaved_ranges = LogWriter.list_unsaved_ranges
 
     async def play_script(world, operator):
-        def plan_limited_reads(capture):
-            for stream, tick_range in plan_reads(capture):
-                end_tick = pending_tick if stream is Stream.BACKFILL else MAX_TICK
-                yield from ((stream, item) for item in clip_ranges([tick_range], 0, end_tick))
+        def list_other_ranges(writer, requested):
+            return list_unsaved_ranges(writer, subtract_ranges(requested, [(pending_tick, first_start_tick)]))
 
         await operator.send_alert()
         await asyncio.sleep(0.5)
         first_start_tick, alert = read_last_dump(world).start_tick, operator.build_alert(1.5)
-        pending_tick = alert.start_tick + backfilled_ticks
+        pending_tick = alert.start_tick + saved_ticks
         with monkeypatch.context() as patch:
-            patch.setattr(SlotCapture, "plan_reads", plan_limited_reads)
+            patch.setattr(LogWriter, "list_unsaved_ranges", list_other_ranges)
             await operator.record_alert(alert)
             await asyncio.sleep(2.5)
             await check_reports(world, operator, tmp_path, [(pending_tick, first_start_tick)])
         await settle_runs(world, operator)
         await check_reports(world, operator, tmp_path, [])
 
-    assert run_script(play_script)["backfilled_fragments"] > 0
+    assert run_script(play_script)["fragments"] > 0

@@ -1,36 +1,62 @@
-"""Scripted scenarios for the storage reconcilers, on the real daemons in virtual time."""
+"""Scripted scenarios for the repair reconciler, on the real daemons in virtual time."""
 
 import asyncio
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from runctl.etcd.keys import DIRECTIVES, LOSSES, SEGMENTS, SLOTS, TRIMS, build_segment_key
+from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SPEC, TRIMS
 from runctl.etcd.store import Transaction
 from runctl.log.reader import LogReader
-from runctl.model.gaps import Gap, GapReason
+from runctl.model.extents import clip_extents
+from runctl.model.gaps import Gap, GapReason, list_gap_ranges
 from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.ticks import to_ticks
+from runctl.model.leases import Role
+from runctl.model.ticks import subtract_ranges, to_ticks
+from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
 from tests.simulation.commands import Operator, update_directives
 from tests.simulation.world import FRONTEND, build_payload
 
-
-def list_nodes(segment):
-    return [replica.node for replica in segment.replicas]
+LOG = (0, Stream.RAW)
 
 
-def read_segment(world, segment):
-    return world.read_table(SEGMENTS).get(build_segment_key(segment))
+def list_nodes(extent):
+    return [replica.node for replica in extent.replicas]
 
 
-def read_open_segment(world):
-    return world.read_table(SLOTS)[SLOTS.build_key(0)].chains[Stream.RAW].open_segment
+def read_values(world, table, log=LOG):
+    return [value for key, value in world.read_table(table).items() if key.startswith(table.build_key(*log))]
 
 
-def list_held_ranges(world, node, segment):
-    return world.daemons[node].service.log.index.list_readable_ranges(segment.id)
+def read_parts(world, extent):
+    return clip_extents(read_values(world, EXTENTS), extent.start_tick, extent.end_tick)
+
+
+def read_listed_nodes(world, extent):
+    return {node for part in read_parts(world, extent) for node in list_nodes(part)}
+
+
+def list_held_ranges(world, node, extent):
+    bounds = extent.start_tick, extent.end_tick
+    return subtract_ranges([bounds], world.daemons[node].service.log.index.list_missing_ranges(LOG, *bounds))
+
+
+def restart_with_disk(world, node, files):
+    world.kill_node(node)
+    world.damaged_nodes.append(node)
+    world.disks[node].restore_snapshot(files)
+    world.start_node(node)
+
+
+def trim_log(world, tick):
+    world.store.apply_transaction(Transaction({}, {TRIMS.build_key(*LOG): TRIMS.encode(tick)}))
+
+
+async def fetch_last_extent(operator):
+    return (await operator.controller.call(GetLogLayouts(slots=[0]))).layouts[0].extents[-1]
 
 
 async def get_storage_conditions(operator):
@@ -38,22 +64,20 @@ async def get_storage_conditions(operator):
     return {condition.key for condition in conditions if condition.key.startswith("storage_")}
 
 
-async def lose_sealed_segment(world, operator, segment):
-    """With one replica wiped and the other down, only a declaration turns the segment into a gap."""
-    wiped_node, down_node = list_nodes(segment)
-    for node in (wiped_node, down_node):
-        world.kill_node(node)
-    world.disks[wiped_node].restore_snapshot({})
-    world.start_node(wiped_node)
+async def lose_committed_extent(world, operator, extent):
+    """With one replica wiped and the other down, only a declaration turns the extent into a gap."""
+    wiped_node, down_node = list_nodes(extent)
+    world.kill_node(down_node)
+    restart_with_disk(world, wiped_node, {})
     await asyncio.sleep(15)
     assert "storage_unreadable" in await get_storage_conditions(operator)
-    assert down_node in list_nodes(read_segment(world, segment))
+    assert down_node in read_listed_nodes(world, extent)
     assert not world.read_table(LOSSES)
 
     update_directives(world, lost_nodes=(down_node,))
     await asyncio.sleep(5)
-    loss = world.read_table(LOSSES)[LOSSES.build_key(0, Stream.RAW, segment.start_tick)]
-    assert loss == Gap(segment.start_tick, max(loss.end_tick, segment.end_tick), GapReason.STORAGE_LOST)
+    loss = read_values(world, LOSSES)[0]
+    assert loss == Gap(extent.start_tick, max(loss.end_tick, extent.end_tick), GapReason.STORAGE_LOST)
     assert not await get_storage_conditions(operator)
 
     world.start_node(down_node)
@@ -61,175 +85,198 @@ async def lose_sealed_segment(world, operator, segment):
     assert world.read_table(DIRECTIVES)[DIRECTIVES.prefix].lost_nodes == ()
 
 
-async def keep_segment_on_failed_disk(world, operator, segment):
-    """A node whose disk fails at start-up lists no segments, but may still hold them (S4)."""
-    lost_node, failed_node = list_nodes(segment)
+async def keep_extent_on_failed_disk(world, operator, extent):
+    """A node whose disk fails at start-up lists no ticks, but may still hold them."""
+    lost_node, failed_node = list_nodes(extent)
     for node in (lost_node, failed_node):
         world.kill_node(node)
     world.disks[failed_node].is_sync_failing = True
     world.start_node(failed_node)
     update_directives(world, lost_nodes=(lost_node,))
-    await asyncio.sleep(5)
+    await asyncio.sleep(world.spec.ring_depth_s + 1)
     assert not world.read_table(LOSSES)
     update_directives(world, lost_nodes=(lost_node, failed_node))
     await asyncio.sleep(3)
-    assert world.read_table(LOSSES)[LOSSES.build_key(0, Stream.RAW, 0)].reason is GapReason.STORAGE_LOST
+    assert world.read_table(LOSSES)[LOSSES.build_key(*LOG, extent.start_tick)].reason is GapReason.STORAGE_LOST
 
 
-async def recover_from_replaced_replica(world, operator, segment):
-    replaced_node = list_nodes(segment)[0]
+async def recover_from_replaced_replica(world, operator, extent):
+    replaced_node = list_nodes(extent)[0]
     world.kill_node(replaced_node)
     await asyncio.sleep(3)
     assert await get_storage_conditions(operator) == {"storage_copy_missing"}
-    assert read_segment(world, segment) == segment
+    assert read_parts(world, extent) == [extent]
     await asyncio.sleep(7)
-    listed_nodes = list_nodes(read_segment(world, segment))
+    listed_nodes = read_listed_nodes(world, extent)
     assert replaced_node not in listed_nodes
 
     world.start_node(replaced_node)
-    for node in listed_nodes:
+    for node in sorted(listed_nodes):
         world.kill_node(node)
     await asyncio.sleep(10)
-    repaired_nodes = list_nodes(read_segment(world, segment))
-    assert len(repaired_nodes) == world.spec.replica_count and set(repaired_nodes).isdisjoint(listed_nodes)
+    repaired_nodes = read_listed_nodes(world, extent)
+    assert len(repaired_nodes) == world.spec.replica_count and repaired_nodes.isdisjoint(listed_nodes)
 
 
-async def salvage_partial_copy(world, operator, segment):
-    """A copy of a damaged replica is readable, but is not a replica until the other one returns to complete it."""
-    damaged_node, down_node = list_nodes(segment)
-    damaged_tick = segment.end_tick - 10 * world.spec.grid_ticks
-    for node in (damaged_node, down_node):
-        world.kill_node(node)
-    disk, payload = world.disks[damaged_node], build_payload(0, Stream.RAW, damaged_tick)
-    disk.restore_snapshot({name: data.partition(payload)[0] for name, data in disk.take_snapshot().items()})
-    world.start_node(damaged_node)
+async def salvage_partial_copy(world, operator, extent):
+    """What a damaged replica has is copied. For the rest, the other replica stays listed until it returns."""
+    damaged_node, down_node = list_nodes(extent)
+    damaged_tick = extent.end_tick - 10 * world.spec.grid_ticks
+    world.kill_node(down_node)
+    files, payload = world.disks[damaged_node].take_snapshot(), build_payload(*LOG, damaged_tick)
+    restart_with_disk(world, damaged_node, {name: data.partition(payload)[0] for name, data in files.items()})
     await asyncio.sleep(10)
-    [new_node] = [
-        node for node in world.disks.keys() - {damaged_node, down_node} if list_held_ranges(world, node, segment)
-    ]
-    assert read_segment(world, segment).replicas == segment.replicas
+    [damaged_part] = clip_extents(read_parts(world, extent), damaged_tick, damaged_tick + 1)
+    assert damaged_part.replicas == extent.replicas
 
     world.kill_node(damaged_node)
-    layouts = await operator.controller.call(GetLogLayouts())
-    chunks = await LogReader(operator.peers).read_chunks(layouts, layouts.layouts[0], 0, damaged_tick, 2**20)
+    layouts, reader = await operator.controller.call(GetLogLayouts()), LogReader(operator.peers)
+    chunks = await reader.read_chunks(layouts, layouts.layouts[0], extent.start_tick, damaged_tick, 2**20)
     assert any(chunk.fragment_count for chunk in chunks)
 
     world.start_node(down_node)
     await asyncio.sleep(10)
-    repaired = read_segment(world, segment)
-    assert (list_nodes(repaired), repaired.partial_nodes) == ([down_node, new_node], ())
-    assert list_held_ranges(world, new_node, segment) == [(segment.start_tick, segment.end_tick)]
+    assert damaged_node not in read_listed_nodes(world, extent)
+    check_copies(world, extent, 2)
 
 
-async def keep_unlisted_segment_until_trimmed(world, operator, segment):
-    key = build_segment_key(segment)
+def check_copies(world, extent, expected_count):
+    parts = read_parts(world, extent)
+    assert sum(part.end_tick - part.start_tick for part in parts) == extent.end_tick - extent.start_tick
+    for part in parts:
+        held = [list_held_ranges(world, node, part) for node in list_nodes(part)]
+        assert held == [[(part.start_tick, part.end_tick)]] * expected_count
+
+
+async def refill_wiped_replica_of_uncommitted_extent(world, operator, _extent):
+    extent = await fetch_last_extent(operator)
+    restart_with_disk(world, list_nodes(extent)[0], {})
+    await asyncio.sleep(5)
+    check_copies(world, extent, 2)
+
+
+async def raise_replica_count(world, operator, extent):
+    last_extent, spec = await fetch_last_extent(operator), replace(world.spec, generation=2, replica_count=3)
+    world.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
+    await asyncio.sleep(5)
+    check_copies(world, replace(extent, end_tick=last_extent.end_tick), 3)
+
+
+async def keep_unlisted_ticks_until_trimmed(world, operator, extent):
+    key = EXTENTS.build_key(*LOG, extent.start_tick)
     world.store.apply_transaction(Transaction({}, deletes=[key]))
     await asyncio.sleep(10)
-    assert all(list_held_ranges(world, node, segment)[0][0] == segment.start_tick for node in list_nodes(segment))
+    for node in list_nodes(extent):
+        assert list_held_ranges(world, node, extent) == [(extent.start_tick, extent.end_tick)]
 
-    puts = {key: SEGMENTS.encode(segment), TRIMS.build_key(0, Stream.RAW): TRIMS.encode(segment.end_tick)}
+    world.store.apply_transaction(Transaction({}, {key: EXTENTS.encode(extent)}))
     # A node that is down during the trim gets it later.
-    late_node = list_nodes(segment)[0]
+    late_node = list_nodes(extent)[0]
     world.kill_node(late_node)
-    world.store.apply_transaction(Transaction({}, puts))
+    trim_log(world, extent.end_tick)
     await asyncio.sleep(3)
     world.start_node(late_node)
     await asyncio.sleep(3)
-    assert read_segment(world, segment) is None
-    for node in list_nodes(segment):
-        assert all(start_tick >= segment.end_tick for start_tick, _ in list_held_ranges(world, node, segment))
+    assert read_parts(world, extent) == []
+    assert not any(list_held_ranges(world, node, extent) for node in list_nodes(extent))
 
 
-async def lose_partly_archived_open_segment(world, operator, segment, declaration_delay_s=3):
-    open_segment = read_open_segment(world)
-    trimmed_tick = open_segment.start_tick + 2 * world.spec.grid_ticks
-    world.store.apply_transaction(Transaction({}, {TRIMS.build_key(0, Stream.RAW): TRIMS.encode(trimmed_tick)}))
+async def lose_partly_archived_copyset_with_its_owner(world, operator, extent, declaration_delay_s=3):
+    lost_nodes = list_nodes(await fetch_last_extent(operator))
+    trimmed_tick = world.read_slot_record(0).logs[Stream.RAW].final_tick
+    trim_log(world, trimmed_tick)
     await asyncio.sleep(world.spec.ring_depth_s)
-    for node in [*list_nodes(open_segment), world.read_table(SLOTS)[SLOTS.build_key(0)].owner.node]:
+    for node in [*lost_nodes, world.read_slot_record(0).owner.node]:
         world.kill_node(node)
     failure_tick = world.get_present_tick()
     await asyncio.sleep(declaration_delay_s)
-    update_directives(world, lost_nodes=tuple(list_nodes(open_segment)))
+    update_directives(world, lost_nodes=tuple(lost_nodes))
     await asyncio.sleep(5)
-    losses = [gap for key, gap in world.read_table(LOSSES).items() if key.startswith(LOSSES.build_key(0, Stream.RAW))]
+    losses = read_values(world, LOSSES)
     assert [(gap.start_tick, gap.reason) for gap in losses] == [(trimmed_tick, GapReason.STORAGE_LOST)]
     assert losses[0].end_tick < failure_tick - to_ticks(world.spec.ring_depth_s - 2)
 
 
-async def lose_open_segment_while_ring_reads_are_slow(world, operator, segment):
-    """The spool's first ticks leave the ring before they are read. They had been saved, so they are no overrun."""
+async def lose_copyset_while_ring_reads_are_slow(world, operator, extent):
+    """Some ticks leave the ring before they are read again. They had been saved, so they are no overrun."""
     for name in world.list_names(NodeKind.READOUT):
         world.fabric.extra_delays_s[world.nodes[name].address.host, FRONTEND.host] = 0.2
-    await lose_partly_archived_open_segment(world, operator, segment)
+    await lose_partly_archived_copyset_with_its_owner(world, operator, extent)
 
 
-async def lose_open_segment_before_takeover(world, operator, segment):
-    await lose_partly_archived_open_segment(world, operator, segment, declaration_delay_s=0)
+async def lose_copyset_before_takeover(world, operator, extent):
+    await lose_partly_archived_copyset_with_its_owner(world, operator, extent, declaration_delay_s=0)
 
 
-async def repair_loss_record(world, operator, segment):
-    """After a rollback of etcd, the log is the only record of a loss."""
-    await lose_partly_archived_open_segment(world, operator, segment)
-    [bridge] = [
-        item
-        for item in world.read_table(SEGMENTS).values()
-        if (item.id.slot, item.id.stream, item.start_tick) == (0, Stream.RAW, segment.end_tick)
-    ]
-    node = list_nodes(bridge)[0]
-    expected_ranges = list_held_ranges(world, node, bridge)
-    world.kill_node(node)
-    world.disks[node].restore_snapshot({})
-    world.start_node(node)
+async def keep_declaration_while_a_retired_lease_is_undecided(world, operator, _extent):
+    lease = world.read_slot_record(0).find_lease(Role.OWNER)
+    declared_node, down_node, _ = (replica.node for replica in lease.nodeset)
+    for node in (declared_node, down_node):
+        world.kill_node(node)
     await asyncio.sleep(5)
-    assert list_held_ranges(world, node, bridge) == expected_ranges != []
+    assert 0 in (await operator.controller.call(CheckDeclareLost(world.nodes[declared_node].server.name))).slots
+    update_directives(world, lost_nodes=(declared_node,))
+    for node, expected_nodes in ((declared_node, (declared_node,)), (down_node, ())):
+        world.start_node(node)
+        await asyncio.sleep(5)
+        assert world.read_table(DIRECTIVES)[DIRECTIVES.prefix].lost_nodes == expected_nodes
+    assert not world.read_table(LOSSES)
 
 
-async def replace_failed_disk(world, operator, segment):
-    failed_node = list_nodes(read_open_segment(world))[0]
+async def replace_failed_disk(world, operator, _extent):
+    failed_node = list_nodes(await fetch_last_extent(operator))[0]
     world.disks[failed_node].is_sync_failing = True
     await asyncio.sleep(8)
     assert await get_storage_conditions(operator) == {"storage_failed"}
-    for listed in [read_open_segment(world), *world.read_table(SEGMENTS).values()]:
-        assert failed_node not in list_nodes(listed)
+    for layout in (await operator.controller.call(GetLogLayouts())).layouts:
+        assert not any(failed_node in list_nodes(extent) for extent in layout.extents)
 
 
-async def avoid_slow_disk(world, operator, segment):
-    """The disk is slow, but within the append timeout."""
-    slow_node = list_nodes(read_open_segment(world))[0]
+async def avoid_slow_disk(world, operator, _extent):
+    slow_node = list_nodes(await fetch_last_extent(operator))[0]
     world.disks[slow_node].get_latency = lambda: 0.06
     await asyncio.sleep(5)
     assert await get_storage_conditions(operator) == {"storage_slow"}
-    assert slow_node not in list_nodes(read_open_segment(world))
+    assert slow_node not in list_nodes(await fetch_last_extent(operator))
 
 
 @pytest.mark.parametrize(
     "play_script",
     [
-        lose_sealed_segment,
-        keep_segment_on_failed_disk,
+        lose_committed_extent,
+        keep_extent_on_failed_disk,
         recover_from_replaced_replica,
         salvage_partial_copy,
-        keep_unlisted_segment_until_trimmed,
-        lose_partly_archived_open_segment,
-        lose_open_segment_while_ring_reads_are_slow,
-        lose_open_segment_before_takeover,
-        repair_loss_record,
+        refill_wiped_replica_of_uncommitted_extent,
+        raise_replica_count,
+        keep_unlisted_ticks_until_trimmed,
+        lose_partly_archived_copyset_with_its_owner,
+        lose_copyset_while_ring_reads_are_slow,
+        lose_copyset_before_takeover,
+        keep_declaration_while_a_retired_lease_is_undecided,
         replace_failed_disk,
         avoid_slow_disk,
     ],
 )
 def test_storage_scenario(play_script):
-    async def play_scenario(world, *_):
+    async def play_scenario(world, oracle, *_):
+        def check_remaining_ticks(log, saved_ranges, check=oracle._check_no_saved_gap):
+            """Unlike the seeded faults, these scripts trim logs and destroy every copy of some ticks."""
+            lost = [gap for gap in read_values(world, LOSSES, log) if gap.reason is GapReason.STORAGE_LOST]
+            trimmed = [(0, tick) for tick in read_values(world, TRIMS, log)]
+            check(log, subtract_ranges(saved_ranges, trimmed + list_gap_ranges(lost)))
+
         assert world.spec.replica_count == 2
+        oracle._check_no_saved_gap = check_remaining_ticks
         operator = Operator(world)
         await world.boot()
         await scenario.wait_until_capturing(world, operator)
         await operator.start_run()
-        await asyncio.sleep(2)
+        while not world.read_slot_record(0).logs[Stream.RAW].final_tick > world.get_oldest_tick():
+            await asyncio.sleep(2)
         await operator.controller.call(MoveSlots([0], None, "operator"))
         await asyncio.sleep(1)
-        [segment] = [segment for segment in world.read_table(SEGMENTS).values() if segment.id.slot == 0]
-        await play_script(world, operator, segment)
+        await play_script(world, operator, read_values(world, EXTENTS)[0])
 
     result = scenario.run_seed(
         1, is_tolerated=True, mutate=patch.object(scenario, "play_scenario", play_scenario).start

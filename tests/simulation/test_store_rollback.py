@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 from runctl.controller.daemon import Controller
-from runctl.controller.store.witness import WitnessState
-from runctl.etcd.keys import LOSSES, SEGMENTS, SLOTS, TERM
+from runctl.controller.store.rollback_detector import ObservedState
+from runctl.etcd.keys import LOSSES, SLOTS, TERM
 from runctl.etcd.store import Snapshot
 from runctl.model.control import RunState
 from runctl.model.identifiers import NodeKind
@@ -29,9 +29,7 @@ def read_start_ticks(world):
 
 def roll_back_store(world, oracle, snapshot):
     # The oracle's checks of single transactions assume one history. Its checks of the stored data still apply.
-    oracle._check_transaction = lambda _: oracle._listed_segment_ids.update(
-        chain.open_segment.id for record in world.read_table(SLOTS).values() for chain in record.chains.values()
-    )
+    oracle._check_transaction = oracle._check_no_saved_gap = lambda *_: None
     world.store.restore_snapshot(snapshot)
 
 
@@ -75,9 +73,8 @@ async def play_rollback(world, oracle, faults, _is_tolerated):
     await operator.start_run()
     await asyncio.sleep(0.5)
     await scenario.settle_runs(world, operator)
-    segment_ids = [segment.id for segment in world.read_table(SEGMENTS).values()]
-    assert len(set(segment_ids)) == len(segment_ids), f"repair needs unique segment IDs: {list(map(str, segment_ids))}"
     assert await oracle.check_stored_logs(operator) == 0
+    await scenario.wait_until_repaired(world, oracle)
     assert operator.started_run_numbers == sorted(operator.started_run_numbers)
     assert world.read_table(TERM)[TERM.prefix].term > term
     assert start_ticks.items() <= read_start_ticks(world).items(), f"{start_ticks} became {read_start_ticks(world)}"
@@ -86,14 +83,13 @@ async def play_rollback(world, oracle, faults, _is_tolerated):
 @pytest.mark.parametrize("seed", range(30))
 def test_rollback_loses_no_data_and_reuses_no_number(seed, monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_rollback)
-    assert scenario.run_seed(seed, is_tolerated=True).failure == ""
+    result = scenario.run_seed(seed, is_tolerated=True)
+    assert not result.failure, result.failure
 
 
 def test_recovery_that_ignores_the_inventories_is_caught(monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_rollback)
-    monkeypatch.setattr(
-        "runctl.controller.store.chain_rebuilder.rebuild_log", lambda _, start_tick, *__: ([], [], start_tick)
-    )
+    monkeypatch.setattr("runctl.log.commit.list_found_extents", lambda *_: [])
     assert any(
         "P1" in (failure := scenario.run_seed(seed, is_tolerated=True).failure) or "P2" in failure for seed in range(5)
     )
@@ -108,14 +104,14 @@ async def play_blackout_after_stop(world, oracle, _faults, _is_tolerated):
         files[name] = content
 
     def create_controller(context, store):
-        return Controller(context, store, msgspec.json.decode(files[context.node.name], type=WitnessState))
+        return Controller(context, store, msgspec.json.decode(files[context.node.name], type=ObservedState))
 
     await world.boot()
     await scenario.wait_until_capturing(world, operator)
     with patch("asyncio.to_thread", write_file):
         for name in world.list_names(NodeKind.CONTROLLER):
             world.loop.create_task(
-                world.daemons[name].witness.save_changes(name), context=world.processes[name].context
+                world.daemons[name].rollback_detector.save_changes(name), context=world.processes[name].context
             )
         await operator.start_run()
         await asyncio.sleep(5)
@@ -136,11 +132,12 @@ async def play_blackout_after_stop(world, oracle, _faults, _is_tolerated):
 @pytest.mark.parametrize("seed", range(6))
 def test_finished_stop_survives_a_blackout_with_a_rollback(seed, monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_blackout_after_stop)
-    assert scenario.run_seed(seed, is_tolerated=True).failure == ""
+    result = scenario.run_seed(seed, is_tolerated=True)
+    assert not result.failure, result.failure
 
 
 async def play_rollback_after_late_alert(world, oracle, _faults, _is_tolerated):
-    """A second alert reaches back over ticks that both the dump stream and its backfill log have skipped."""
+    """A second alert reaches back over ticks that are committed as `not_requested`."""
     operator = Operator(world)
 
     def record_late_alert(change):
@@ -168,4 +165,5 @@ async def play_rollback_after_late_alert(world, oracle, _faults, _is_tolerated):
 
 def test_settled_dump_keeps_its_late_ticks_when_the_controllers_forget_them(monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_rollback_after_late_alert)
-    assert scenario.run_seed(0, is_tolerated=True).failure == ""
+    result = scenario.run_seed(0, is_tolerated=True)
+    assert not result.failure, result.failure

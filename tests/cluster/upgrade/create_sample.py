@@ -90,7 +90,7 @@ def write_sample(cluster, output_directory):
 
 
 def remove_owner(member):
-    return member.replace(uid=0, gid=0, uname="", gname="")
+    return member.replace(uid=0, gid=0, uname="", gname="", deep=False)
 
 
 def main():
