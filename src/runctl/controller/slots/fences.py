@@ -50,6 +50,13 @@ class FenceSender:
     def is_requested(self, slot: SlotId) -> bool:
         return slot in self._fences
 
+    def is_awaiting_answer(self, slot: SlotId) -> bool:
+        """Return whether a working node that has not answered for `slot` is about to."""
+        fence = self._fences.get(slot)
+        nodes = fence.racks.keys() - fence.answers.keys() if fence else ()
+        is_unsent = slot in self._unsent_slots
+        return any(node in self._membership.alive_nodes and (is_unsent or node in self._busy_nodes) for node in nodes)
+
     def get_answers(self, slot: SlotId) -> dict[str, FenceAnswer]:
         return self._fences[slot].answers if slot in self._fences else {}
 

@@ -109,7 +109,8 @@ class LogReconciler:
                 lambda _: None if commit.result() is Outcome.APPLIED else table.due_slots.add(slot)
             )
         if decision.copies:
-            if slot not in self._copying_slots:
+            # A later answer may show that the data has enough copies.
+            if slot not in self._copying_slots and not self._fences.is_awaiting_answer(slot):
                 self._copying_slots.add(slot)
                 self._group.create_task(self._copy_extents(slot, decision.copies))
         elif decision.fence:
