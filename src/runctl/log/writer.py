@@ -1,7 +1,7 @@
 """What one writer knows of one log, and the data that it has yet to save. It does no I/O.
 
 Invariant: a batch becomes an extent only when `replica_count` nodes of its lease's nodeset, in distinct racks, have
-synced it (F1), and no batch has a tick below `first_tick`.
+synced it (F1), and no batch has a tick below `first_tick`, except one that was saved before.
 """
 
 from collections.abc import Iterable
@@ -14,7 +14,7 @@ from runctl.model.extents import Extent, Replica, clip_extents, list_extent_rang
 from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, remove_overlaps
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import Lease
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, merge_ranges, subtract_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges, subtract_ranges
 from runctl.protocol.storage import Priority
 
 
@@ -28,6 +28,8 @@ class Batch:
     priority: Priority
     tick_range: TickRange
     byte_count: int
+    # The ticks were saved before, on nodes that are all down.
+    is_duplicate: bool = False
     # By rack.
     synced_replicas: dict[str, Replica] = field(default_factory=dict)
 
@@ -43,6 +45,9 @@ class LogWriter:
         self.losses: list[Gap] = []
         # The ticks that are known to be saved, or that storage no longer admits.
         self.saved_ranges: list[TickRange] = []
+        # The saved ticks that the controller last reported as unavailable, and those that are still to be saved again.
+        self._unavailable_ranges: list[TickRange] = []
+        self.resave_ranges: list[TickRange] = []
         self.queue: dict[Batch, None] = {}
 
     def list_queued_ranges(self) -> list[TickRange]:
@@ -60,9 +65,14 @@ class LogWriter:
         self.saved_ranges = merge_ranges([(MIN_TICK, self.first_tick), *self.saved_ranges, *saved_ranges])
         self._prune_queue(self.first_tick)
 
+    def set_unavailable_ranges(self, ranges: list[TickRange]) -> None:
+        finished = subtract_ranges(self._unavailable_ranges, self.resave_ranges)
+        self._unavailable_ranges, self.resave_ranges = ranges, subtract_ranges(ranges, finished)
+
     def skip_ticks(self, fence_tick: Tick) -> None:
         """Give up the ticks that storage refuses. The controller decides them."""
         self.saved_ranges = merge_ranges([(MIN_TICK, fence_tick), *self.saved_ranges])
+        self.resave_ranges = clip_ranges(self.resave_ranges, fence_tick, MAX_TICK)
         self._prune_queue(fence_tick)
 
     def add_peer_progress(self, extents: list[Extent], losses: list[Gap]) -> None:
@@ -77,11 +87,13 @@ class LogWriter:
 
     def queue_chunks(self, chunks: list[Chunk], priority: Priority) -> None:
         """Queue the unsaved parts of the consecutive data `chunks`."""
-        for tick_range in subtract_ranges([(chunks[0].start_tick, chunks[-1].end_tick)], self.saved_ranges):
+        whole = chunks[0].start_tick, chunks[-1].end_tick
+        duplicates = self.resave_ranges and clip_ranges(self.resave_ranges, *whole)
+        for tick_range in subtract_ranges([whole], self.saved_ranges) + duplicates:
             parts = filter(None, (clip_chunk(chunk, *tick_range) for chunk in chunks))
             if stamped := [replace(part, epoch=self.lease.epoch) for part in parts]:
                 bounds, size = (stamped[0].start_tick, stamped[-1].end_tick), sum([len(part.data) for part in stamped])
-                self.queue[Batch(self, self.lease, stamped, priority, bounds, size)] = None
+                self.queue[Batch(self, self.lease, stamped, priority, bounds, size, tick_range in duplicates)] = None
 
     def record_sync(self, batch: Batch, replica: Replica) -> Extent | None:
         """Return the batch's extent if this acknowledgement has saved it."""
@@ -89,6 +101,7 @@ class LogWriter:
         if len(batch.synced_replicas) < batch.lease.replica_count or batch not in self.queue:
             return None
         del self.queue[batch]
+        self.resave_ranges = self.resave_ranges and subtract_ranges(self.resave_ranges, [batch.tick_range])
         extent = Extent(*batch.tick_range, batch.lease.epoch, tuple(sorted(batch.synced_replicas.values())))
         self._add_extents([extent])
         return extent
@@ -103,7 +116,12 @@ class LogWriter:
 
     def _prune_queue(self, first_tick: Tick) -> None:
         for batch in list(self.queue):
-            is_valid = batch.lease.epoch == self.lease.epoch and batch.tick_range[0] >= first_tick
-            if not is_valid or not subtract_ranges([batch.tick_range], self.saved_ranges):
+            if batch.is_duplicate:
+                is_needed = not subtract_ranges([batch.tick_range], self.resave_ranges)
+            else:
+                is_needed = (
+                    batch.tick_range[0] >= first_tick and subtract_ranges([batch.tick_range], self.saved_ranges) != []
+                )
+            if batch.lease.epoch != self.lease.epoch or not is_needed:
                 del self.queue[batch]
                 self.queue_chunks(batch.chunks, batch.priority)

@@ -18,10 +18,12 @@ class AssignedSlot(Struct):
     spec: SlotSpec
     # The newest valid lease of each of the slot's writers, the receiver included.
     leases: list[Lease]
-    # The logs' final ticks. The writer appends nothing below them, even from memory.
+    # The logs' final ticks. Below them, the writer appends only `unavailable_ranges`, which are never gaps.
     first_ticks: dict[Stream, Tick]
     # What the controller knows to be saved from there on.
     saved_ranges: dict[Stream, list[TickRange]]
+    # Saved ticks whose replicas are all down. What the ring still has of them is saved again.
+    unavailable_ranges: dict[Stream, list[TickRange]] = {}
 
 
 class Assignment(Message):

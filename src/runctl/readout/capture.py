@@ -72,6 +72,7 @@ class SlotCapture:
         }
         for stream, writer in self.writers.items():
             writer.set_lease(lease, slot.first_ticks[stream], slot.saved_ranges[stream])
+            writer.set_unavailable_ranges(slot.unavailable_ranges.get(stream, []))
 
     def set_schedule(self, schedule: Schedule, ring_depth_ticks: int, grid_ticks: int) -> None:
         self._ring_depth_ticks, self._grid_ticks = ring_depth_ticks, grid_ticks
@@ -111,10 +112,15 @@ class SlotCapture:
         is_preceded = self.is_preceded
         for stream, writer in self.writers.items():
             request = self._requests[stream]
-            if not (unsaved := writer.list_unsaved_ranges(request.list_admitted_ranges(self.min_priority))):
+            unsaved = writer.list_unsaved_ranges(request.list_admitted_ranges(self.min_priority))
+            if not unsaved and not writer.resave_ranges:
                 continue
             queued, claimed = writer.list_queued_ranges(), self._list_peer_claims(stream)
-            missing = subtract_ranges(unsaved, [(MIN_TICK, oldest_tick), *queued, *claimed])
+            excluded = [(MIN_TICK, oldest_tick), *queued, *claimed]
+            missing = subtract_ranges(unsaved, excluded)
+            has_backlog = missing and missing[0][0] < present_tick - MAX_READ_TICKS
+            if writer.resave_ranges and self.min_priority is Priority.RUN and not (is_preceded or has_backlog):
+                missing = subtract_ranges(writer.resave_ranges, excluded) or missing
             if not missing or (queued and self._is_queue_full(writer, queued)):
                 continue
             start_tick, end_tick = missing[0]

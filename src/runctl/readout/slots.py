@@ -173,6 +173,8 @@ class CaptureSet:
             self.peers.request_report()
 
     def _handle_save(self, batch: Batch, extent: Extent) -> None:
+        if batch.is_duplicate:
+            return
         slot, stream = batch.writer.slot, batch.writer.stream
         self._trace.record_save(slot, stream.code, extent.epoch, extent.start_tick, extent.end_tick)
         capture = self.captures.get(slot)

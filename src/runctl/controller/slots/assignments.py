@@ -5,10 +5,11 @@ from collections.abc import Callable
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
-from runctl.model.identifiers import NodeKind
+from runctl.model.extents import list_extent_ranges
+from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, subtract_ranges, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges, to_ticks
 from runctl.node.signals import Signal
 from runctl.protocol.leases import AssignedSlot, Assignment
 
@@ -75,4 +76,12 @@ class AssignmentPublisher:
             stream: subtract_ranges([(MIN_TICK, MAX_TICK)], self._progress.list_unsaved_ranges(slot, stream))
             for stream in spec.streams
         }
-        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges)
+        unavailable_ranges = {stream: self._list_unavailable_ranges(slot, stream) for stream in spec.streams}
+        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges)
+
+    def _list_unavailable_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        return list_extent_ranges(
+            extent
+            for extent in [*self._table.extents.list_values(slot, stream), *self._progress.extents[slot, stream]]
+            if not any(replica.node in self._membership.alive_nodes for replica in extent.replicas)
+        )
