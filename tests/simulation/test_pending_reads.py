@@ -8,12 +8,11 @@ import pytest
 from runctl.api.routes import data
 from runctl.api.schemas.data import DataSelection
 from runctl.client.export import Export
-from runctl.model.blocks import LogRange, decode_blocks
-from runctl.model.identifiers import Stream
-from runctl.model.ticks import count_ticks, subtract_ranges
 from runctl.log.writer import LogWriter
-from tests.simulation.scenario import run_script, settle_runs
+from runctl.model.blocks import LogRange, decode_blocks
+from runctl.model.ticks import count_ticks, subtract_ranges
 from runctl.runs.tables import DUMPS
+from tests.simulation.scenario import run_script, settle_runs
 from tests.simulation.world import GRID_TICKS
 from tests.support.archive import assert_tiling, read_records
 

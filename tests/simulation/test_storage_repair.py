@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SPEC, TRIMS
 from runctl.etcd.store import Transaction
 from runctl.log.reader import LogReader
-from runctl.model.extents import clip_extents
+from runctl.model.extents import clip_extents, list_extent_ranges
 from runctl.model.gaps import Gap, GapReason, list_gap_ranges
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import Role
-from runctl.model.ticks import subtract_ranges, to_ticks
+from runctl.model.ticks import clip_ranges, subtract_ranges, to_ticks
 from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
@@ -40,8 +40,8 @@ def read_listed_nodes(world, extent):
 
 
 def list_held_ranges(world, node, extent):
-    bounds = extent.start_tick, extent.end_tick
-    return subtract_ranges([bounds], world.daemons[node].service.log.index.list_missing_ranges(LOG, *bounds))
+    held = world.daemons[node].service.log.index.describe_log(LOG).held
+    return clip_ranges(list_extent_ranges(held), extent.start_tick, extent.end_tick)
 
 
 def restart_with_disk(world, node, files):

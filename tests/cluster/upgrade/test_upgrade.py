@@ -3,13 +3,16 @@
 import shutil
 import sys
 import tarfile
+from collections import defaultdict
 from pathlib import Path
 
 import h5py
 import yaml
 
 from runctl.api.schemas.data import DataSelection
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.ticks import MAX_TICK
+from runctl.storage.offline import iterate_stored_chunks
 from tests.support.archive import read_records
 from tests.support.progress import wait_for_capture
 from tests.support.waiting import wait_until
@@ -20,7 +23,7 @@ DIRECTORY = Path(__file__).parent
 def read_epochs(path):
     with h5py.File(path) as file:
         return {
-            (int(slot), stream): group["fragments"]["epoch"].tolist()
+            (int(slot), stream): group["fragments"]["start_tick", "epoch"].tolist()
             for slot, streams in file["slots"].items()
             for stream, group in streams.items()
         }
@@ -37,7 +40,17 @@ def install_sample(cluster, sample_directory):
     cluster.restore("all")
 
 
-def check_exports(client, expected_directory, output_directory):
+def find_first_ticks(sample_directory):
+    """Return, for each log and epoch, the first tick that any storage node has from it."""
+    first_ticks = defaultdict(dict)
+    for directory in (sample_directory / "nodes").glob("storage-*"):
+        for log, chunk, *_ in iterate_stored_chunks(directory, {2: Stream.REDUCED, 3: Stream.REDUCED}):
+            first_ticks[log][chunk.epoch] = min(chunk.start_tick, first_ticks[log].get(chunk.epoch, MAX_TICK))
+    return first_ticks
+
+
+def check_exports(client, sample_directory, output_directory):
+    expected_directory, first_ticks = sample_directory / "exports", find_first_ticks(sample_directory)
     for kind, records in (("run", client.list_runs()), ("dump", client.list_dumps())):
         for record in records:
             selection = DataSelection(**{kind: record.number})
@@ -47,12 +60,13 @@ def check_exports(client, expected_directory, output_directory):
     assert sorted(path.name for path in output_directory.iterdir()) == names
     for name in names:
         assert read_records([output_directory / name]) == read_records([expected_directory / name])
-        epochs, expected_epochs = read_epochs(output_directory / name), read_epochs(expected_directory / name)
-        if (0, "raw") in epochs:
-            # Slot 0 moved before it read the look-back. Version 1 showed the earlier owner's epoch for those ticks.
-            old_epochs = expected_epochs[0, "raw"]
-            expected_epochs[0, "raw"] = [max(old_epochs)] * len(old_epochs)
-        assert epochs == expected_epochs
+        epochs = read_epochs(output_directory / name)
+        for log, old_epochs in read_epochs(expected_directory / name).items():
+            # Version 1 showed an earlier epoch for a late look-back, and for ticks that two owners had both stored.
+            assert epochs[log] == [
+                (tick, max([old_epoch, *(epoch for epoch, first in first_ticks[log].items() if first <= tick)]))
+                for tick, old_epoch in old_epochs
+            ]
 
 
 def test_exports_are_equal_after_an_upgrade_from_version_1(start_cluster, tmp_path):
@@ -65,11 +79,11 @@ def test_exports_are_equal_after_an_upgrade_from_version_1(start_cluster, tmp_pa
     cluster.wait_until_healthy()
     wait_until(lambda: client.get_run_record(3).is_settled)
     assert {run.number for run in client.list_runs() if run.lost_ticks} == {1, 2}
-    check_exports(client, sample_directory / "exports", tmp_path / "upgraded")
+    check_exports(client, sample_directory, tmp_path / "upgraded")
 
     client.restore_store(sample_directory / "keys.json.gz")
     wait_until(lambda: not any(disk.backlog_bytes for disk in client.list_storage()), 60)
-    check_exports(client, sample_directory / "exports", tmp_path / "archived")
+    check_exports(client, sample_directory, tmp_path / "archived")
 
     assert "store_older" not in [event.kind for event in client.list_events()]
     assert client.start_run().number == 4
