@@ -126,6 +126,8 @@ async def play_blackout_after_stop(world, oracle, _faults, _is_tolerated):
         for name in world.nodes:
             world.start_node(name)
         await scenario.wait_until_capturing(world, operator)
+    # Capture resumes before the logs are rebuilt.
+    await asyncio.sleep(0.5)
     assert list(world.read_table(RUNS).values()) == [run]
 
 

@@ -68,7 +68,9 @@ async def run_reconcilers(context: ActiveContext, detector: RollbackDetector, ac
 def _create_slot_reconcilers(context: ActiveContext, detector: RollbackDetector) -> list[Reconciler]:
     table, progress, requests, membership = context.slots, context.progress, context.requests, context.membership
     clock, specs = context.clock, context.mirror.get_view(SPEC)
-    assignments = AssignmentPublisher(table, progress, membership, lambda: context.record_message())
+    assignments = AssignmentPublisher(
+        table, progress, membership, lambda: context.directives, lambda: context.record_message()
+    )
     leases = LeaseReconciler(
         table,
         progress,

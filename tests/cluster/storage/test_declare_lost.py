@@ -1,4 +1,4 @@
-"""A slot loses its owner and both replicas at once, so its next owner saves to a spool (S6)."""
+"""A slot loses its owner and both replicas at once, so its retired lease cannot be fenced."""
 
 import pytest
 
@@ -10,7 +10,7 @@ from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-def spooling_slot(start_cluster):
+def unfenced_slot(start_cluster):
     """Return the cluster, the run, and slot 0 as it was before the fault."""
     cluster = start_cluster(build_unarchived_config({"ring_depth_s": 6, "dump.pretrigger_s": 1}))
     run = cluster.client.start_run()
@@ -19,7 +19,8 @@ def spooling_slot(start_cluster):
     slot = cluster.client.list_slots()[0]
     assert "runctl drain" in run_cli(cluster, "declare-lost", slot.storage_servers[0], expected_code=1).stderr
     cluster.inject_fault("pause", f"process/{slot.process}", *list_replica_targets(slot))
-    wait_until(lambda: cluster.client.list_slots()[0].state == "spooling")
+    wait_until(lambda: {"slots_unfenced", "storage_unreadable"} <= get_condition_keys(cluster))
+    wait_for_capture(cluster)
     wait_until(lambda: cluster.client.get_status().health == "at_risk")
     return cluster, run, slot
 
@@ -32,23 +33,22 @@ def list_gap_reasons(cluster, run):
     return [gap.reason for gap in cluster.client.list_gaps(run_number=run.number) if gap.slot == 0]
 
 
-def test_spool_is_linked_without_loss_when_the_replicas_return(spooling_slot):
-    cluster, _, slot = spooling_slot
+def test_nothing_is_lost_when_the_replicas_return(unfenced_slot):
+    cluster, _, slot = unfenced_slot
     cluster.restore(*list_replica_targets(slot))
     wait_for_capture(cluster, 1)
     check_promises(cluster)
 
 
-def test_declare_lost_links_the_spool_and_records_the_loss(spooling_slot):
-    cluster, run, slot = spooling_slot
-    saved_tick = cluster.client.list_slots()[0].saved_tick
+def test_declare_lost_records_the_loss_once_both_replicas_are_declared(unfenced_slot):
+    cluster, run, slot = unfenced_slot
     for server in slot.storage_servers:
-        assert cluster.client.list_slots()[0].saved_tick == saved_tick
-        assert list_gap_reasons(cluster, run) == ["pending"]
+        assert "storage_unreadable" in get_condition_keys(cluster)
+        assert set(list_gap_reasons(cluster, run)) <= {"pending"}
         assert 0 in run_cli_json(cluster, "declare-lost", server, "--reason", "flooded")["affected_slots"]
     wait_for_capture(cluster, 1)
     wait_until(
-        lambda: not {"slots_spooling", "storage_unreadable", "storage_copy_missing"} & get_condition_keys(cluster)
+        lambda: not {"slots_unfenced", "storage_unreadable", "storage_copy_missing"} & get_condition_keys(cluster)
     )
 
     assert sum("flooded" in event.message for event in cluster.client.list_events()) == 2

@@ -23,7 +23,7 @@ def test_flipped_byte_then_owner_death_truncates_nothing_and_is_repaired(start_c
     cluster.inject_fault("corrupt-disk", f"process/storage-{server}")
     stored_before = list(iterate_stored_chunks(directory))
     [damaged] = [stored for stored in stored_before if not stored.is_intact]
-    cluster.inject_fault("kill", f"process/{cluster.client.list_slots()[damaged.segment_id.slot].process}")
+    cluster.inject_fault("kill", f"process/{cluster.client.list_slots()[damaged.log_id[0]].process}")
     wait_for_repair(cluster)
 
     stored_after = list(iterate_stored_chunks(directory))
@@ -32,7 +32,7 @@ def test_flipped_byte_then_owner_death_truncates_nothing_and_is_repaired(start_c
     check_promises(cluster)
 
 
-def test_scrub_repairs_an_open_segment_without_moving_its_slot(start_cluster):
+def test_scrub_repairs_an_uncommitted_extent_without_moving_its_slot(start_cluster):
     cluster = start_cluster(build_unarchived_config())
     cluster.client.start_run()
     wait_for_capture(cluster, 1)

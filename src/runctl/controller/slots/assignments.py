@@ -5,6 +5,7 @@ from collections.abc import Callable
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
+from runctl.model.directives import Directives
 from runctl.model.extents import list_extent_ranges
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord
@@ -19,11 +20,17 @@ REFRESH_INTERVAL_S = 5.0
 
 class AssignmentPublisher:
     def __init__(
-        self, table: SlotTable, progress: ProgressTable, membership: Membership, record_message: Callable[[], None]
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        membership: Membership,
+        get_directives: Callable[[], Directives],
+        record_message: Callable[[], None],
     ) -> None:
         self._table = table
         self._progress = progress
         self._membership = membership
+        self._get_directives = get_directives
         self._record_message = record_message
         self._changed = Signal()
         # When each readout node must get a new assignment.
@@ -80,8 +87,9 @@ class AssignmentPublisher:
         return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges)
 
     def _list_unavailable_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        alive_nodes, lost_nodes = self._membership.alive_nodes, self._get_directives().lost_nodes
         return list_extent_ranges(
             extent
             for extent in [*self._table.extents.list_values(slot, stream), *self._progress.extents[slot, stream]]
-            if not any(replica.node in self._membership.alive_nodes for replica in extent.replicas)
+            if not any(replica.node in alive_nodes and replica.node not in lost_nodes for replica in extent.replicas)
         )

@@ -226,6 +226,7 @@ class StoreRecovery:
             record = build_recovered_record(replace(record, version=version, last_epoch=epoch, logs=logs), spec)
             commits.append(slots.commit_change(record, losses=losses[slot]))
             await asyncio.sleep(0)
+        slots.request_commit(epochs)
         return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
 
     def _list_conditions(self) -> list[Condition]:
