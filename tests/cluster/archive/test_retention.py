@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from runctl.api.schemas.data import DataSelection
+from runctl.model.blocks import LogRange
+from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from tests.support.archive import assert_tiling, list_surface_paths, read_records, wait_until_archived
 from tests.support.cli import run_cli, run_cli_json
@@ -83,6 +85,8 @@ def test_dump_is_readable_from_its_capture_until_its_release(start_cluster, tmp_
     run = client.stop_run()
     wait_until(lambda: client.get_dump(dump.number).state == "complete")
     expected_records = export_records(dump=dump.number)
+    # The dump can be archived only once the range before it is decided.
+    wait_until(lambda: all(client.read_log(LogRange(slot, Stream.RAW, 0, dump.start_tick)) for slot in range(24)))
 
     # One archiver takes the dump before the older run, and its single copy frees nothing.
     cluster.restore("server/surface-s2")

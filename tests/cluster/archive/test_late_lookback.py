@@ -20,14 +20,14 @@ def follow_until(records, end_tick):
     ]
 
 
-def test_backfilled_ticks_reach_followers_exports_and_the_archive(start_cluster, tmp_path):
+def test_late_lookback_reaches_followers_exports_and_the_archive(start_cluster, tmp_path):
     cluster = start_cluster(overrides={"dump.duration_s": 2, "dump.pretrigger_s": 1, "ring_depth_s": 15})
     client = cluster.client
     drill = client.send_alert(is_drill=True)
     wait_until(lambda: all(slot.saved_ticks["raw"] > drill.start_tick for slot in client.list_slots()))
     follower = client.follow_slot(0, Stream.RAW, drill.start_tick - to_ticks(3))
     following = ThreadPoolExecutor(1).submit(follow_until, follower, drill.start_tick + to_ticks(1))
-    # Slot 0 backfills in a later epoch than that of the data after the backfilled ticks.
+    # Slot 0 reads the look-back in a later epoch than that of the data after it.
     client.move_slots([0])
     number = client.send_alert(trigger_time=convert_tick_to_time(drill.start_tick - to_ticks(2))).number
     wait_until(lambda: client.get_dump(number).state == "complete")
