@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS
 from runctl.model.chunks import is_chunk_intact
 from runctl.model.identifiers import Address, NodeKind, Stream
 from runctl.model.ticks import MAX_TICK, to_ticks
@@ -26,10 +27,12 @@ from runctl.transport.errors import AuthenticationError
 from runctl.transport.tcp import TcpNetwork
 from tests.support import tampering
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.live_keys import read_live_table, update_live_keys
 from tests.support.progress import wait_until_saved
 from tests.support.waiting import wait_until
 
 MUTATIONS_DIRECTORY = Path(tampering.__file__).with_name("mutations")
+MUTATED_LOG = (5, Stream.REDUCED)
 
 
 @pytest.fixture(scope="module")
@@ -43,6 +46,13 @@ def captured(start_module_cluster):
     return cluster, runs[0]
 
 
+def check_audit_failure(cluster, expected_kind):
+    report = run_cli_json(None, "sim", "audit", "--directory", cluster.directory, expected_code=1)
+    assert report["ok"] is False
+    assert expected_kind in report["violation_counts"]
+    assert all(f"slot={MUTATED_LOG[0]} " in violation["message"] for violation in report["violations"])
+
+
 def test_audit_passes_on_a_captured_run(captured):
     cluster, run = captured
     report = run_cli_json(None, "sim", "audit", "--directory", cluster.directory)
@@ -54,10 +64,7 @@ def test_audit_passes_on_a_captured_run(captured):
     ("mutation", "expected_kind"),
     [
         (tampering.drop_fragment, "missing"),
-        (tampering.duplicate_fragment, "duplicated"),
         (tampering.alter_fragment, "altered"),
-        (tampering.hide_under_loss, "hidden"),
-        (tampering.hide_under_not_requested, "hidden"),
     ],
 )
 def test_audit_fails_when_one_fragment_is_changed_on_every_replica(captured, tmp_path, mutation, expected_kind):
@@ -68,14 +75,34 @@ def test_audit_fails_when_one_fragment_is_changed_on_every_replica(captured, tmp
         os.link(path, tmp_path / str(index))
     try:
         for path in paths:
-            tampering.mutate_log_file(path, (5, Stream.REDUCED), run.start_tick + to_ticks(0.5), mutation)
-        report = run_cli_json(None, "sim", "audit", "--directory", cluster.directory, expected_code=1)
+            tampering.mutate_log_file(path, MUTATED_LOG, run.start_tick + to_ticks(0.5), mutation)
+        check_audit_failure(cluster, expected_kind)
     finally:
         for index, path in enumerate(paths):
             os.replace(tmp_path / str(index), path)
-    assert not report["ok"]
-    assert expected_kind in report["violation_counts"]
-    assert all("slot=5 " in violation["message"] for violation in report["violations"])
+
+
+@pytest.mark.parametrize(
+    ("mutation", "expected_kind"),
+    [
+        (tampering.duplicate_ticks, "duplicated"),
+        (tampering.hide_under_loss, "hidden"),
+        (tampering.hide_under_not_requested, "hidden"),
+    ],
+)
+def test_audit_fails_when_one_grid_cell_is_changed_in_etcd(captured, mutation, expected_kind):
+    cluster, run = captured
+    start_tick = run.start_tick + to_ticks(0.5)
+    committed = read_live_table(cluster, EXTENTS, *MUTATED_LOG)
+    extents, losses = mutation(list(committed.values()), start_tick, start_tick + cluster.spec.grid_ticks)
+    changes = dict.fromkeys(committed)
+    for table, values in [(EXTENTS, extents), (LOSSES, losses)]:
+        changes |= {table.build_key(*MUTATED_LOG, value.start_tick): table.encode(value) for value in values}
+    previous_values = update_live_keys(cluster, changes)
+    try:
+        check_audit_failure(cluster, expected_kind)
+    finally:
+        update_live_keys(cluster, {key: previous_values.get(key) for key in changes})
 
 
 def wake_replaced_owner(start_cluster, mutation_name):
@@ -83,8 +110,14 @@ def wake_replaced_owner(start_cluster, mutation_name):
     cluster = start_cluster(replace(PROFILES["small"], archiver_count=0), environment=environment)
     client = cluster.client
     wait_until_saved(cluster, client.start_run().start_tick + to_ticks(0.5))
-    target = f"process/{client.list_slots()[0].process}"
+    process_name = client.list_slots()[0].process
+    target = f"process/{process_name}"
     cluster.inject_fault("pause", target)
+
+    def list_writers():
+        return [lease.writer.node for record in read_live_table(cluster, SLOTS).values() for lease in record.leases]
+
+    wait_until(lambda: process_name not in list_writers())
     wait_until_saved(cluster, client.get_status().present_tick + to_ticks(0.5))
     # Without controllers, only storage can tell the woken owner that it has been replaced.
     controllers = [f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]

@@ -25,7 +25,9 @@ def alter_fragment(fragment, epoch):
 
 def duplicate_ticks(extents, start_tick, end_tick):
     """Return the log's new extents and the losses to add, as the next two functions do."""
-    return sorted(clip_extents(extents, 0, end_tick) + clip_extents(extents, start_tick, MAX_TICK)), []
+    # A controller would merge overlapping extents that have the same epoch.
+    earlier_extents = [replace(extent, epoch=extent.epoch - 1) for extent in clip_extents(extents, 0, end_tick)]
+    return sorted(earlier_extents + clip_extents(extents, start_tick, MAX_TICK)), []
 
 
 def hide_under_not_requested(extents, start_tick, end_tick):
