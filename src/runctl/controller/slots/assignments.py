@@ -5,10 +5,12 @@ from collections.abc import Callable
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
-from runctl.model.identifiers import NodeKind
+from runctl.model.directives import Directives
+from runctl.model.extents import list_extent_ranges
+from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, subtract_ranges, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges, to_ticks
 from runctl.node.signals import Signal
 from runctl.protocol.leases import AssignedSlot, Assignment
 
@@ -18,11 +20,17 @@ REFRESH_INTERVAL_S = 5.0
 
 class AssignmentPublisher:
     def __init__(
-        self, table: SlotTable, progress: ProgressTable, membership: Membership, record_message: Callable[[], None]
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        membership: Membership,
+        get_directives: Callable[[], Directives],
+        record_message: Callable[[], None],
     ) -> None:
         self._table = table
         self._progress = progress
         self._membership = membership
+        self._get_directives = get_directives
         self._record_message = record_message
         self._changed = Signal()
         # When each readout node must get a new assignment.
@@ -75,4 +83,13 @@ class AssignmentPublisher:
             stream: subtract_ranges([(MIN_TICK, MAX_TICK)], self._progress.list_unsaved_ranges(slot, stream))
             for stream in spec.streams
         }
-        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges)
+        unavailable_ranges = {stream: self._list_unavailable_ranges(slot, stream) for stream in spec.streams}
+        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges)
+
+    def _list_unavailable_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        alive_nodes, lost_nodes = self._membership.alive_nodes, self._get_directives().lost_nodes
+        return list_extent_ranges(
+            extent
+            for extent in [*self._table.extents.list_values(slot, stream), *self._progress.extents[slot, stream]]
+            if not any(replica.node in alive_nodes and replica.node not in lost_nodes for replica in extent.replicas)
+        )
