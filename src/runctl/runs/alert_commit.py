@@ -10,7 +10,7 @@ from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction, Trans
 from runctl.model.control import Alert, AlertRecord
 from runctl.model.spec import ClusterSpec
 from runctl.runs.change import ControlChange
-from runctl.runs.dumps import is_duplicate, postpone_acceptance, record_alert
+from runctl.runs.dumps import is_duplicate, record_alert
 from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
 
 MAX_ATTEMPT_COUNT = 50
@@ -32,8 +32,6 @@ async def commit_alert(
         # The mirror notices a rollback late. A dump that began in the older store would be cut short by the recovery.
         if mirrored and (control.schedule_version if control else 0) < mirrored.schedule_version:
             raise StoreUnavailableError("it is older than the cluster, and is being recovered")
-        if control and alert.is_provisional:
-            alert = postpone_acceptance(spec, alert, control.dumps.values())
         if alert_entry.value:
             if is_duplicate(alert, (recorded := ALERTS.decode(alert_entry.value)).alert):
                 return recorded

@@ -55,18 +55,6 @@ def renew_acceptance(spec: ClusterSpec, alert: Alert, accepted_tick: Tick) -> Al
     return replace(renewed, request_id=alert.request_id, is_provisional=alert.is_provisional)
 
 
-def postpone_acceptance(spec: ClusterSpec, alert: Alert, dumps: Iterable[DumpRecord]) -> Alert:
-    """Return `alert` as accepted together with a concurrent alert that was accepted later but recorded first.
-
-    Without a trigger time, any instant of the request is a valid acceptance. The original one would extend that
-    alert's dump backwards, which makes every slot backfill the rest of its ring.
-    """
-    ticks = [dump.alerts[0].accepted_tick for dump in dumps if alert.start_tick < dump.start_tick]
-    if alert.trigger_tick != alert.accepted_tick or not ticks or min(ticks) <= alert.accepted_tick:
-        return alert
-    return renew_acceptance(spec, replace(alert, trigger_tick=min(ticks)), min(ticks))
-
-
 def sort_acceptances(alerts: Iterable[Alert]) -> list[Alert]:
     """Return `alerts` in the order of recording, which is the same in every process."""
     return sorted(alerts, key=lambda alert: (alert.is_provisional, alert.accepted_tick, astuple(alert)))

@@ -23,8 +23,6 @@ def test_frozen_request_does_not_extend_the_dump_of_its_retry(api, monkeypatch):
         return await get_keys(keys, *arguments)
 
     monkeypatch.setattr(api.store, "get_keys", freeze_first_request)
-    # As if the dump of the retry had settled, and so had left the control record.
-    monkeypatch.setattr("runctl.runs.alert_commit.postpone_acceptance", lambda spec, alert, dumps: alert)
     with ThreadPoolExecutor(1) as executor:
         first_attempt = executor.submit(api.client.send_alert, "burst")
         wait_until(frozen.is_set)

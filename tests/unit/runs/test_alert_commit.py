@@ -26,6 +26,15 @@ async def test_alert_is_not_recorded_in_a_store_whose_rollback_the_mirror_has_no
 
 
 @run_in_loop
+async def test_alert_that_a_later_one_overtakes_keeps_its_look_back():
+    mirror = Mirror(MemoryStore(), LIVE_PREFIX)
+    for time_s in (51, 50):
+        alert = build_alert(SPEC, str(time_s), "source", None, to_ticks(time_s), False)
+        await commit_alert(mirror, mirror.commit, SPEC, replace(alert, is_provisional=True))
+    assert mirror.get_view(CONTROL).get().dumps[1].start_tick == to_ticks(45)
+
+
+@run_in_loop
 async def test_second_window_of_an_id_is_recorded_once_and_only_if_it_was_acknowledged():
     mirror = Mirror(MemoryStore(), LIVE_PREFIX)
     first, second, third = (build_alert(SPEC, "x", "source", None, to_ticks(time_s), False) for time_s in (50, 53, 56))

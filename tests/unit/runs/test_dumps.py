@@ -25,16 +25,6 @@ def test_day_old_and_future_triggers_are_clamped_and_flagged(scenario, trigger_s
     assert (dump.alerts[0].is_clamped, dump.alerts[0].trigger_tick) == (is_clamped, to_ticks(trigger_s))
 
 
-@pytest.mark.parametrize(
-    ("accepted_s", "trigger_s", "expected_s"), [(999.9, None, 1000), (999.9, 998, 999.9), (1001, None, 1001)]
-)
-def test_overtaken_alert_without_a_trigger_time_is_accepted_later(scenario, accepted_s, trigger_s, expected_s):
-    dump = scenario.send_alert(1000)
-    trigger_tick = trigger_s and to_ticks(trigger_s)
-    alert = dumps.build_alert(scenario.spec, "other", "source", trigger_tick, to_ticks(accepted_s), False)
-    assert dumps.postpone_acceptance(scenario.spec, alert, [dump]).accepted_tick == to_ticks(expected_s)
-
-
 def test_stop_waits_for_the_extended_dump(scenario):
     scenario.start_run(900, run_type="calibration")
     assert scenario.send_alert(1000).run_types == {"m1": "calibration", "m2": None}
