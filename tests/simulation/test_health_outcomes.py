@@ -149,7 +149,8 @@ def test_look_back_and_late_alert_leave_health_alone(trigger_age_s):
     run_health_script(play_script)
 
 
-def test_ordinary_failover_is_never_degraded():
+@pytest.mark.parametrize("seed", range(8))
+def test_ordinary_failover_is_never_degraded(seed):
     async def play_script(world, operator):
         await operator.start_run()
         await asyncio.sleep(3)
@@ -157,4 +158,4 @@ def test_ordinary_failover_is_never_degraded():
         await restart_active_controller(world, operator)
         assert "degraded" not in list_health_changes(await sample_health(world, operator, 8))
 
-    run_health_script(play_script)
+    run_health_script(play_script, seed)

@@ -84,7 +84,9 @@ class SlotObserver:
         now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick() or MIN_TICK
         for report in reports:
             slot = context.spec.slots_by_id.get(report.slot)
-            if slot and context.progress.reports[report.slot] is report:
+            # Until its takeover ends, an owner reports the start of the open segment as its saved tick.
+            is_saved_tick_known = report.state is not CaptureState.RECOVERING or report.slot in self._positions
+            if slot and is_saved_tick_known and context.progress.reports[report.slot] is report:
                 observation = self._build_observation(slot, report, now, present_tick)
                 self._tracker.record_observation(observation, now, context.timing)
 
