@@ -27,6 +27,7 @@ from runctl.protocol.storage import Presence, ReadSegment
 from runctl.readout.capture import SlotCapture
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from runctl.sim.frontend.faults import list_dropped_ranges
 from tests.simulation.evidence import EvidenceRecorder
 from tests.simulation.world import GRID_TICKS, build_payload
 
@@ -114,13 +115,20 @@ class Oracle:
                 if stream.code == 0:
                     self._measure_age(capture.spec.slot, chunk)
             elif chunk.gap_reason.is_loss and chunk.gap_reason is not GapReason.STORAGE_FULL:
-                assert chunk.end_tick <= self._world.get_oldest_tick(), f"P1: {chunk} of {log} is still in the ring"
+                assert not self._is_readable(capture.spec.slot, chunk), f"P1: {chunk} of {log} is still in the ring"
             if is_saved and chunk.gap_reason:
                 self._saved_gaps[log].append(Gap(chunk.start_tick, chunk.end_tick, chunk.gap_reason))
             elif is_saved:
                 for tick in range(chunk.start_tick, chunk.end_tick, GRID_TICKS):
                     epoch = self._saved_epochs[log].setdefault(tick, chunk.epoch)
                     assert epoch == chunk.epoch, f"P2: epochs {epoch} and {chunk.epoch} both saved tick {tick} of {log}"
+
+    def _is_readable(self, slot, gap):
+        """Return whether the ring holds a fragment in `gap`. A link fault drops each fragment that it overlaps."""
+        world = self._world
+        dropped = list_dropped_ranges(world.frontend_fault_periods[world.spec.slots_by_id[slot].frontend], slot)
+        ticks = range(max(gap.start_tick, world.get_oldest_tick()), gap.end_tick, GRID_TICKS)
+        return any(not clip_ranges(dropped, tick, tick + GRID_TICKS) for tick in ticks)
 
     def _measure_age(self, slot, chunk):
         """Time each fragment when it first becomes durable. A spool or a woken owner repeats earlier fragments."""

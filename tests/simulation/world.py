@@ -143,6 +143,7 @@ class World:
             pid=next(self._pids),
             network=network,
             frontend_network=network,
+            read_wall_clock=lambda: self.spec.convert_tick_to_time(FIRST_TICK + to_ticks(self.loop.time())),
         )
         if node.kind is NodeKind.CONTROLLER:
             daemon = Controller(context, RemoteStore(self.store, self.fabric, process.host))

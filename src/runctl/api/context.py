@@ -32,7 +32,7 @@ class ApiContext:
         self.mirror = Mirror(store, STATE_PREFIX)
         self.peers = PeerPool(node_context.network)
         self.controller = ControllerClient(self.peers, [])
-        self.clock = DetectorClock(node_context.frontend_network, node_context.spec)
+        self.clock = DetectorClock(node_context)
         self._services: dict[Callable[[ApiContext], Any], Any] = {}
         self._set_spec(node_context.spec)
         self.mirror.get_view(SPEC).listeners.append(lambda _key, _old, spec: self._set_spec(spec or self.spec))

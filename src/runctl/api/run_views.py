@@ -11,8 +11,8 @@ from runctl.model.control import ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.schedule import Exclusion
-from runctl.model.spec import PartitionSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, convert_tick_to_time, count_ticks
+from runctl.model.spec import ClusterSpec, PartitionSpec
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, count_ticks
 from runctl.runs.accounting import LogGap
 from runctl.runs.coverage import compute_coverage, group_equivalent_slots
 
@@ -26,12 +26,12 @@ def build_partition_info(control: ControlRecord, spec: PartitionSpec) -> Partiti
     return PartitionInfo.model_validate(asdict(record) | asdict(spec) | {"queue_digest": record.queue_digest})
 
 
-def build_run_info(run: RunRecord, missing: Iterable[LogGap] = ()) -> RunInfo:
-    fields = {"stop_tick": omit_max_tick(run.stop_tick), "start_time": convert_tick_to_time(run.start_tick)}
+def build_run_info(spec: ClusterSpec, run: RunRecord, missing: Iterable[LogGap] = ()) -> RunInfo:
+    fields = {"stop_tick": omit_max_tick(run.stop_tick), "start_time": spec.convert_tick_to_time(run.start_tick)}
     return RunInfo.model_validate({**asdict(run), **asdict(run.settings), **fields, **count_missing_ticks(missing)})
 
 
-def build_dump_info(dump: DumpRecord, missing: Sequence[LogGap], present_tick: Tick) -> DumpInfo:
+def build_dump_info(spec: ClusterSpec, dump: DumpRecord, missing: Sequence[LogGap], present_tick: Tick) -> DumpInfo:
     counts = count_missing_ticks(missing)
     late_ticks = count_missing_ticks(row for row in missing if row.gap.reason is GapReason.ALERT_LATE)["lost_ticks"]
     requested_ticks = elapsed_ticks = 0
@@ -46,7 +46,7 @@ def build_dump_info(dump: DumpRecord, missing: Sequence[LogGap], present_tick: T
         state = DumpState.COMPLETE if dump.is_settled and not counts["pending_ticks"] else DumpState.CAPTURING
     fields = {
         "state": state,
-        "start_time": convert_tick_to_time(dump.start_tick),
+        "start_time": spec.convert_tick_to_time(dump.start_tick),
         "is_clamped": any(alert.is_clamped for alert in dump.alerts),
         "requested_ticks": requested_ticks,
         "saved_ticks": max(0, finished_ticks - counts["lost_ticks"]),

@@ -8,11 +8,11 @@ import typer
 
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.dumps import AlertResult, Disposition, DumpInfo, DumpState
-from runctl.cli.options import RequestIdOption, create_client, parse_tick
+from runctl.cli.options import RequestIdOption, create_client, is_tick, parse_optional_time, parse_tick
 from runctl.cli.output import Column, format_fields, format_table, print_notice, print_result, print_table
 from runctl.cli.runs import format_missing_data
 from runctl.model.health import format_slots
-from runctl.model.ticks import convert_tick_to_time, to_seconds
+from runctl.model.ticks import to_seconds
 
 MAX_NOTICE_BYTES = 2**20
 _PROGRESS_INTERVAL_S = 1.0
@@ -45,8 +45,10 @@ def send_alert(
     is_drill: Annotated[bool, typer.Option("--drill", help="Mark the data as a drill, and defer nothing.")] = False,
 ) -> None:
     """Start or extend a supernova dump."""
-    if file is None:
-        parsed_time = None if trigger_time is None else convert_tick_to_time(parse_tick(trigger_time))
+    if file is None and trigger_time and is_tick(trigger_time):
+        result = create_client().send_alert(alert_id, is_drill=is_drill, trigger_tick=parse_tick(trigger_time))
+    elif file is None:
+        parsed_time = parse_optional_time(trigger_time)
         result = create_client().send_alert(alert_id, parsed_time, is_drill)
     elif alert_id is not None or trigger_time is not None:
         raise BadInputError("--file provides the ID and the trigger time; omit --id and --trigger-time")

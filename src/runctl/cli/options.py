@@ -83,11 +83,16 @@ def parse_optional_time(text: str | None) -> datetime | None:
     return None if text is None else parse_time(text)
 
 
+def is_tick(text: str) -> bool:
+    """A tick has too many digits to be Unix seconds or microseconds."""
+    return bool(re.fullmatch(r"[0-9]{17,19}", text))
+
+
 def parse_tick(text: str) -> Tick:
-    """Parse a tick, which has too many digits to be Unix seconds or microseconds, or any form of `parse_time`."""
-    if re.fullmatch(r"[0-9]{17,19}", text):
+    """Parse a tick, or any form of `parse_time`, for which the cluster is asked for its time scale."""
+    if is_tick(text):
         return Tick(min(int(text), MAX_TICK))
-    return convert_time_to_tick(parse_time(text))
+    return convert_time_to_tick(parse_time(text), create_client().get_clock().utc_offset_s)
 
 
 def parse_optional_tick(text: str | None) -> Tick | None:

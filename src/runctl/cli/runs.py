@@ -84,7 +84,8 @@ def list_gaps(
 
 def report_uptime(start: FromOption = None, end: ToOption = None) -> None:
     """Report live time per module, and downtime by cause. The default period starts with the first run."""
-    report = create_client().report_uptime(parse_optional_tick(start), parse_optional_tick(end))
+    client = create_client()
+    report = client.report_uptime(parse_optional_tick(start), parse_optional_tick(end))
     columns: list[Column[UptimeInfo]] = [
         ("module", lambda row: row.module or "(detector)"),
         ("live_slot_time", lambda row: f"{row.live_fraction:.3%}"),
@@ -92,5 +93,6 @@ def report_uptime(start: FromOption = None, end: ToOption = None) -> None:
         (f"meets_{report.goal:.0%}", lambda row: row.meets_goal),
         ("downtime_slot_s", lambda row: [f"{cause}={seconds:.1f}" for cause, seconds in row.downtime_slot_s.items()]),
     ]
-    period = " to ".join(format_value(convert_tick_to_time(tick)) for tick in (report.start_tick, report.end_tick))
+    utc_offset_s, ticks = client.get_clock().utc_offset_s, (report.start_tick, report.end_tick)
+    period = " to ".join(format_value(convert_tick_to_time(tick, utc_offset_s)) for tick in ticks)
     print_result(report, f"Uptime from {period}\n\n{format_table([*report.modules, report.detector], columns)}")

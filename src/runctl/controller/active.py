@@ -7,6 +7,7 @@ from typing import Protocol
 from runctl.controller.alarms import AlarmReconciler
 from runctl.controller.archive.reconciler import ArchiveReconciler
 from runctl.controller.backfill import BackfillLossCopier
+from runctl.controller.clock_health import list_clock_conditions
 from runctl.controller.context import ActiveContext
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.processes.reconciler import ProcessReconciler
@@ -54,6 +55,7 @@ async def run_reconcilers(context: ActiveContext, witness: StoreWitness, activat
     """An exception in any reconciler ends the process, and a standby takes over."""
     add_query_handlers(context)
     context.router.add(GetMarks, lambda *_: MarksReport(witness.state.marks))
+    context.condition_sources.append(lambda: list_clock_conditions(context))
     context.wait_for_witness = witness.wait_until_saved
     async with asyncio.TaskGroup() as group:
         group.create_task(context.batches.run())

@@ -20,6 +20,7 @@ from runctl.model.spec import ClusterSpec
 from runctl.node.context import NodeContext
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message
+from runctl.protocol.clock import GetClusterTime
 from runctl.protocol.membership import NOT_ACTIVE, ControllerHeartbeat, Heartbeat, NodeExit, Register, StorageReport
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import RefusedError
@@ -40,7 +41,7 @@ class Controller(Router):
         self._mirror = Mirror(store, LIVE_PREFIX)
         self._terms = self._mirror.get_view(TERM)
         self._membership = Membership(node.spec)
-        self._clock = DetectorClock(node.frontend_network, node.spec)
+        self._clock = DetectorClock(node)
         self._election = Election()
         self._checked = Broadcast()
         self._message_counter = itertools.count(1)
@@ -56,6 +57,7 @@ class Controller(Router):
         self._mirror.get_view(LOSSES)
         self._reset_listeners()
         self.add(Register, self._register_member)
+        self.add(GetClusterTime, lambda *_: self._clock.report_time())
         self.add(NodeExit, self._membership.record_exit)
         self.add(StorageReport, self._membership.record_storage_report)
 

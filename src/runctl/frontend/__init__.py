@@ -1,1 +1,1 @@
-"""The client of the front-end protocol, and the detector clock."""
+"""The client of the front-end protocol, the checks of its replies, and the cluster clock."""

@@ -1,10 +1,14 @@
-"""Reads the rings of one front-end, and tracks its clock and whether it answers."""
+"""Reads the rings of one front-end. A caller gets only checked replies, and the cause when there is none."""
 
 import asyncio
+from collections.abc import Callable, Iterable
 
-from runctl.frontend.clock import ClockEstimate
-from runctl.model.identifiers import Address
-from runctl.model.ticks import MIN_TICK, Tick
+from runctl.frontend.clock import ProcessClock, get_monotonic_time
+from runctl.frontend.replies import ReplyChecker, RingGeometry
+from runctl.model.frontend_faults import FrontendFault
+from runctl.model.identifiers import Address, SlotId, Stream
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MIN_TICK, Tick, floor_to_grid
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
 from runctl.transport.errors import TransportError, UnreachableError
 from runctl.transport.peers import PeerPool
@@ -18,44 +22,70 @@ DOWN_FAILURE_COUNT = 2
 
 
 class FrontendClient:
-    def __init__(self, peers: PeerPool, address: Address, cluster_clock: ClockEstimate, stall_timeout_s: float) -> None:
+    def __init__(
+        self,
+        peers: PeerPool,
+        address: Address,
+        clock: ProcessClock,
+        get_geometry: Callable[[], RingGeometry],
+        stall_timeout_s: float,
+    ) -> None:
         self._stall_timeout_s = stall_timeout_s
         self._was_read_quick = False
         self._peers = peers
         self._address = address
-        self._clock = ClockEstimate()
-        self._cluster_clock = cluster_clock
+        self._clock = clock
+        self._get_geometry = get_geometry
+        self._checker = ReplyChecker(address, clock.state)
         self._failure_count = 0
         self._request_time: float | None = None
-        # The ring's oldest tick in the latest reply.
-        self.oldest_tick = MIN_TICK
+        self._oldest_tick = MIN_TICK
         self.reply_time = float("-inf")
 
     @property
     def is_down(self) -> bool:
-        return self._failure_count >= DOWN_FAILURE_COUNT
+        """Whether no stream can be read, for any cause."""
+        return self._failure_count >= DOWN_FAILURE_COUNT or self._checker.fault is not None
 
-    @property
-    def is_overdue(self) -> bool:
-        return self._request_time is not None and asyncio.get_running_loop().time() - self._request_time > OVERDUE_S
+    def is_stream_down(self, slot: SlotId, stream: Stream) -> bool:
+        return self.is_down or self._checker.is_stream_blocked(slot, stream)
+
+    def get_slot_fault(self, slot: SlotSpec) -> FrontendFault | None:
+        now = get_monotonic_time()
+        if self._failure_count >= DOWN_FAILURE_COUNT or now - (self._request_time or now) > OVERDUE_S:
+            return FrontendFault.UNREACHABLE
+        return self._checker.get_slot_fault(slot, now)
 
     def get_present_tick(self) -> Tick:
-        """Use the cluster's clock until the front-end has answered. Return MIN_TICK if neither is known."""
-        return self._clock.get_present_tick() or self._cluster_clock.get_present_tick() or MIN_TICK
+        """Return the cluster clock, never this front-end's own. It is MIN_TICK while unknown."""
+        return self._clock.get_present_tick() or MIN_TICK
 
-    async def read_rings(self, reads: list[RingRead]) -> RingData | None:
-        """Return None if the front-end gives no usable reply."""
-        self._request_time = self._request_time or asyncio.get_running_loop().time()
+    def get_expired_tick(self) -> Tick:
+        """Return the tick before which unread data has left the ring, and may be recorded as lost."""
+        if not self.is_down:
+            return self._oldest_tick
+        depth_ticks, grid_ticks = self._get_geometry()
+        time = self._clock.state.get_time(get_monotonic_time())
+        newest_tick = time.earliest_tick - self._checker.latency_ticks if time else MIN_TICK
+        return max(MIN_TICK, floor_to_grid(newest_tick - depth_ticks, grid_ticks))
+
+    async def read_rings(self, reads: list[RingRead], monitored_slots: Iterable[SlotSpec] = ()) -> RingData | None:
+        """Return None if the front-end gives no usable reply. The result of a read that failed is an empty list.
+
+        The streams of `monitored_slots` that are not being read are probed for `get_slot_fault`.
+        """
+        request_time, geometry = get_monotonic_time(), self._get_geometry()
+        self._request_time = self._request_time or request_time
+        all_reads = reads + self._checker.plan_probes(monitored_slots, reads, geometry, request_time)
         try:
-            data = await self._send_request(ReadRings(reads))
+            reply = await self._send_request(ReadRings(all_reads))
         except TransportError:
-            data = None
-        if not isinstance(data, RingData) or len(data.results) != len(reads):
             self._failure_count += 1
             return None
-        self._failure_count, self._request_time = 0, None
-        self._clock.add_sample(data.present_tick)
-        self.oldest_tick, self.reply_time = data.oldest_tick, asyncio.get_running_loop().time()
+        self._failure_count, self._request_time, self.reply_time = 0, None, get_monotonic_time()
+        if data := self._checker.check_reply(all_reads, reply, geometry, request_time, self.reply_time):
+            self._oldest_tick = data.oldest_tick
+            del data.results[len(reads) :]
         return data
 
     async def _send_request(self, request: ReadRings) -> RingData:

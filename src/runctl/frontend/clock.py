@@ -1,73 +1,122 @@
-"""The detector clock: the median over the front-ends, extrapolated with the monotonic clock."""
+"""Feeds a process's cluster clock from the controllers, the wall clock and the front-ends."""
 
 import asyncio
-import statistics
+import contextlib
+from collections.abc import Awaitable, Callable
+from functools import partial
 
-from runctl.model.identifiers import Address
+from runctl.frontend.cluster_clock import ClusterClock
+from runctl.frontend.replies import is_reply_valid
+from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import Tick, to_ticks
-from runctl.protocol.frontend import ReadRings
-from runctl.transport.errors import TransportError
-from runctl.transport.network import Network
+from runctl.model.ticks import Tick
+from runctl.node.context import NodeContext
+from runctl.protocol.clock import ClusterTime, GetClusterTime
+from runctl.protocol.frontend import ReadRings, RingData
+from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.peers import PeerPool
 
 POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 0.5
-# A reply that was delayed makes the clock seem late, so the highest of this many recent offsets is used.
-SAMPLE_COUNT = 4
+
+ControllerCall = Callable[[GetClusterTime, float], Awaitable[ClusterTime]]
 
 
-def get_monotonic_ticks() -> int:
-    return to_ticks(asyncio.get_running_loop().time())
+def get_monotonic_time() -> float:
+    return asyncio.get_running_loop().time()
 
 
-class ClockEstimate:
-    """One front-end's clock, as an offset from the monotonic clock. It never runs ahead of the front-end."""
+class ProcessClock:
+    """A process that reads only some front-ends runs `follow_controller`, and its clients add their samples."""
 
-    def __init__(self) -> None:
-        self._offsets: list[int] = []
-
-    def add_sample(self, present_tick: Tick) -> None:
-        self._offsets = [*self._offsets[1 - SAMPLE_COUNT :], present_tick - get_monotonic_ticks()]
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._spec = context.spec
+        self.state = ClusterClock()
 
     def get_present_tick(self) -> Tick | None:
-        return Tick(get_monotonic_ticks() + max(self._offsets)) if self._offsets else None
+        """Return None until a front-end or a controller has answered."""
+        return self.state.get_present_tick(get_monotonic_time())
+
+    def get_passed_tick(self) -> Tick | None:
+        """Return a tick that the detector time has certainly passed, or None while most front-ends dispute it."""
+        return self.state.get_passed_tick(get_monotonic_time())
+
+    async def follow_controller(self, call_controller: ControllerCall) -> None:
+        while True:
+            await asyncio.gather(self._fetch_reference(call_controller), asyncio.sleep(POLL_INTERVAL_S))
+
+    async def _fetch_reference(self, call_controller: ControllerCall) -> None:
+        if self.state.needs_reference(request_time := get_monotonic_time()):
+            with contextlib.suppress(TransportError):
+                reference = await call_controller(GetClusterTime(), POLL_TIMEOUT_S)
+                self._read_wall_clock()
+                self.state.add_reference(reference, request_time, get_monotonic_time())
+
+    def _read_wall_clock(self) -> None:
+        self.state.set_wall_tick(self._spec.convert_time_to_tick(self._context.read_wall_clock()), get_monotonic_time())
 
 
-class DetectorClock:
-    """Call `run` in a task, and `set_spec` when the spec changes."""
+class DetectorClock(ProcessClock):
+    """Polls every front-end. Call `run` in a task, and `set_spec` when the spec changes."""
 
-    def __init__(self, frontend_network: Network, spec: ClusterSpec) -> None:
-        self._peers = PeerPool(frontend_network)
-        self._estimates: dict[Address, ClockEstimate] = {}
-        # The front-ends that did not answer their latest poll.
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
+        self._frontend_peers = PeerPool(context.frontend_network)
+        self._controller_peers = PeerPool(context.network)
+        # The front-ends that gave no valid answer to their latest poll.
         self.unreachable: set[Address] = set()
-        self.set_spec(spec)
+        # When each front-end last gave an answer that violates the protocol.
+        self.invalid_reply_times: dict[Address, float] = {}
+        # When each front-end's clock last disagreed, and by how many ticks it was ahead.
+        self.latest_errors: dict[Address, tuple[float, int]] = {}
+        self.set_spec(context.spec)
 
     def set_spec(self, spec: ClusterSpec) -> None:
-        addresses = dict.fromkeys(slot.frontend for slot in spec.slots)
-        self._estimates = {address: self._estimates.get(address) or ClockEstimate() for address in addresses}
-        self.unreachable.intersection_update(addresses)
+        self._spec = spec
+        self._frontends = list(dict.fromkeys(slot.frontend for slot in spec.slots))
+        self.state.frontend_count = len(self._frontends)
+        self.unreachable.intersection_update(self._frontends)
 
-    def get_present_tick(self) -> Tick | None:
-        """Return None until a front-end has answered."""
-        ticks = {address: tick for address, clock in self._estimates.items() if (tick := clock.get_present_tick())}
-        current_ticks = [tick for address, tick in ticks.items() if address not in self.unreachable]
-        return statistics.median_high(current_ticks or ticks.values()) if ticks else None
+    def report_time(self) -> ClusterTime:
+        if time := self.state.get_time(get_monotonic_time()):
+            return time
+        raise RefusedError("the detector time is unknown because no front-end has answered")
 
     async def run(self) -> None:
-        try:
-            while True:
-                await asyncio.gather(*(self._poll_frontend(*item) for item in self._estimates.items()))
-                await asyncio.sleep(POLL_INTERVAL_S)
-        finally:
-            self._peers.close()
+        with contextlib.closing(self._frontend_peers), contextlib.closing(self._controller_peers):
+            async with asyncio.TaskGroup() as group:
+                # The first vote waits for the controllers, so that a new process joins the time already agreed.
+                await asyncio.gather(self._poll_controllers(), self._poll_frontends())
+                while True:
+                    self._update_clock()
+                    await asyncio.sleep(POLL_INTERVAL_S)
+                    group.create_task(self._poll_controllers())
+                    await self._poll_frontends()
 
-    async def _poll_frontend(self, address: Address, estimate: ClockEstimate) -> None:
+    def _update_clock(self) -> None:
+        self._read_wall_clock()
+        self.state.update_offset(now := get_monotonic_time())
+        self.latest_errors |= {address: (now, ticks) for address, ticks in self.state.list_errors().items()}
+
+    async def _poll_controllers(self) -> None:
+        nodes = (node for node in self._spec.list_nodes(NodeKind.CONTROLLER) if node.name != self._context.node.name)
+        calls = (partial(self._controller_peers.call, node.address) for node in nodes)
+        await asyncio.gather(*map(self._fetch_reference, calls))
+
+    async def _poll_frontends(self) -> None:
+        await asyncio.gather(*map(self._poll_frontend, self._frontends))
+
+    async def _poll_frontend(self, address: Address) -> None:
+        request_time = get_monotonic_time()
         try:
-            reply = await self._peers.call(address, ReadRings(), POLL_TIMEOUT_S)
+            reply = await self._frontend_peers.call(address, ReadRings(), POLL_TIMEOUT_S)
         except TransportError:
             self.unreachable.add(address)
-        else:
+            return
+        if isinstance(reply, RingData) and is_reply_valid(reply, read_count=0):
             self.unreachable.discard(address)
-            estimate.add_sample(reply.present_tick)
+            self.state.add_sample(address, reply.present_tick, request_time, get_monotonic_time())
+        else:
+            self.unreachable.add(address)
+            self.invalid_reply_times[address] = get_monotonic_time()

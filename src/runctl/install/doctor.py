@@ -95,7 +95,7 @@ async def check_frontends(bundle: Bundle, addresses: list[Address]) -> list[Chec
             with contextlib.closing(await network.connect(address)) as connection:
                 checker = FrontendChecker(connection, bundle.spec)
                 request_time = time.time()
-                frontend_time = to_seconds((await checker.read_rings([])).present_tick)
+                frontend_time = to_seconds((await checker.read_rings([])).present_tick) - bundle.spec.utc_offset_s
                 offset_bounds.append((frontend_time - time.time(), frontend_time - request_time))
                 await checker.check_protocol(slots)
         except (TransportError, ProtocolViolationError) as error:
@@ -112,9 +112,9 @@ def check_clocks(offset_bounds: list[tuple[float, float]]) -> CheckResult:
         detail = f"the front-ends' clocks differ by at least {skew_s:.3f} s; they must share one timing system"
         return CheckResult("clocks", Verdict.FAILED, detail)
     offset_s = statistics.median(sum(bounds) / 2 for bounds in offset_bounds)
-    detail = f"the detector clock is {offset_s:+.3f} s from this server's wall clock"
+    detail = f"the detector clock less utc_offset_s is {offset_s:+.3f} s from this server's wall clock"
     if abs(offset_s) > MAX_WALL_CLOCK_OFFSET_S:
-        return CheckResult("clocks", Verdict.WARNING, f"{detail}; trigger times need the detector clock to follow UTC")
+        return CheckResult("clocks", Verdict.WARNING, f"{detail}; correct utc_offset_s (37 for TAI) or the wall clock")
     return CheckResult("clocks", Verdict.OK, detail)
 
 

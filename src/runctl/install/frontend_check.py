@@ -11,7 +11,7 @@ from runctl.model.identifiers import SlotId, Stream
 from runctl.model.names import MAX_SLOT_ID
 from runctl.model.spec import ClusterSpec, SlotSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, to_seconds, to_ticks
-from runctl.protocol.frontend import ReadRings, RingData, RingRead
+from runctl.protocol.frontend import MAX_LATENCY_TICKS, ReadRings, RingData, RingRead
 from runctl.transport.connection import Connection
 
 CALL_TIMEOUT_S = 2.0
@@ -42,6 +42,7 @@ class FrontendChecker:
 
     async def read_rings(self, reads: list[RingRead]) -> RingData:
         reply, grid_ticks = await self._connection.call(ReadRings(reads), CALL_TIMEOUT_S), self._spec.grid_ticks
+        _check_rule(isinstance(reply, RingData), f"the reply to ReadRings is {type(reply).__name__}, not RingData")
         depth_ticks = reply.newest_tick - reply.oldest_tick
         _check_rule(len(reply.results) == len(reads), f"{len(reads)} reads got {len(reply.results)} results")
         _check_rule(
@@ -53,6 +54,15 @@ class FrontendChecker:
             f"the ring holds {to_seconds(depth_ticks):g} s, less than ring_depth_s={self._spec.ring_depth_s:g}",
         )
         _check_rule(reply.newest_tick <= reply.present_tick, "newest_tick is after present_tick")
+        if (bound_ticks := reply.max_latency_ticks) is not None:
+            _check_rule(
+                0 <= bound_ticks <= MAX_LATENCY_TICKS, f"max_latency_ticks={bound_ticks} is not within 0 to 1 s"
+            )
+            latency_ticks = reply.present_tick - reply.newest_tick - grid_ticks
+            _check_rule(
+                latency_ticks <= bound_ticks,
+                f"the readout latency is at least {latency_ticks} ticks, more than max_latency_ticks={bound_ticks}",
+            )
         return reply
 
     async def _check_clock_rate(self) -> None:

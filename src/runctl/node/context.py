@@ -1,6 +1,8 @@
 """What a daemon is given when it starts."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 
 from runctl.model.identifiers import Incarnation
@@ -20,3 +22,4 @@ class NodeContext:
     pid: int
     network: Network
     frontend_network: Network
+    read_wall_clock: Callable[[], datetime] = lambda: datetime.now(UTC)

@@ -4,7 +4,6 @@ A loss is recorded only for ticks that have left the ring, or that block admitte
 record is written only together with the record after it, and the backfill log takes any look-back that it blocks.
 """
 
-import logging
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -14,7 +13,7 @@ from runctl.frontend.client import FrontendClient
 from runctl.log.replication import Replicator
 from runctl.log.slot_log import ChainStore, SlotLog
 from runctl.log.writer import SegmentWriter
-from runctl.model.chunks import Chunk, build_gap_chunk, is_chunk_intact
+from runctl.model.chunks import Chunk, build_gap_chunk
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import MAX_TRIGGER_AGE_S, Schedule
@@ -36,8 +35,6 @@ from runctl.protocol.storage import Priority
 from runctl.readout.backfill import has_unrecovered_segment, list_skippable_ranges
 from runctl.readout.demand import StreamDemand, find_next_range
 from runctl.readout.trace import SaveTrace
-
-logger = logging.getLogger(__name__)
 
 # Beyond this much unsaved data per stream, the rest waits in the ring.
 MAX_QUEUED_BYTES = 64 * 2**20
@@ -81,7 +78,6 @@ class SlotCapture:
         self._epoch = lease.record.epoch
         # Why each stream last fell behind. Ticks that leave the ring before it has caught up are lost for that reason.
         self._loss_reasons: dict[Stream, GapReason] = {}
-        self._unreadable_streams: set[Stream] = set()
         self._statistics = {stream: StreamStatistics() for stream in self.spec.log_streams}
         self._peak_age_ticks, self._min_headroom_ticks = 0, services.ring_depth_ticks
         self.apply_schedule()
@@ -107,28 +103,21 @@ class SlotCapture:
                 step_ticks = flush_ticks * (1 if is_first_step else CATCH_UP_SPEED)
                 yield stream, (start_tick, Tick(min(end_tick, max(start_tick, oldest_tick) + step_ticks)))
 
-    def append_ring_data(self, stream: Stream, start_tick: Tick, oldest_tick: Tick, chunks: list[Chunk] | None) -> bool:
-        """Append the result of a read from `start_tick`, and return whether all of it was appended."""
+    def append_ring_data(self, stream: Stream, start_tick: Tick, chunks: list[Chunk]) -> bool:
+        """Append the checked result of a read from `start_tick`, and return whether that read was still current."""
         writer = self.log.writers.get(stream)
         next_range = self._find_next_read(stream, writer) if writer else None
         if writer is None or next_range is None or next_range[0] != start_tick:
             return False
-        expected_tick = max(start_tick, oldest_tick)
-        for chunk in chunks or ():
-            if chunk.start_tick != expected_tick or not is_chunk_intact(chunk):
-                return self._reject_stream(stream, f"a damaged or misplaced chunk at tick={expected_tick}")
+        for chunk in chunks:
             self._append_gaps(stream, writer, chunk.start_tick)
             priority = self._demands[stream].get_priority(chunk.start_tick, chunk.end_tick)
             writer.append_chunk(replace(chunk, epoch=self._epoch), priority)
-            expected_tick = chunk.end_tick
-        if chunks is None:
-            return self._reject_stream(stream, "no such slot or stream")
-        self._unreadable_streams.discard(stream)
         return True
 
     def record_losses(self) -> None:
         """Write gap records for the requested ticks that have left the ring."""
-        oldest_tick = self.get_oldest_tick() if self.frontend.is_down else self.frontend.oldest_tick
+        oldest_tick = self.frontend.get_expired_tick()
         for stream, writer in self.log.writers.items():
             obstacle = self._find_obstacle(stream, writer) if self._demands[stream].requested else None
             if obstacle:
@@ -211,7 +200,8 @@ class SlotCapture:
             )
         age_s, headroom_s = to_seconds(self._peak_age_ticks), to_seconds(self._min_headroom_ticks)
         self._peak_age_ticks, self._min_headroom_ticks = 0, self._services.ring_depth_ticks
-        return SlotProgress(self.spec.slot, self._epoch, self.get_state(), age_s, headroom_s, streams)
+        fault = self.frontend.get_slot_fault(self.spec)
+        return SlotProgress(self.spec.slot, self._epoch, self.get_state(), age_s, headroom_s, streams, fault)
 
     def get_state(self) -> CaptureState:
         writers = self.log.writers
@@ -228,7 +218,7 @@ class SlotCapture:
         # Each new pair of replicas seems to work until it times out, so an owner that is cut off would look healthy.
         if self.log.unsuccessful_change_count > 1 and any(writer.queue for writer in writers.values()):
             return CaptureState.STORAGE_UNREACHABLE
-        if self.frontend.is_down or self.frontend.is_overdue or self._unreadable_streams:
+        if (fault := self.frontend.get_slot_fault(self.spec)) and fault.blocks_reading:
             return CaptureState.FRONTEND_UNREACHABLE
         if any(self._get_min_priority(writer) > Priority.RUN for writer in writers.values()):
             return CaptureState.STORAGE_FULL
@@ -250,7 +240,7 @@ class SlotCapture:
     def _find_obstacle(self, stream: Stream, writer: SegmentWriter) -> GapReason | None:
         if self.log.record.is_gap_only:
             return GapReason.NO_CAPACITY
-        if self.frontend.is_down or stream in self._unreadable_streams:
+        if self.frontend.is_stream_down(self.spec.slot, self.spec.get_source_stream(stream)):
             return GapReason.FRONTEND_DOWN
         return GapReason.STORAGE_FULL if self._get_min_priority(writer) > Priority.RUN else None
 
@@ -266,14 +256,6 @@ class SlotCapture:
         demand = self._demands[stream]
         self._skippable_ranges = list_skippable_ranges(self.log, stream, demand.lookback_end_tick)
         self._demands[Stream.BACKFILL] = demand.derive_backfill(self._skippable_ranges)
-
-    def _reject_stream(self, stream: Stream, answer: str) -> bool:
-        if stream not in self._unreadable_streams:
-            logger.error(
-                "front-end %s answered slot=%d stream=%s with %s", self.spec.frontend, self.spec.slot, stream, answer
-            )
-            self._unreadable_streams.add(stream)
-        return False
 
     def _sample_lag(self, stream: Stream, durable_tick: Tick) -> None:
         # The backfill log then duplicates ticks that may have been saved long ago.

@@ -7,7 +7,8 @@ import logging
 from msgspec.structs import replace
 
 from runctl.frontend.client import FrontendClient
-from runctl.frontend.clock import ClockEstimate
+from runctl.frontend.clock import ProcessClock
+from runctl.frontend.replies import RingGeometry
 from runctl.log.replication import Replicator
 from runctl.model.identifiers import Address, Epoch, SlotId
 from runctl.model.schedule import Schedule, Window
@@ -54,7 +55,7 @@ class Readout:
         self._chain_client = ChainClient(self._link)
         self._report_requested = Signal()
         self._relay_counter = itertools.count()
-        self._cluster_clock = ClockEstimate()
+        self._clock = ProcessClock(context)
         self._schedule: Schedule | None = None
         self._alert_windows: list[Window] = []
         self._assignment: Assignment | None = None
@@ -88,6 +89,7 @@ class Readout:
             async with self._group:
                 self._group.create_task(self._link.run())
                 self._group.create_task(self._chain_client.run())
+                self._group.create_task(self._clock.follow_controller(self._link.call))
                 await self._report_progress()
         finally:
             listener.close()
@@ -102,8 +104,6 @@ class Readout:
 
     def _set_schedule(self, _: Connection, update: ScheduleUpdate) -> None:
         self._schedule = update.schedule
-        if update.present_tick:
-            self._cluster_clock.add_sample(update.present_tick)
         self._reconcile_slots()
 
     def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> HeldSlots:
@@ -146,10 +146,13 @@ class Readout:
     def _get_poller(self, address: Address) -> FrontendPoller:
         if address not in self._pollers:
             stall_timeout_s = STALLED_READ_FLUSH_COUNT * self._link.timing.flush_interval_s
-            frontend = FrontendClient(self._frontend_peers, address, self._cluster_clock, stall_timeout_s)
+            frontend = FrontendClient(self._frontend_peers, address, self._clock, self._get_geometry, stall_timeout_s)
             self._pollers[address] = FrontendPoller(frontend, self._get_flush_delay, self._request_flush)
             self._group.create_task(self._pollers[address].run())
         return self._pollers[address]
+
+    def _get_geometry(self) -> RingGeometry:
+        return RingGeometry(self.services.ring_depth_ticks, self.services.grid_ticks)
 
     def _start_capture(self, lease: Lease) -> None:
         slot = lease.record.slot

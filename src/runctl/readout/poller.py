@@ -42,20 +42,21 @@ class FrontendPoller:
             for capture, stream, tick_range in planned
         ]
         self.is_reading = True
-        data = await self.frontend.read_rings(reads)
+        data = await self.frontend.read_rings(reads, [capture.spec for capture in self.captures])
         self.is_reading = False
         delay_s = self._get_flush_delay()
         if data:
             for (capture, stream, (start_tick, end_tick)), chunks in zip(planned, data.results, strict=True):
-                is_appended = capture.append_ring_data(stream, start_tick, data.oldest_tick, chunks)
+                is_appended = capture.append_ring_data(stream, start_tick, chunks or [])
                 capture.backlogged_streams.discard(stream)
                 if is_appended and chunks and chunks[-1].end_tick < min(end_tick, data.newest_tick):
                     self.read_requested.notify()
                 elif end_tick < data.newest_tick:
                     capture.backlogged_streams.add(stream)
-                elif end_tick > data.newest_tick:
+                elif end_tick > data.newest_tick and not self.frontend.is_down:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.
-                    delay_s = min(delay_s, max(0.0, to_seconds(end_tick - data.present_tick)) + MIN_DELAY_S)
+                    remaining_ticks = end_tick + (data.max_latency_ticks or 0) - data.present_tick
+                    delay_s = min(delay_s, max(0.0, to_seconds(remaining_ticks)) + MIN_DELAY_S)
         for capture in self.captures:
             capture.record_losses()
         self._request_flush()

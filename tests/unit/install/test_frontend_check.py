@@ -29,14 +29,16 @@ class MockFrontendConnection:
     chunk_checksum_error: int = 0
     ignores_max_bytes: bool = False
     changes_payloads: bool = False
+    latency_s: float = 0.0
+    max_latency_ticks: int | None = None
     read_count: int = 0
 
     async def call(self, request, timeout_s):
         present_tick = to_ticks(100 + self.clock_rate * asyncio.get_running_loop().time())
-        newest_tick = floor_to_grid(present_tick, SPEC.grid_ticks)
+        newest_tick = floor_to_grid(present_tick - to_ticks(self.latency_s), SPEC.grid_ticks)
         oldest_tick = newest_tick - to_ticks(self.ring_depth_s)
         results = [self.build_chunks(read, oldest_tick) if read.slot in self.slots else None for read in request.reads]
-        return RingData(present_tick, oldest_tick, newest_tick, results)
+        return RingData(present_tick, oldest_tick, newest_tick, results, self.max_latency_ticks)
 
     def build_chunks(self, read, oldest_tick):
         self.read_count += 1
@@ -57,8 +59,9 @@ def check_frontend(**faults):
     return connection
 
 
-def test_a_correct_frontend_passes():
-    assert check_frontend().read_count == 6
+@pytest.mark.parametrize("options", [{}, {"latency_s": 0.3}, {"latency_s": 0.3, "max_latency_ticks": to_ticks(0.3)}])
+def test_a_correct_frontend_passes(options):
+    assert check_frontend(**options).read_count == 6
 
 
 @pytest.mark.parametrize(
@@ -74,6 +77,8 @@ def test_a_correct_frontend_passes():
         ({"payload_checksum_error": 1}, "wrong CRC-32C"),
         ({"chunk_checksum_error": 1}, "checksum or index is wrong"),
         ({"ignores_max_bytes": True}, "max_bytes=1 returned 2 fragments"),
+        ({"latency_s": 0.3, "max_latency_ticks": 1000}, "more than max_latency_ticks=1000"),
+        ({"max_latency_ticks": to_ticks(2)}, "not within 0 to 1 s"),
         ({"changes_payloads": True}, "returned different fragments"),
     ],
 )

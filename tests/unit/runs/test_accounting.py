@@ -31,11 +31,11 @@ def test_dump_report_separates_late_alerts_from_system_losses_and_pending_ticks(
         (0, "raw", 1010, 1013, "ring_overrun"),
         (0, "raw", 1040, 1050, "pending"),
     ]
-    info = build_dump_info(dump, rows, to_ticks(1050))
+    info = build_dump_info(scenario.spec, dump, rows, to_ticks(1050))
     assert (info.alert_late_ticks, info.system_lost_ticks, info.pending_ticks) == tuple(map(to_ticks, (2, 3, 10)))
     assert (info.state, info.progress, info.saved_ticks) == ("capturing", 0.5, to_ticks(205))
     scenario.apply_transition(1100, dumps.close_dump, 1, True)
-    assert build_dump_info(scenario.get_dump(1), rows[:1], to_ticks(1101)).state == "incomplete"
+    assert build_dump_info(scenario.spec, scenario.get_dump(1), rows[:1], to_ticks(1101)).state == "incomplete"
 
 
 def test_unknown_progress_is_pending(scenario):

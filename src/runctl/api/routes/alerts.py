@@ -33,7 +33,8 @@ from runctl.api.token_registry import TokenRegistry
 from runctl.etcd.shift_tables import TOKENS
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.health import Condition
-from runctl.model.ticks import MAX_TICK, Tick, convert_time_to_tick, to_seconds, to_ticks
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
 from runctl.protocol.queries import GetHealth
 from runctl.runs import dumps
 from runctl.runs.change import ControlChange
@@ -70,7 +71,7 @@ SubmissionQuery = Annotated[Submission, Depends(_parse_submission)]
 @router.get("/clock")
 async def get_clock(context: Context, _: AnyRole) -> ClockReading:
     """Return the detector time, from which a client derives the `issued_tick` of an alert."""
-    return ClockReading(present_tick=context.clock.get_present_tick())
+    return ClockReading(present_tick=context.clock.get_present_tick(), utc_offset_s=context.spec.utc_offset_s)
 
 
 @router.post("/alerts")
@@ -83,10 +84,10 @@ async def send_alert(
     warnings = []
     present_tick = context.clock.get_present_tick() or await _fetch_controller_tick(context) or submission.issued_tick
     if present_tick is None:
-        present_tick = convert_time_to_tick(datetime.now(UTC))
+        present_tick = context.spec.convert_time_to_tick(datetime.now(UTC))
         warnings.append("no front-end has answered, so the window follows from the API server's wall clock")
     issued_tick = submission.issued_tick or present_tick
-    trigger_tick = _compute_trigger_tick(request, issued_tick)
+    trigger_tick = _compute_trigger_tick(context.spec, request, issued_tick)
     accepted_tick = dumps.choose_accepted_tick(issued_tick, present_tick)
     alert = dumps.build_alert(context.spec, request.id, principal.name, trigger_tick, accepted_tick, request.is_drill)
     alert = replace(alert, request_id=submission.request_id)
@@ -153,9 +154,9 @@ async def unmute_source(context: Context, principal: Expert, request: UnmuteRequ
     return await commit_control_command(context, principal, "unmute", request, MutedSources, apply_unmute)
 
 
-def _compute_trigger_tick(request: AlertRequest, issued_tick: Tick) -> Tick:
+def _compute_trigger_tick(spec: ClusterSpec, request: AlertRequest, issued_tick: Tick) -> Tick:
     if request.trigger_time is not None:
-        return convert_time_to_tick(request.trigger_time)
+        return spec.convert_time_to_tick(request.trigger_time)
     if request.trigger_tick is not None:
         return request.trigger_tick
     return Tick(max(0, issued_tick - to_ticks(request.trigger_age_s or 0)))

@@ -44,7 +44,10 @@ async def list_dumps(context: Context, _: Viewer, limit: Annotated[int | None, Q
     records = await context.get_service(RunRegistry).list_dumps()
     records = records[-limit:] if limit else records
     snapshot = await read_snapshot(context, records)
-    return [build_dump_info(dump, list(snapshot.iterate_missing(dump)), snapshot.present_tick) for dump in records]
+    return [
+        build_dump_info(context.spec, dump, list(snapshot.iterate_missing(dump)), snapshot.present_tick)
+        for dump in records
+    ]
 
 
 @router.get("/dumps/{number}")
@@ -54,7 +57,7 @@ async def describe_dump(context: Context, _: Viewer, number: RecordNumber) -> Du
     snapshot = await read_snapshot(context, [dump])
     missing = list(snapshot.iterate_missing(dump))
     return DumpDescription(
-        **dict(build_dump_info(dump, missing, snapshot.present_tick)),
+        **dict(build_dump_info(context.spec, dump, missing, snapshot.present_tick)),
         exclusions=list(map(build_exclusion_info, dump.exclusions)),
         losses=list_slot_losses(missing),
     )

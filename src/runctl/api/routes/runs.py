@@ -72,7 +72,9 @@ async def list_runs(
         runs = [run for run in runs if run.partition == partition]
     runs = selection.select_records(runs)
     snapshot = await read_snapshot(context, runs)
-    return await asyncio.to_thread(lambda: [build_run_info(run, snapshot.iterate_missing(run)) for run in runs])
+    return await asyncio.to_thread(
+        lambda: [build_run_info(context.spec, run, snapshot.iterate_missing(run)) for run in runs]
+    )
 
 
 @router.get("/runs/{number}")
@@ -81,7 +83,7 @@ async def describe_run(context: Context, _: Viewer, number: RecordNumber) -> Run
     run = await read_numbered_record(context, RUNS, number)
     missing = list((await read_snapshot(context, [run])).iterate_missing(run))
     return RunDescription(
-        **dict(build_run_info(run, missing)),
+        **dict(build_run_info(context.spec, run, missing)),
         modules=list(list_record_modules(run)),
         pauses=[(start, omit_max_tick(stop)) for start, stop in run.pauses],
         exclusions=list(map(build_exclusion_info, run.exclusions)),

@@ -230,7 +230,7 @@ async def _change_run(
     def apply_transition(change: ControlChange, conditions: Sequence[Condition]) -> _RunOutcome:
         number = transition(change, conditions)
         sequence = change.control.get_partition(name).sequence
-        return _RunOutcome(run=build_run_info(change.control.runs[number]), sequence=sequence)
+        return _RunOutcome(run=build_run_info(context.spec, change.control.runs[number]), sequence=sequence)
 
     return await commit_control_command(
         context, principal, kind, request, _RunOutcome, apply_transition, partitions=[name], needs_health=needs_health
@@ -257,7 +257,7 @@ async def _change_current_run(
     is_finished = wait and await _wait_for_run(context, outcome)
     run = await read_numbered_record(context, RUNS, outcome.run.number)
     was_incomplete = outcome.run.state is RunState.STOPPING or outcome.run.deferred_action
-    info = build_run_info(run) if is_finished and was_incomplete else outcome.run
+    info = build_run_info(context.spec, run) if is_finished and was_incomplete else outcome.run
     counts = count_missing_ticks((await read_snapshot(context, [run])).iterate_missing(run))
     return RunResult.model_validate({**dict(info), **counts, "is_finished": is_finished})
 

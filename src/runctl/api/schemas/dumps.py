@@ -56,6 +56,7 @@ class ClockReading(ResponseModel):
     """`present_tick` is null while this server does not know the detector time."""
 
     present_tick: JsonTick | None
+    utc_offset_s: int = 0
 
 
 class MuteRequest(CommandRequest):

@@ -198,7 +198,8 @@ class EvictionPolicy:
             case CaptureState.CAPTURING:
                 return report.unsaved_age_s > MAX_LAG_FRACTION * context.spec.ring_depth_s
             case CaptureState.FRONTEND_UNREACHABLE:
-                return spec.frontend not in context.clock.unreachable
+                may_depend_on_owner = report.frontend_fault is None or report.frontend_fault.may_depend_on_reader
+                return may_depend_on_owner and spec.frontend not in context.clock.unreachable
             case CaptureState.SPOOLING:
                 segments = [segment for chain in record.chains.values() for segment in chain.unlinked]
                 members = [

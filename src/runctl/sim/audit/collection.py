@@ -9,7 +9,7 @@ from runctl.etcd.store import StoreUnavailableError
 from runctl.model.identifiers import NodeKind
 from runctl.model.segments import SegmentId
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MIN_TICK
+from runctl.model.ticks import MIN_TICK, to_ticks
 from runctl.node.controller_client import ControllerClient
 from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
 from runctl.sim.acknowledgements import read_acknowledged_alerts
@@ -66,7 +66,8 @@ def audit_machine_digests(spec: ClusterSpec, credentials_directory: Path, digest
     if state.control.list_records():
         raise AuditError("a run or dump is open or has pending ticks; let it finish, and make the digests again")
     stop_ticks = [run.stop_tick for run in state.runs] + [dump.stop_tick for dump in state.dumps]
-    if min(digest.scan_tick for digest in digests) < max(filter(None, stop_ticks), default=MIN_TICK):
+    scan_tick = min(digest.scan_tick for digest in digests) + to_ticks(spec.utc_offset_s)
+    if scan_tick < max(filter(None, stop_ticks), default=MIN_TICK):
         raise AuditError("a digest is older than the end of the latest run or dump; make the digests again")
     ledgers = [ledger for digest in digests for ledger in digest.ledgers]
     sessions = [session for ledger in ledgers for session in ledger.sessions]

@@ -23,14 +23,14 @@ class GeneratorClock(NamedTuple):
         return to_seconds(tick - self.offset_ticks)
 
 
-def open_clock(directory: Path) -> GeneratorClock:
-    """Return the clock that all users of `directory` share. Only the first one reads the wall clock."""
+def open_clock(directory: Path, utc_offset_s: int = 0) -> GeneratorClock:
+    """Return the clock that all users of `directory` share. The first one sets it to UTC plus `utc_offset_s`."""
     boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
     with (directory / f"clock-{boot_id}").open("a+") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         file.seek(0)
         if text := file.read():
             return GeneratorClock(int(text))
-        offset_ticks = (time.time_ns() - time.monotonic_ns()) // NANOSECONDS_PER_TICK
+        offset_ticks = (time.time_ns() - time.monotonic_ns()) // NANOSECONDS_PER_TICK + utc_offset_s * TICKS_PER_SECOND
         file.write(str(offset_ticks))
         return GeneratorClock(offset_ticks)

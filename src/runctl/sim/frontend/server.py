@@ -13,7 +13,7 @@ from runctl.model.gaps import Gap, GapReason
 from runctl.model.ticks import Tick, floor_to_grid
 from runctl.node.credentials import FRONTEND_KEY_FILE, read_keys
 from runctl.node.memory import retain_freed_memory
-from runctl.protocol.frontend import ReadRings, RingData, RingRead
+from runctl.protocol.frontend import PROBE_BYTES, ReadRings, RingData, RingRead
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.faults import FAULTS_FILE, FaultPeriod, build_faulty_reply, read_fault_periods
 from runctl.sim.frontend.ledger import Seek, SessionWriter, list_session_files
@@ -44,7 +44,7 @@ class Rings:
                 self._generators[key] = ReadAheadGenerator(traffic)
 
     def read_rings(self, reads: list[RingRead], present_tick: Tick) -> RingData:
-        newest_tick = floor_to_grid(present_tick, self._plan.grid_ticks)
+        newest_tick = floor_to_grid(present_tick - self._plan.latency_ticks, self._plan.grid_ticks)
         oldest_tick = Tick(newest_tick - self._plan.ring_depth_ticks)
         self._session.record_production(newest_tick)
         results: list[list[Chunk] | None] = []
@@ -54,7 +54,7 @@ class Rings:
             results.append(chunks)
             for chunk in chunks or ():
                 free_bytes -= len(chunk.data.view)
-        return RingData(present_tick, oldest_tick, newest_tick, results)
+        return RingData(present_tick, oldest_tick, newest_tick, results, self._plan.latency_ticks)
 
     def _read_ring(self, read: RingRead, oldest_tick: Tick, newest_tick: Tick, free_bytes: int) -> list[Chunk] | None:
         key = read.slot, read.stream
@@ -66,7 +66,7 @@ class Rings:
             return []
         boot_tick = self._session.start_tick
         chunks = generator.build_chunks(max(start_tick, boot_tick), end_tick, min(read.max_bytes, free_bytes))
-        if chunks:
+        if chunks and read.max_bytes > PROBE_BYTES:
             served_tick, readable_tick = chunks[0].start_tick, max(oldest_tick, boot_tick)
             if served_tick != self._served_ticks.get(key) or served_tick == readable_tick:
                 self._session.record_seek(Seek(read.slot, read.stream.code, served_tick, readable_tick))

@@ -51,6 +51,7 @@ class TrafficClass(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 class TrafficSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     seed: Annotated[int, Meta(ge=0, lt=2**63 - 1)] = 0
     max_fragment_bytes: Annotated[int, Meta(ge=4096, le=16 * 2**20)] = 2**20
+    readout_latency_s: Annotated[float, Meta(ge=0, le=1)] = 0.0
     traffic_classes: tuple[TrafficClass, ...] = ()
 
 
@@ -71,6 +72,8 @@ class FrontendPlan(Struct, frozen=True, kw_only=True):
     grid_ticks: int
     ring_depth_ticks: int
     streams: tuple[StreamTraffic, ...]
+    latency_ticks: int = 0
+    utc_offset_s: int = 0
 
 
 def parse_traffic_settings(section: object) -> TrafficSettings:
@@ -119,7 +122,14 @@ def build_frontend_plans(spec: ClusterSpec, settings: TrafficSettings) -> list[F
         )
     depth_ticks = ceil_to_grid(to_ticks(spec.ring_depth_s), spec.grid_ticks)
     return [
-        FrontendPlan(address=address, grid_ticks=spec.grid_ticks, ring_depth_ticks=depth_ticks, streams=tuple(traffic))
+        FrontendPlan(
+            address=address,
+            grid_ticks=spec.grid_ticks,
+            ring_depth_ticks=depth_ticks,
+            streams=tuple(traffic),
+            latency_ticks=to_ticks(settings.readout_latency_s),
+            utc_offset_s=spec.utc_offset_s,
+        )
         for address, traffic in streams.items()
     ]
 
@@ -149,7 +159,7 @@ def write_plans(plans: list[FrontendPlan], directory: Path) -> dict[Address, Pat
     for plan in plans:
         frontend_directory = directory / f"frontend-{plan.address.host}-{plan.address.port}"
         frontend_directory.mkdir(parents=True, exist_ok=True)
-        open_clock(directory)
+        open_clock(directory, plan.utc_offset_s)
         write_file_atomically(frontend_directory / PLAN_FILE, msgspec.json.encode(plan))
         frontend_directories[plan.address] = frontend_directory
     return frontend_directories

@@ -1,0 +1,195 @@
+"""The cluster clock: the last agreed detector time, advanced by the monotonic clock. It does no I/O.
+
+Invariant: once set, the clock's offset from the monotonic clock changes by at most MAX_DRIFT, except in a step. A step
+needs most of the answering front-ends, and either a second source that confirms them or LASTING_S of their agreement.
+So no front-end, wall clock or controller can move the clock alone in less than LASTING_S.
+
+Times are seconds on the monotonic clock. An offset is the detector time minus the monotonic time, in ticks.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+from runctl.model.identifiers import Address
+from runctl.model.ticks import Tick, to_ticks
+from runctl.protocol.clock import ClusterTime
+
+# Two clocks agree if they differ by at most this much beyond the round trip.
+TOLERANCE_TICKS = to_ticks(0.25)
+WALL_CLOCK_TOLERANCE_TICKS = to_ticks(1.0)
+# Twice the most by which NTP slews the monotonic clock.
+MAX_DRIFT = 0.001
+# How long an offset must be constant before it is adopted, with and without confirmation by the wall clock.
+CONFIRMED_S = 2.0
+LASTING_S = 30.0
+MAX_SAMPLE_AGE_S = 2.0
+
+
+class OffsetBounds(NamedTuple):
+    low: int
+    high: int
+    time: float
+
+    @classmethod
+    def from_round_trip(cls, earliest_tick: int, latest_tick: int, request_time: float, reply_time: float) -> Self:
+        return cls(earliest_tick - to_ticks(reply_time), latest_tick - to_ticks(request_time), reply_time)
+
+    def extrapolate_to(self, time: float) -> "OffsetBounds":
+        drift_ticks = to_ticks(MAX_DRIFT * abs(time - self.time))
+        return OffsetBounds(self.low - drift_ticks, self.high + drift_ticks, time)
+
+    def measure_lead(self, other: "OffsetBounds") -> int:
+        """Return the least by which this offset exceeds `other`: negative if it is lower, and 0 if they overlap."""
+        return max(0, self.low - other.high) + min(0, self.high - other.low)
+
+    def agrees_with(self, other: "OffsetBounds", tolerance_ticks: int = TOLERANCE_TICKS) -> bool:
+        return abs(self.measure_lead(other)) <= tolerance_ticks
+
+
+class Sample(NamedTuple):
+    latest: OffsetBounds
+    # The first of the front-end's consecutive readings that agree with it.
+    first: OffsetBounds
+
+
+class Candidate(NamedTuple):
+    """The median front-end's offset, how many front-ends share it, and for how long all of those have."""
+
+    bounds: OffsetBounds
+    vote_count: int
+    constant_s: float
+
+
+class ClockStep(NamedTuple):
+    time: float
+    previous_tick: Tick
+    step_ticks: int
+
+
+class ClusterClock:
+    def __init__(self) -> None:
+        # The number of configured front-ends. It is 0 in a process that reads only some, and so takes no vote.
+        self.frontend_count = 0
+        self.latest_step: ClockStep | None = None
+        self._bounds: OffsetBounds | None = None
+        self._start_time = 0.0
+        self._samples: dict[Address, Sample] = {}
+        self._wall_bounds = OffsetBounds(0, 0, 0.0)
+        self._has_reference = False
+        self._had_majority = False
+        self._is_outvoted = False
+
+    def get_present_tick(self, now: float) -> Tick | None:
+        """Return an estimate that is not ahead of the front-ends that agree, or None until the clock is set."""
+        return Tick(to_ticks(now) + self._bounds.low) if self._bounds else None
+
+    def get_passed_tick(self, now: float) -> Tick | None:
+        """Return a tick that the detector time has certainly passed, or None while the clock may be about to step."""
+        time = self.get_time(now)
+        return Tick(time.earliest_tick - TOLERANCE_TICKS) if time and not self._is_outvoted else None
+
+    def get_time(self, now: float) -> ClusterTime | None:
+        if self._bounds is None:
+            return None
+        low, high, _ = self._bounds.extrapolate_to(now)
+        return ClusterTime(Tick(to_ticks(now) + low), Tick(to_ticks(now) + high), now - self._start_time)
+
+    def list_errors(self) -> dict[Address, int]:
+        """Return the ticks by which each front-end that disagrees is ahead. They are negative if it is behind."""
+        return {
+            address: sample.latest.measure_lead(self._bounds)
+            for address, sample in self._samples.items()
+            if self._bounds and not self._agrees_with(sample.latest)
+        }
+
+    def needs_reference(self, now: float) -> bool:
+        time = self.get_time(now)
+        if time is None or (not self._has_reference and time.age_s < LASTING_S):
+            return True
+        return time.latest_tick - time.earliest_tick > TOLERANCE_TICKS or bool(self.list_errors())
+
+    def set_wall_tick(self, wall_tick: Tick, now: float) -> None:
+        self._wall_bounds = OffsetBounds.from_round_trip(wall_tick, wall_tick, now, now)
+
+    def add_sample(self, frontend: Address, present_tick: Tick, request_time: float, reply_time: float) -> None:
+        """The sample takes effect in the next `update_offset`."""
+        latest = OffsetBounds.from_round_trip(present_tick, present_tick, request_time, reply_time)
+        previous = self._samples.get(frontend)
+        first = previous.first if previous and previous.first.agrees_with(latest) else latest
+        self._samples[frontend] = Sample(latest, first)
+
+    def add_reference(self, reference: ClusterTime, request_time: float, now: float) -> None:
+        """Take a controller's clock if this one is newer, or if it has more front-ends and another reason for trust."""
+        bounds = OffsetBounds.from_round_trip(reference.earliest_tick, reference.latest_tick, request_time, now)
+        is_older = reference.age_s >= min(LASTING_S, now - self._start_time)
+        if self._agrees_with(bounds):
+            self._narrow_bounds(bounds, now)
+        elif (
+            self._bounds is None
+            or (is_older and not self._has_reference)
+            or (
+                len(self._list_voters(bounds)) > len(self._list_voters(self._bounds))
+                and (is_older or self._is_preferred_by_wall_clock(bounds))
+            )
+        ):
+            self._step_clock(bounds, reference.age_s, now)
+        self._has_reference = True
+
+    def update_offset(self, now: float) -> None:
+        self._samples = {key: item for key, item in self._samples.items() if now - item.latest.time < MAX_SAMPLE_AGE_S}
+        agreeing = [sample.latest for sample in self._samples.values() if self._agrees_with(sample.latest)]
+        if agreeing:
+            self._narrow_bounds(self._select_median(agreeing), now)
+        self._had_majority |= 2 * len(agreeing) > self.frontend_count
+        self._is_outvoted = False
+        if len(agreeing) == len(self._samples) or self._agrees_with((candidate := self._find_candidate()).bounds):
+            return
+        if self._should_adopt(candidate, len(agreeing)):
+            self._step_clock(candidate.bounds, candidate.constant_s, now)
+        else:
+            # The offset of a stopped clock is constant only for as long as the tolerance.
+            is_running = to_ticks(candidate.constant_s) > TOLERANCE_TICKS
+            self._is_outvoted = is_running and candidate.vote_count > len(agreeing)
+
+    def _find_candidate(self) -> Candidate:
+        bounds = self._select_median([sample.latest for sample in self._samples.values()])
+        voters = self._list_voters(bounds)
+        return Candidate(bounds, len(voters), min(voter.latest.time - voter.first.time for voter in voters))
+
+    def _should_adopt(self, candidate: Candidate, agreeing_count: int) -> bool:
+        if self._bounds is None:
+            return self.frontend_count > 0 or candidate.constant_s >= CONFIRMED_S
+        if not self.frontend_count:
+            return False
+        if self._is_preferred_by_wall_clock(candidate.bounds):
+            # A time that a majority once agreed on has one vote of its own.
+            return candidate.constant_s >= CONFIRMED_S and candidate.vote_count >= agreeing_count + self._had_majority
+        return candidate.constant_s >= LASTING_S and 2 * candidate.vote_count > self.frontend_count
+
+    def _agrees_with(self, bounds: OffsetBounds) -> bool:
+        return self._bounds is not None and self._bounds.extrapolate_to(bounds.time).agrees_with(bounds)
+
+    def _is_preferred_by_wall_clock(self, bounds: OffsetBounds) -> bool:
+        return [
+            other is not None and other.agrees_with(self._wall_bounds, WALL_CLOCK_TOLERANCE_TICKS)
+            for other in (bounds, self._bounds)
+        ] == [True, False]
+
+    def _list_voters(self, bounds: OffsetBounds) -> list[Sample]:
+        return [sample for sample in self._samples.values() if sample.latest.agrees_with(bounds)]
+
+    def _select_median(self, offsets: Sequence[OffsetBounds]) -> OffsetBounds:
+        middle = sorted(offsets)[(len(offsets) - 1) // 2 : len(offsets) // 2 + 1]
+        if not middle[0].measure_lead(middle[-1]):
+            return middle[-1]
+        return min(middle, key=lambda bounds: abs(bounds.measure_lead(self._wall_bounds)))
+
+    def _narrow_bounds(self, bounds: OffsetBounds, now: float) -> None:
+        assert self._bounds
+        low, high, _ = self._bounds.extrapolate_to(now)
+        self._bounds = OffsetBounds(min(max(bounds.low, low), high), max(min(bounds.high, high), low), now)
+
+    def _step_clock(self, bounds: OffsetBounds, age_s: float, now: float) -> None:
+        if self._bounds:
+            self.latest_step = ClockStep(now, Tick(to_ticks(now) + self._bounds.low), bounds.low - self._bounds.low)
+        self._bounds, self._start_time = bounds, now - age_s

@@ -1,0 +1,161 @@
+"""Checks every reply of one front-end against the protocol and the cluster clock. It does no I/O.
+
+Invariant: in a checked reply, neither `oldest_tick` nor the end of a gap chunk is after the cluster clock, and each
+result is intact and consecutive from max(start_tick, oldest_tick). A reader derives losses only from those, so it never
+records one for the future. Fragments that continue a read are passed on whatever the clocks say.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from runctl.frontend.cluster_clock import TOLERANCE_TICKS, ClusterClock
+from runctl.frontend.streams import FAULT_HOLD_S, StreamState, check_chunks
+from runctl.model.chunks import Chunk, clip_chunk
+from runctl.model.frontend_faults import FrontendFault
+from runctl.model.identifiers import Address, SlotId, Stream
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, to_ticks
+from runctl.protocol.base import Message
+from runctl.protocol.frontend import MAX_LATENCY_TICKS, PROBE_BYTES, RingData, RingRead
+
+PROBE_INTERVAL_S = 1.0
+# Sums of a front-end's tick and a duration must stay below MAX_TICK. This is in the year 4308.
+MAX_FRONTEND_TICK = 2**62
+
+
+class RingGeometry(NamedTuple):
+    depth_ticks: int
+    grid_ticks: int
+
+
+def is_reply_valid(reply: RingData, read_count: int) -> bool:
+    return (
+        len(reply.results) == read_count
+        and reply.oldest_tick <= reply.newest_tick <= reply.present_tick + TOLERANCE_TICKS
+        and 0 <= reply.present_tick < MAX_FRONTEND_TICK
+    )
+
+
+class ReplyChecker:
+    def __init__(self, address: Address, clock: ClusterClock) -> None:
+        self._address = address
+        self._clock = clock
+        self._streams: defaultdict[tuple[SlotId, Stream], StreamState] = defaultdict(StreamState)
+        self._newest_tick = MIN_TICK
+        # When `newest_tick` last changed, when the latency bound was last exceeded, and when the ring became too short.
+        self._advance_time = math.inf
+        self._late_time = -math.inf
+        self._shortfall_time = math.inf
+        # The fault in the latest reply that makes every stream unreadable.
+        self.fault: FrontendFault | None = None
+        self.latency_ticks = 0
+
+    def get_slot_fault(self, slot: SlotSpec, now: float) -> FrontendFault | None:
+        """Return a fault that blocks reading, if there is one."""
+        faults = [self.fault, *(self._streams[slot.slot, stream].get_fault(now) for stream in slot.streams)]
+        if now - self._late_time < FAULT_HOLD_S:
+            faults.append(FrontendFault.LATENCY)
+        return max(filter(None, faults), key=lambda fault: fault.blocks_reading, default=None)
+
+    def is_stream_blocked(self, slot: SlotId, stream: Stream) -> bool:
+        return self._streams[slot, stream].blocking_fault is not None
+
+    def plan_probes(
+        self, slots: Iterable[SlotSpec], reads: list[RingRead], geometry: RingGeometry, now: float
+    ) -> list[RingRead]:
+        """Return reads of one recent fragment for the streams that `reads` omit, so that faults show between runs."""
+        start_tick = Tick(self._newest_tick - geometry.grid_ticks)
+        read_keys = {(read.slot, read.stream) for read in reads}
+        return [
+            RingRead(slot.slot, stream, start_tick, self._newest_tick, PROBE_BYTES)
+            for slot in (slots if start_tick > 0 else ())
+            for stream in slot.streams
+            if (slot.slot, stream) not in read_keys
+            and (
+                now - (state := self._streams[slot.slot, stream]).result_time >= PROBE_INTERVAL_S
+                or state.gap_time
+                or state.blocking_fault
+            )
+        ]
+
+    def check_reply(
+        self, reads: list[RingRead], reply: Message, geometry: RingGeometry, request_time: float, now: float
+    ) -> RingData | None:
+        """Return the part of `reply` that is safe to act on, or None if it is no valid answer to `reads`."""
+        if not isinstance(reply, RingData) or not is_reply_valid(reply, len(reads)):
+            self.fault = FrontendFault.INVALID_REPLY
+            return None
+        self._clock.add_sample(self._address, reply.present_tick, request_time, now)
+        self._clock.update_offset(now)
+        cluster_tick = self._clock.get_present_tick(now)
+        self._check_latency(reply, geometry, now)
+        self.fault = self._check_ring_position(reply, cluster_tick, geometry, request_time, now)
+        oldest_tick = self._check_oldest_tick(reply, cluster_tick or MIN_TICK, geometry, now)
+        max_gap_tick = floor_to_grid(cluster_tick or MIN_TICK, geometry.grid_ticks)
+        results: list[list[Chunk] | None] = []
+        for read, chunks in zip(reads, reply.results, strict=True):
+            chunks = self._check_result(read, chunks, reply, geometry, now)
+            is_continuous = chunks and chunks[0].start_tick == max(read.start_tick, oldest_tick)
+            results.append(_clip_gaps(chunks, min(max_gap_tick, read.end_tick)) if is_continuous else [])
+        max_tick = Tick((cluster_tick or reply.present_tick) + TOLERANCE_TICKS)
+        newest_tick = max(oldest_tick, min(reply.newest_tick, floor_to_grid(max_tick, geometry.grid_ticks)))
+        return RingData(min(reply.present_tick, max_tick), oldest_tick, newest_tick, results, self.latency_ticks)
+
+    def _check_latency(self, reply: RingData, geometry: RingGeometry, now: float) -> None:
+        self.latency_ticks = min(max(0, reply.max_latency_ticks or 0), MAX_LATENCY_TICKS)
+        delay_ticks = reply.present_tick - reply.newest_tick - geometry.grid_ticks
+        if reply.max_latency_ticks is not None and delay_ticks > self.latency_ticks:
+            self._late_time = now
+
+    def _check_ring_position(
+        self, reply: RingData, cluster_tick: Tick | None, geometry: RingGeometry, request_time: float, now: float
+    ) -> FrontendFault | None:
+        if reply.newest_tick != self._newest_tick or now < self._advance_time:
+            self._newest_tick, self._advance_time = reply.newest_tick, now
+        if to_ticks(request_time - self._advance_time) > MAX_LATENCY_TICKS + geometry.grid_ticks:
+            return FrontendFault.CLOCK_STOPPED
+        if (
+            cluster_tick
+            and not reply.oldest_tick
+            <= cluster_tick
+            <= reply.newest_tick + geometry.depth_ticks + to_ticks(now - request_time)
+        ):
+            return FrontendFault.CLOCK_OFFSET
+        return None
+
+    def _check_oldest_tick(self, reply: RingData, cluster_tick: Tick, geometry: RingGeometry, now: float) -> Tick:
+        """A ring that starts too late is believed only once the ticks that it first lacked have expired anyway."""
+        expected_tick = max(MIN_TICK, floor_to_grid(cluster_tick - geometry.depth_ticks, geometry.grid_ticks))
+        shortfall_ticks = reply.oldest_tick - (cluster_tick - geometry.depth_ticks)
+        if shortfall_ticks <= TOLERANCE_TICKS and reply.oldest_tick <= cluster_tick:
+            self._shortfall_time = math.inf
+            return reply.oldest_tick
+        self._shortfall_time = min(self._shortfall_time, now)
+        is_lasting = to_ticks(now - self._shortfall_time) >= shortfall_ticks
+        return reply.oldest_tick if is_lasting and reply.oldest_tick <= cluster_tick else expected_tick
+
+    def _check_result(
+        self, read: RingRead, chunks: list[Chunk] | None, reply: RingData, geometry: RingGeometry, now: float
+    ) -> list[Chunk]:
+        state = self._streams[read.slot, read.stream]
+        if chunks is None:
+            state.record_result(FrontendFault.UNKNOWN_STREAM, False, now)
+        if not chunks:
+            return []
+        end_tick = min(ceil_to_grid(read.end_tick, geometry.grid_ticks), reply.newest_tick)
+        chunks, fault = check_chunks(chunks, max(read.start_tick, reply.oldest_tick), end_tick)
+        # A gap in a backlog says nothing about the link's present state.
+        is_recent = bool(chunks) and reply.newest_tick - chunks[-1].end_tick <= MAX_LATENCY_TICKS
+        state.record_result(fault, is_recent and all(chunk.gap_reason for chunk in chunks), now)
+        return chunks
+
+
+def _clip_gaps(chunks: list[Chunk], end_tick: Tick) -> list[Chunk]:
+    """Return `chunks` up to the first tick from `end_tick` on that is in a gap."""
+    for index, chunk in enumerate(chunks):
+        if chunk.gap_reason and chunk.end_tick > end_tick:
+            clipped = clip_chunk(chunk, chunk.start_tick, end_tick)
+            return [*chunks[:index], clipped] if clipped else chunks[:index]
+    return chunks

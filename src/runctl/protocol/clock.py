@@ -1,0 +1,16 @@
+"""How a process learns the cluster clock from a controller, active or not."""
+
+from runctl.model.ticks import Tick
+from runctl.protocol.base import Message, Request
+
+
+class ClusterTime(Message):
+    # Bounds of the detector time when the reply was built.
+    earliest_tick: Tick
+    latest_tick: Tick
+    # How long the sender's clock has run without a step.
+    age_s: float
+
+
+class GetClusterTime(Request[ClusterTime]):
+    """It is refused while the controller has no clock."""
