@@ -1,5 +1,7 @@
 # Two paths for an alert
 
+[What an acknowledgement means](alert-acknowledgement.md) replaces the spread of calls and the rule of the earliest acceptance.
+
 ## Problem
 
 A dump's look-back starts with 5 s of ring headroom, and the dump must start without an etcd quorum. But only etcd knows
