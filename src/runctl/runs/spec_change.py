@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from runctl.model.control import RunRecord
+from runctl.model.control import ConfigChange, RunRecord
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.schedule import Exclusion
@@ -17,6 +17,9 @@ from runctl.runs.transitions import get_partition_spec, scrap_partition
 from runctl.transport.errors import RefusedError
 
 SavedTicks = Mapping[SlotId, Mapping[Stream, Tick]]
+
+# Bounds the size of the control record.
+MAX_CONFIG_CHANGE_COUNT = 1000
 
 
 def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks: SavedTicks) -> None:
@@ -37,6 +40,14 @@ def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks:
     )
     if altered:
         _check_slots_idle(change, altered)
+    _record_generation(change)
+
+
+def _record_generation(change: ControlChange) -> None:
+    entry = ConfigChange(change.spec.generation, max(change.present_tick or MIN_TICK, change.control.last_tick))
+    for run in change.control.runs.values():
+        if run.stop_tick == MAX_TICK:
+            change.put_record(replace(run, config_changes=(*run.config_changes[: MAX_CONFIG_CHANGE_COUNT - 1], entry)))
 
 
 def _change_partitions(change: ControlChange, old_spec: ClusterSpec) -> None:

@@ -104,6 +104,20 @@ class PartitionInfo(ResponseModel):
     queue_digest: str | None = None
 
 
+class ProcessAbsenceInfo(ResponseModel):
+    """`end_tick` is null while the absence lasts."""
+
+    process: str
+    start_tick: JsonTick
+    end_tick: JsonTick | None
+    cause: str
+
+
+class ConfigChangeInfo(ResponseModel):
+    generation: int
+    tick: JsonTick
+
+
 class RunInfo(RunSettingsInfo):
     """Tick counts are sums over slots and streams. `stop_tick` is null until the stop takes effect."""
 
@@ -119,7 +133,10 @@ class RunInfo(RunSettingsInfo):
     end_reason: str
     stopped_by: str
     process_failures: list[str]
+    process_absences: list[ProcessAbsenceInfo] = []
+    # The generation at the start of the run. `config_changes` lists the later ones.
     config_generation: int
+    config_changes: list[ConfigChangeInfo] = []
     software_version: str
 
 
