@@ -16,6 +16,12 @@ Version = tuple[int, int, int]
 PACKAGE_REQUIREMENT = "etcd >=3.4,<3.7,!=3.5.0,!=3.5.1,!=3.5.2"
 SUPPORTED_VERSIONS = "3.4, 3.5.3 or later, or 3.6"
 INSTALL_TIMEOUT_S = 600
+# From etcd's changelog, for features that member supervisors use: the first fixed version of each affected series.
+FAULT_FIXES: dict[str, tuple[Version, ...]] = {
+    "it can corrupt its data if a snapshot arrives during a defragmentation": ((3, 4, 38), (3, 5, 23), (3, 6, 5)),
+    "it does not persist a learner's promotion": ((3, 5, 20),),
+}
+PRODUCTION_VERSIONS = "3.4.38, 3.5.23 or 3.6.5, or a later patch release"
 
 
 class EtcdBinaryError(RuntimeError):
@@ -28,7 +34,7 @@ def resolve_etcd_binary() -> Path:
     binary = Path(on_path) if on_path else _provision_binary()
     version = read_etcd_version(binary)
     if not is_version_supported(version):
-        raise EtcdBinaryError(f"{binary} is etcd {'.'.join(map(str, version))}; install {SUPPORTED_VERSIONS}")
+        raise EtcdBinaryError(f"{binary} is etcd {format_version(version)}; install {SUPPORTED_VERSIONS}")
     return binary
 
 
@@ -42,6 +48,22 @@ def read_etcd_version(binary: Path) -> Version:
 
 def is_version_supported(version: Version) -> bool:
     return (3, 4, 0) <= version < (3, 5, 0) or (3, 5, 3) <= version < (3, 7, 0)
+
+
+def format_version(version: tuple[int, ...]) -> str:
+    return ".".join(map(str, version))
+
+
+def list_known_faults(version: Version) -> list[str]:
+    return [fault for fault, fixes in FAULT_FIXES.items() if any(fix[:2] <= version < fix for fix in fixes)]
+
+
+def describe_version_conflict(version: Version, cluster_version: tuple[int, ...]) -> str | None:
+    """A member can join with the cluster's minor version or, in an upgrade, with the next one."""
+    major, minor = cluster_version[:2]
+    if (major, minor) <= version[:2] <= (major, minor + 1):
+        return None
+    return f"etcd {format_version(version)} cannot join a cluster of version {major}.{minor}; put etcd {major}.{minor} on this server's PATH"
 
 
 def _provision_binary() -> Path:

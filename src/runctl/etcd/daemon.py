@@ -18,6 +18,7 @@ from runctl.etcd.addresses import (
     get_supervisor_address,
     list_member_servers,
 )
+from runctl.etcd.binary import EtcdBinaryError, describe_version_conflict
 from runctl.etcd.client import EtcdStore, open_store
 from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start, is_voting
 from runctl.etcd.gateway import GatewayError, Member, RangeResponse, StatusResponse
@@ -94,12 +95,24 @@ class MemberSupervisor:
                 # A port that is taken ends the supervisor before it changes the membership.
                 self._process.resolve_listen_urls()
                 try:
-                    if await self._store.monitor.changed.wait_until(lambda: self._store.monitor.route, POLL_INTERVAL_S):
+                    await self._store.monitor.changed.wait_until(lambda: self._store.monitor.route, POLL_INTERVAL_S)
+                    if route := self._store.monitor.route:
+                        await self._check_version(route.url)
                         await self._join_as_learner()
                     else:
                         await self._try_cold_start()
                 except STORE_ERRORS as error:
                     await self._wait_with_reason(str(error))
+                except EtcdBinaryError as error:
+                    await self._wait_with_reason(str(error))
+                    await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+                    await asyncio.to_thread(self._process.resolve_binary)
+
+    async def _check_version(self, url: str) -> None:
+        """Call this before a member or its data is removed: an etcd that cannot join would not replace them."""
+        cluster_version = await self._store.gateway.fetch_cluster_version(url, DEFAULT_TIMEOUT_S)
+        if conflict := describe_version_conflict(self._process.version, cluster_version):
+            raise EtcdBinaryError(conflict)
 
     def _get_report(self, connection: Connection, request: GetMemberReport) -> MemberReport:
         self._report.cluster_id = read_cluster_id(self._process.data_directory)
@@ -232,6 +245,7 @@ class MemberSupervisor:
                 members = await self._store.gateway.list_peer_members(peer_urls[source_server], DEFAULT_TIMEOUT_S)
                 if find_member(members, self._server) is None:
                     return await self._wait_with_reason(f"waiting for {source_server} to admit new members")
+                await self._check_version(peer_urls[source_server])
                 logger.warning("a majority of the etcd disks is lost; recovering from the one on %s", source_server)
                 self._discard_data()
                 await self._run_etcd(MemberState.STARTING, self._build_peer_urls(members))
@@ -276,7 +290,12 @@ class MemberSupervisor:
         logger.warning("etcd exited with status=%s in state=%s", process.returncode, self._report.state)
         if process.returncode is not None and process.returncode >= 0:
             self._failure_count += 1
+            self._report.reason = (
+                f"etcd exited with code {process.returncode}; see `runctl logs {self._context.node.name}`"
+            )
         self._inspect_disk()
+        # The executable may have been replaced while etcd ran.
+        await asyncio.to_thread(self._process.resolve_binary)
         await asyncio.sleep(min(POLL_INTERVAL_S * self._failure_count**2, MAX_RESTART_DELAY_S))
 
     async def _supervise_member(self) -> None:

@@ -31,6 +31,8 @@ GRPC_METADATA = {"hasleader": "true"}
 # For each method, the gRPC service and the name of the call, which also prefixes the names of its messages.
 GRPC_METHODS = {"kv/txn": ("KV", "Txn"), "maintenance/status": ("Maintenance", "Status")}
 TOO_LARGE_MESSAGE = b"received message larger than max"
+# What a member reports until the leader has learned every member's version.
+INITIAL_CLUSTER_VERSIONS = ("not_decided", "3.0.0")
 
 
 class GatewayError(Exception):
@@ -117,6 +119,11 @@ class MembersResponse(Response):
     members: list[Member] = []
 
 
+class VersionResponse(Struct):
+    etcdserver: str
+    etcdcluster: str
+
+
 class _CancellationWrapper(Wrapper):
     """Separates grpclib's cancellation of a task from the caller's.
 
@@ -157,6 +164,12 @@ class Gateway:
     async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[Member]:
         """Return the members, without IDs. Unlike the client port, the peer port answers before there is a quorum."""
         return await self._fetch("GET", f"{peer_url}/members", None, list[Member], timeout_s)
+
+    async def fetch_cluster_version(self, url: str, timeout_s: float) -> tuple[int, ...]:
+        """Return the major and minor version. `url` is a member's client or peer URL."""
+        response = await self._fetch("GET", f"{url}/version", None, VersionResponse, timeout_s)
+        version = response.etcdserver if response.etcdcluster in INITIAL_CLUSTER_VERSIONS else response.etcdcluster
+        return tuple(map(int, version.split(".")[:2]))
 
     async def watch(self, url: str, request: object, idle_timeout_s: float) -> AsyncGenerator[WatchResponse]:
         """Yield responses until the stream fails or is idle for `idle_timeout_s`, then raise GatewayError."""

@@ -1,8 +1,8 @@
 """Reads and changes etcd's membership."""
 
 import asyncio
-from collections.abc import Collection, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterable
+from contextlib import closing, suppress
 
 from runctl.etcd.addresses import get_peer_url, get_supervisor_address, list_member_servers
 from runctl.etcd.client import EtcdStore
@@ -12,6 +12,7 @@ from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
 from runctl.protocol.store_members import GetMemberReport, MemberReport
 from runctl.transport.errors import TransportError
+from runctl.transport.network import Network
 from runctl.transport.peers import PeerPool
 
 REPORT_TIMEOUT_S = 1.0
@@ -63,6 +64,22 @@ async def fetch_member_reports(peers: PeerPool, servers: Iterable[ServerSpec]) -
             return None
 
     return [report for report in await asyncio.gather(*map(fetch_report, servers)) if report]
+
+
+class WaitReasons:
+    """What the supervisors of the members that do not vote are waiting for. Call `run` in a task."""
+
+    def __init__(self, network: Network, list_servers: Callable[[], list[ServerSpec]]) -> None:
+        self._peers = PeerPool(network)
+        self._list_servers = list_servers
+        self.by_server: dict[str, str] = {}
+
+    async def run(self) -> None:
+        with closing(self._peers):
+            while True:
+                await asyncio.sleep(REPORT_TIMEOUT_S)
+                reports = await fetch_member_reports(self._peers, self._list_servers())
+                self.by_server = {report.server: report.reason for report in reports if report.reason}
 
 
 def explain_unsafe_member_change(

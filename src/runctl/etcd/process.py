@@ -43,10 +43,13 @@ class MemberProcess:
     def __init__(self, context: NodeContext, settings: MemberSettings) -> None:
         self._context = context
         self._settings = settings
-        self._binary = resolve_etcd_binary()
-        self._version = read_etcd_version(self._binary)
+        self.resolve_binary()
         self.data_directory = context.directory / DATA_DIRECTORY
         self._pinned_descriptor: int | None = None
+
+    def resolve_binary(self) -> None:
+        self._binary = resolve_etcd_binary()
+        self.version = read_etcd_version(self._binary)
 
     def pin_data_directory(self) -> None:
         """Hold the log's directory open, so that no replacement can get its inode number."""
@@ -128,7 +131,7 @@ class MemberProcess:
             "trusted-ca-file": credentials_directory / CA_BUNDLE_FILE,
             "client-cert-auth": "true",
         }
-        experimental_prefix = "experimental-" if self._version < (3, 6, 0) else ""
+        experimental_prefix = "experimental-" if self.version < (3, 6, 0) else ""
         return {
             "name": server.name,
             "data-dir": self.data_directory,

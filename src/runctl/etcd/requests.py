@@ -15,6 +15,8 @@ JsonObject = dict[str, Any]
 
 # Outside ROOT_PREFIX, so that no mirror and no backup holds a receipt.
 RECEIPT_PREFIX = "/runctl-receipts/"
+# Before 3.5.33 and 3.6.14, etcd exempts a transaction from its quota unless it has a put outside nested transactions.
+QUOTA_KEY = "/runctl-quota"
 MOD_REVISION_TARGET = 2
 
 
@@ -45,7 +47,7 @@ def build_commit_request(transaction: Transaction, receipt: Receipt) -> JsonObje
     }
     return {
         "compare": [_build_compare(receipt.key, receipt.revision)],
-        "success": [{"request_txn": guarded}],
+        "success": [{"request_txn": guarded}, *([_build_put(QUOTA_KEY, b"")] if transaction.puts else [])],
         "failure": build_reads([receipt.key]),
     }
 
