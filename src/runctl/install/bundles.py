@@ -21,14 +21,15 @@ CLIENT_FILE = "client.yaml"
 MANIFEST_FILE = "server.json"
 OPTIONS_FILE = "installation.json"
 UNIT_FILE = "runctl-agent.service"
+CLEANUP_UNIT_FILE = "runctl-cleanup.service"
 CREDENTIALS_DIRECTORY = "credentials"
 SERVERS_DIRECTORY = "servers"
 
 UNIT_TEMPLATE = """\
 [Unit]
 Description=runctl agent of server {server}
-Wants=network-online.target
-After=network-online.target
+Wants=network-online.target runctl-cleanup.service
+After=network-online.target runctl-cleanup.service
 RequiresMountsFor="{data_directory}"
 StartLimitIntervalSec=0
 
@@ -39,8 +40,9 @@ ExecReload=/bin/kill -HUP $MAINPID
 Restart=always
 RestartSec=0.5
 # A crash or a restart of the agent leaves its processes running, and the next agent adopts them.
-# On `systemctl stop`, the agent stops them itself.
+# On `systemctl stop`, the agent stops them itself, or else runctl-cleanup.service does.
 KillMode=process
+Slice=system-runctl.slice
 RestartKillSignal=SIGKILL
 OOMPolicy=continue
 LimitNOFILE=65536
@@ -48,6 +50,19 @@ UMask=0077
 
 [Install]
 WantedBy=multi-user.target
+"""
+
+# systemd runs none of a unit's commands when it is stopped between two automatic restarts, so this is a second unit.
+# It uses neither runctl nor the bundle, because either may be why the agent crashes. Each monitor ends its own tree.
+CLEANUP_UNIT = """\
+[Unit]
+Description=Termination of the processes that a stopped runctl agent has left
+StopWhenUnneeded=yes
+
+[Service]
+Type=oneshot
+RemainAfterExit=yes
+ExecStop=-systemctl kill --signal=SIGTERM system-runctl.slice
 """
 
 
@@ -163,6 +178,7 @@ def _write_bundle(output_directory: Path, server: str, config_text: str, options
         MANIFEST_FILE: msgspec.json.encode(Manifest(server, options.data_directory)),
         CONFIG_FILE: config_text.encode(),
         UNIT_FILE: UNIT_TEMPLATE.format(server=server, **msgspec.structs.asdict(options)).encode(),
+        CLEANUP_UNIT_FILE: CLEANUP_UNIT.encode(),
     }
     for name, content in files.items():
         write_file_atomically(bundle_directory / name, content)

@@ -85,6 +85,21 @@ def test_descendants_of_a_killed_monitor_end_before_the_restart(cluster):
     assert restarted.last_error == "its monitor was killed"
 
 
+def test_the_sigterm_of_the_cleanup_unit_ends_a_tree_without_an_agent(cluster):
+    replica, orphan_pid = start_escaping_process(cluster)
+    [agent_pid] = [process.pid for process in cluster.list_processes() if process.name == f"agent-{replica.server}"]
+    reaper = psutil.Process(replica.pid).parent().parent()
+    pids = [process.pid for process in (reaper, *reaper.children(recursive=True))]
+    assert orphan_pid in pids
+    os.kill(agent_pid, signal.SIGSTOP)
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not any(map(is_process_alive, pids)))
+    finally:
+        os.kill(agent_pid, signal.SIGCONT)
+
+
 def test_killing_a_monitor_does_not_double_its_process(cluster):
     declare_processes(cluster, build_shell_process("parent", "sleep 1000; true"))
     process = psutil.Process(wait_for_replicas(cluster)["parent-0"].pid)

@@ -55,10 +55,11 @@ def test_a_bad_option_writes_nothing(tmp_path, options):
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 def test_systemd_accepts_the_unit(tmp_path):
     run_init(tmp_path, build_loopback_config(), "--executable", sys.executable, "--data-directory", "/data/run control")
-    unit_path = tmp_path / "output/servers/worker/runctl-agent.service"
-    unit_path.chmod(0o644)
-    result = subprocess.run(["systemd-analyze", "verify", unit_path], capture_output=True, text=True, check=True)
-    assert unit_path.name not in result.stderr
+    unit_paths = [tmp_path / f"output/servers/worker/runctl-{name}.service" for name in ("agent", "cleanup")]
+    for unit_path in unit_paths:
+        unit_path.chmod(0o644)
+    result = subprocess.run(["systemd-analyze", "verify", *unit_paths], capture_output=True, text=True, check=True)
+    assert not any(unit_path.name in result.stderr for unit_path in unit_paths)
 
 
 def test_version_1_files_are_read(tmp_path):
