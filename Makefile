@@ -3,7 +3,7 @@ VENV := .venv
 # A simulated cluster and its audit need about three cores, and timers need slack.
 TEST_WORKERS ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n > 0 ? n : 1)))
 
-.PHONY: install demo test lint
+.PHONY: install demo demo-lowest test test-lab test-all lint
 
 $(VENV)/installed: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
@@ -17,10 +17,21 @@ install: $(VENV)/installed
 demo: install
 	$(VENV)/bin/runctl demo
 
-# Each test in tests/lab needs the whole machine.
+# Runs the demo with the lowest version of each dependency that pyproject.toml allows.
+demo-lowest: $(VENV)/installed
+	$(VENV)/bin/uv venv --quiet --clear --python $(VENV)/bin/python $(VENV)/lowest
+	$(VENV)/bin/uv pip install --quiet --compile-bytecode --python $(VENV)/lowest --resolution lowest-direct --editable .
+	$(VENV)/lowest/bin/runctl demo
+
 test: install
 	$(VENV)/bin/pytest --numprocesses $(TEST_WORKERS) --ignore tests/lab
+
+# Each of these tests needs the whole of a large machine.
+test-lab: install
 	$(VENV)/bin/pytest tests/lab
+
+test-all: test
+	$(MAKE) test-lab
 
 lint: $(VENV)/installed
 	$(VENV)/bin/ruff check .
