@@ -1,8 +1,6 @@
 """Commands of the partition state machine, and the run queue."""
 
-import contextlib
-import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Annotated
 
 import typer
@@ -11,9 +9,9 @@ from runctl.api.schemas.runs import PartitionInfo, RunResult
 from runctl.cli.options import PartitionOption, RequestIdOption, create_client, parse_duration
 from runctl.cli.output import format_table, print_notice, print_result
 from runctl.cli.runs import RUN_COLUMNS
+from runctl.cli.wait_notice import explain_long_wait
 from runctl.model.control import DEFAULT_RUN_TYPE
 
-_NOTICE_DELAY_S = 3.0
 _QUEUE_COLUMNS = ["run_type", "is_raw", "duration_s", "rolls_over", "operator", "comment"]
 
 WaitOption = Annotated[bool, typer.Option("--wait/--no-wait", help="Wait until the transition has finished.")]
@@ -78,7 +76,7 @@ def _define_run_command(command: str, help_text: str, *, is_deferrable: bool = F
         # Importing the client takes long, and `--help` does not need it.
         from runctl.client.runs import RunTransition
 
-        with _explain_long_wait() if is_deferrable else contextlib.nullcontext():
+        with explain_long_wait(partition):
             result = RunTransition(create_client(), command)(partition, run, request_id=request_id, wait=wait)
         _print_run_result(result)
 
@@ -136,17 +134,6 @@ def list_queues() -> None:
     """List the queued runs of each partition."""
     partitions = create_client().list_partitions()
     print_result(partitions, "\n\n".join(map(_format_queue, partitions)))
-
-
-@contextlib.contextmanager
-def _explain_long_wait() -> Iterator[None]:
-    notice = "Still waiting. A dump defers this command until it ends; `runctl get dumps` shows its progress."
-    timer = threading.Timer(_NOTICE_DELAY_S, print_notice, [notice])
-    timer.start()
-    try:
-        yield
-    finally:
-        timer.cancel()
 
 
 def _format_queue(partition: PartitionInfo) -> str:

@@ -136,6 +136,29 @@ def test_an_optional_process_that_fails_to_start_is_named_and_the_run_goes_on(cl
     assert failures == ("process optional-0: start failed: no display",)
 
 
+def test_a_slow_stop_names_the_process_that_it_waits_for(cluster):
+    declare_processes(cluster, build_shell_follower("slow", "stop", "sleep 5; echo ok >&3", transition_timeout_s=20))
+    wait_for_replicas(cluster)
+    cluster.client.start_run()
+    notice = run_cli(cluster, "run", "stop").stderr
+    assert "processes slow-0 have not finished" in notice and "dump" not in notice
+
+
+def test_a_stop_that_waits_for_storage_says_so(cluster):
+    declare_processes(cluster)
+    run = cluster.client.start_run()
+    targets = [f"process/{node.name}" for node in cluster.spec.list_nodes("storage")]
+    try:
+        for target in targets:
+            cluster.inject_fault("pause", target)
+        notice = run_cli(cluster, "run", "stop").stderr
+    finally:
+        for target in targets:
+            cluster.restore(target)
+    cluster.wait_until_healthy()
+    assert f"run {run.number} has ticks that storage has not saved" in notice and "dump defers" not in notice
+
+
 def test_a_new_controller_finishes_a_stop_in_order(cluster, tmp_path):
     action = f"echo stopping; until [ -e {tmp_path}/release ]; do sleep 0.05; done; echo ok >&3"
     blocking = build_shell_follower("blocking", "stop", action, transition_timeout_s=60)
