@@ -5,10 +5,14 @@ import contextlib
 import logging
 import random
 import signal
+import time
+
+from msgspec.structs import replace
 
 from runctl.agent.alerts import AlertRelay
 from runctl.agent.cache import AgentCache
 from runctl.agent.environment import build_client_config, build_environment
+from runctl.agent.failure_log import FailureLog
 from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor_protocol import Launch, ProcessIdentity, list_socket_addresses
@@ -23,6 +27,7 @@ from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.protocol.membership import NodeExit, ScheduleUpdate
 from runctl.protocol.processes import (
+    FailuresRecorded,
     GetSpec,
     OutputPage,
     ProcessReport,
@@ -61,6 +66,7 @@ class Agent:
         self._replicas: list[ProcessIdentity] = []
         self._spec_version: SpecVersion | None = None
         self._sent_report: ProcessReport | None = None
+        self._failure_log = FailureLog()
         self._spec_changed = Signal()
         self._status_changed = Signal()
         self._exit_requested = asyncio.Event()
@@ -70,6 +76,7 @@ class Agent:
         router.add(ReplicaAssignment, self._accept_assignment)
         router.add(RunStateUpdate, lambda _, update: self._supervisor.follow_run_states(update.states))
         router.add(ScheduleUpdate, self._save_run_state)
+        router.add(FailuresRecorded, lambda _, recorded: self._failure_log.remove_failures(recorded.ids))
         router.add(RestartAgent, lambda *_: self._exit_requested.set())
         router.add(RestartProcess, self._restart_process)
         self._link = ControllerLink(context, router)
@@ -95,6 +102,9 @@ class Agent:
             fork_server=self._fork_server,
             prepare_launch=self._prepare_launch,
             report_exit=lambda name, pid: self._link.broadcast(NodeExit(name, pid)),
+            report_failure=lambda name, cause: self._failure_log.add_failure(
+                name, cause, time.time(), time.monotonic()
+            ),
             report_change=self._status_changed.notify,
         )
         with contextlib.closing(await context.network.listen(context.node.address, router)):
@@ -177,10 +187,11 @@ class Agent:
     async def _send_reports(self) -> None:
         while True:
             await self._status_changed.wait()
+            self._failure_log.mark_recoveries(self._supervisor.is_working, now := time.monotonic())
             statuses = [process.get_status() for process in self._supervisor.processes.values()]
-            if (report := ProcessReport(statuses)) != self._sent_report:
+            if (report := ProcessReport(statuses, list(self._failure_log.failures.values()))) != self._sent_report:
                 self._sent_report = report
-                self._link.send(report)
+                self._link.send(replace(report, send_time=now))
 
     def _find_declared_address(self) -> Address | None:
         node = self._cache.spec.nodes_by_name.get(self._context.node.name)

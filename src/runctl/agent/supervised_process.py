@@ -8,6 +8,8 @@ import signal
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from runctl.agent.checks import CheckRunner
 from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
@@ -46,6 +48,7 @@ class SupervisionContext:
     fork_server: ForkServer
     prepare_launch: Callable[[ProcessIdentity], Launch]
     report_exit: Callable[[str, int], None]
+    report_failure: Callable[[str, str], None]
     report_change: Callable[[], None]
 
 
@@ -81,6 +84,14 @@ class SupervisedProcess:
             run_state=status.run_state if status else None,
         )
 
+    def is_working(self) -> bool:
+        """Return whether the process is ready and, if it follows run state, is in the current run."""
+        status = self.get_status()
+        is_behind = (
+            status.run_state and self._desired and status.run_state.run_number != self._desired.target.run_number
+        )
+        return status.state is ProcessState.RUNNING and not is_behind
+
     def follow_run_state(self, desired: DesiredRunState) -> None:
         self._desired = desired
         self._send_desired_state()
@@ -103,7 +114,8 @@ class SupervisedProcess:
             try:
                 has_failed = await self._supervise_once()
             except OSError as error:
-                has_failed, self._last_error = True, f"could not be launched: {error}"
+                has_failed, self._status = True, None
+                self._record_failure(f"could not be launched: {error}")
             self._monitor = self._status = None
             if self.is_removed:
                 return
@@ -164,7 +176,9 @@ class SupervisedProcess:
                 self._accept_status(status := update)
             if not status.has_exited:
                 signal_group(status.pid, signal.SIGKILL)
-                self._last_error = "its monitor was killed"
+                self._accept_status(
+                    replace(status, is_terminating=True, has_failed=True, last_error="its monitor was killed")
+                )
                 await self._wait_for_reaper()
             return status.has_failed or not status.has_exited
 
@@ -175,10 +189,18 @@ class SupervisedProcess:
             await reaper.receive_status()
 
     def _accept_status(self, status: MonitorStatus) -> None:
+        if status.has_failed and not (self._status and self._status.has_failed):
+            self._record_failure(status.last_error)
         self._status = status
         if status.has_failed or not self._last_error:
             self._last_error = status.last_error
         self._context.report_change()
+
+    def _record_failure(self, cause: str) -> None:
+        """The later failures of a crash loop are not reported, because the process has not recovered between them."""
+        self._last_error = cause
+        if not self._is_crash_looping and not self.is_removed:
+            self._context.report_failure(self.identity.name, cause)
 
     @contextlib.contextmanager
     def _report_exit_early(self, pid: int) -> Iterator[None]:
@@ -231,7 +253,7 @@ class SupervisedProcess:
 
     async def _track_readiness(self, readiness: CheckRunner) -> None:
         while True:
-            self._last_error = f"its readiness check {await readiness.wait_for_failure()}"
+            self._record_failure(f"its readiness check {await readiness.wait_for_failure()}")
             self._set_ready(False)
             await readiness.wait_for_success()
             self._set_ready(True)

@@ -57,6 +57,9 @@ class Supervisor:
             if process := self.processes.get(name):
                 process.follow_run_state(desired)
 
+    def is_working(self, name: str) -> bool:
+        return name in self.processes and self.processes[name].is_working()
+
     async def stop_processes(self) -> None:
         self._is_shutting_down = True
         self.declare_processes(())

@@ -9,7 +9,7 @@ from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.schemas.storage import DiskInfo, DrainInfo
 from runctl.cli.options import RequestIdOption, create_client
 from runctl.cli.output import Column, format_bytes, print_notice, print_result, print_table
-from runctl.model.health import format_slots
+from runctl.model.health import format_names, format_slots
 
 if TYPE_CHECKING:
     from runctl.client.client import Client
@@ -76,7 +76,10 @@ def _poll_drain(client: "Client", previous: DrainInfo) -> DrainInfo:
 
 def _describe_drain(drain: DrainInfo) -> str:
     if drain.can_reboot:
-        return f"Server {drain.server} is drained and can be rebooted. Afterwards: runctl undrain {drain.server}"
+        text = f"Server {drain.server} is drained and can be rebooted."
+        if drain.remaining_processes:
+            text += f" That interrupts the optional processes pinned to it: {format_names(drain.remaining_processes)}."
+        return f"{text} Afterwards: runctl undrain {drain.server}"
     return f"The drain of server {drain.server} is not finished: {'; '.join(drain.blockers) or 'it is starting'}."
 
 

@@ -5,8 +5,6 @@ Everything is derived from the control record, so a successor finishes any step 
 
 import asyncio
 
-from msgspec.structs import replace
-
 from runctl.controller.alerts import AlertRecorder
 from runctl.controller.backfill import list_pending_ranges, list_unindexed_gaps
 from runctl.controller.context import ActiveContext
@@ -23,6 +21,7 @@ from runctl.model.ticks import MAX_TICK, TickRange, intersect_ranges, to_seconds
 from runctl.node.signals import Signal
 from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
 from runctl.runs import transitions
+from runctl.runs.absences import MAX_LISTED_FAILURE_COUNT, add_process_failures
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import compute_gaps, derive_schedule, iterate_logs
 from runctl.runs.dumps import close_dump
@@ -33,7 +32,6 @@ from runctl.runs.tables import CONTROL
 POLL_INTERVAL_S = 0.25
 # Bounds the size of one transaction.
 MAX_EVENTS_PER_CHANGE = 30
-MAX_LISTED_FAILURE_COUNT = 20
 
 
 class SaveTracker:
@@ -133,6 +131,8 @@ class RunReconciler:
         # A record is closed only in its stored form, which the owners have been sent.
         if change.is_empty:
             self._close_records(change, now)
+        for update_runs in self._context.transitions.run_updaters:
+            update_runs(change)
 
     def _finish_transition(self, change: ControlChange, name: str, now: float) -> None:
         partition = change.control.get_partition(name)
@@ -159,8 +159,7 @@ class RunReconciler:
             return
         for run in change.control.runs.values():
             if messages and run.partition == name and run.state is not RunState.STOPPED:
-                listed = tuple(dict.fromkeys([*run.process_failures, *messages]))[-MAX_LISTED_FAILURE_COUNT:]
-                change.put_record(replace(run, process_failures=listed))
+                change.put_record(add_process_failures(run, messages))
 
     def _close_records(self, change: ControlChange, now: float) -> None:
         self._update_trackers(change, now)

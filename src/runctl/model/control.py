@@ -52,6 +52,21 @@ class RunSettings(Struct, frozen=True, kw_only=True, omit_defaults=True):
     operator: str = ""
 
 
+class ProcessAbsence(Struct, frozen=True):
+    """Ticks of a run in which a replica of a required process was not seen to take part."""
+
+    process: str
+    start_tick: Tick
+    # MAX_TICK while the absence lasts.
+    end_tick: Tick
+    cause: str
+
+
+class ConfigChange(Struct, frozen=True):
+    generation: int
+    tick: Tick
+
+
 class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     number: RunNumber
     partition: str
@@ -70,8 +85,11 @@ class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     software_version: str
     end_reason: str = ""
     stopped_by: str = ""
-    # One message for each declared process that failed a transition of this run.
+    # Messages about the declared processes that failed a transition of this run, or were absent from it.
     process_failures: tuple[str, ...] = ()
+    process_absences: tuple[ProcessAbsence, ...] = ()
+    # The generations that were applied during the run, after `config_generation`.
+    config_changes: tuple[ConfigChange, ...] = ()
     # No tick is pending, and the record is final.
     is_settled: bool = False
 

@@ -73,6 +73,7 @@ class DrainStatus(Message):
     state: DrainState
     # Why the server cannot be rebooted yet.
     blockers: list[str]
+    remaining_processes: list[str] = []
 
 
 class GetDrainStatus(Request[DrainStatus]):

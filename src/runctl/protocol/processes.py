@@ -37,10 +37,31 @@ class ProcessStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     run_state: ProcessTarget | None = None
 
 
+class FailureReport(Struct, frozen=True, kw_only=True):
+    """An exit, failed check or failed transition that an agent has seen."""
+
+    id: str
+    name: str
+    cause: str
+    # Seconds since the Unix epoch; for display only.
+    wall_time: float
+    # Both are on the agent's monotonic clock. The second is None until the process works again.
+    start_time: float
+    recovery_time: float | None = None
+
+
 class ProcessReport(Message):
     """From an agent to the active controller, whenever it changes."""
 
     processes: list[ProcessStatus]
+    # Each is repeated until `FailuresRecorded` names it.
+    failures: list[FailureReport] = []
+    # The agent's monotonic clock when it sent the report.
+    send_time: float = 0.0
+
+
+class FailuresRecorded(Message):
+    ids: list[str]
 
 
 class SpecVersion(Message):

@@ -33,6 +33,8 @@ class DrainInfo(ResponseModel):
     state: str
     can_reboot: bool = False
     blockers: list[str] = []
+    # The replicas that are still placed on a draining or drained server.
+    remaining_processes: list[str] = []
 
 
 class LossDeclaration(ResponseModel):

@@ -3,12 +3,13 @@
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from runctl.model.health import format_names
 from runctl.model.processes import ReplicaRecord, format_replica_name, list_replica_names
 from runctl.model.spec import ClusterSpec, PlacementSpec, ProcessSpec, ServerSpec
 
@@ -56,6 +57,24 @@ def matches_placement(server: ServerSpec, placement: PlacementSpec) -> bool:
         and placement.rack in (None, server.rack)
         and placement.server in (None, server.name)
         and placement.labels.items() <= server.labels.items()
+    )
+
+
+def list_pinned_replicas(
+    spec: ClusterSpec, replicas: Collection[ReplicaRecord], removed_servers: Container[str]
+) -> Iterator[tuple[ProcessSpec, list[str]]]:
+    """Yield each process whose placement allows only `removed_servers`, with its declared ones among `replicas`."""
+    for process in spec.processes:
+        names = [item.name for item in replicas if item.process.name == process.name and item.index < process.replicas]
+        other_servers = (server for server in spec.servers if server.name not in removed_servers)
+        if names and not any(matches_placement(server, process.placement) for server in other_servers):
+            yield process, sorted(names)
+
+
+def describe_pinned_replicas(names: list[str]) -> str:
+    return (
+        f"no other server may run the required processes {format_names(names)} "
+        "(change their placement, or set required: false)"
     )
 
 

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Iterator
 
 from runctl.controller.context import ActiveContext
+from runctl.controller.processes.absence_observer import AbsenceObserver
+from runctl.controller.processes.failures import FailureRecorder
 from runctl.controller.processes.replicas import ReplicaReconciler
 from runctl.controller.processes.transitions import TransitionReconciler
 from runctl.controller.servers.agents import AgentTable
@@ -27,6 +29,7 @@ class ProcessReconciler:
         self._replicas = ReplicaReconciler(context, self._agents)
         self._transitions = TransitionReconciler(context, self._agents)
         self._restart = RestartReconciler(context, self._agents)
+        self._failures = FailureRecorder(context, self._agents, AbsenceObserver(context, self._agents).observe_failure)
         # Health is asked for far more often than processes change. The key is the spec's and the plan's generation.
         self._conditions: dict[tuple[int, int], list[Condition]] = {}
         self._agents.report_listeners.append(lambda _: self._conditions.clear())
@@ -37,7 +40,7 @@ class ProcessReconciler:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for reconciler in (self._replicas, self._transitions, self._restart):
+            for reconciler in (self._replicas, self._transitions, self._restart, self._failures):
                 group.create_task(reconciler.run())
 
     def _list_daemon_statuses(self) -> list[ProcessStatus]:

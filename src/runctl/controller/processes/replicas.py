@@ -7,7 +7,13 @@ from collections.abc import Iterator
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_live_servers
-from runctl.controller.processes.placement import ProcessPlan, ProcessSnapshot, matches_placement, plan_processes
+from runctl.controller.processes.placement import (
+    ProcessPlan,
+    ProcessSnapshot,
+    describe_pinned_replicas,
+    list_pinned_replicas,
+    plan_processes,
+)
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.membership import Member
 from runctl.etcd.keys import DIRECTIVES, SPEC
@@ -165,14 +171,14 @@ class ReplicaReconciler:
         return self._context.batches.submit(transaction)
 
     def _list_drain_blockers(self, server: str) -> Iterator[str]:
-        """A replica that no other server may run does not block: it stops with the reboot, and then starts again."""
+        """An optional replica that no other server may run does not block: it starts again after the reboot."""
+        if server not in list_live_servers(self._context):
+            return
         spec = self._context.spec
-        placements = {process.name: process.placement for process in spec.processes}
-        names = [
-            name
-            for name, replica in self._replicas_by_server[server].items()
-            if (placement := placements.get(replica.process.name))
-            and any(other.name != server and matches_placement(other, placement) for other in spec.servers)
-        ]
+        names = {*self._replicas_by_server[server], *self._agents.list_reported_replicas(server)}
+        for process, pinned_names in list_pinned_replicas(spec, self._replicas_by_server[server].values(), [server]):
+            names.difference_update(pinned_names)
+            if process.required:
+                yield describe_pinned_replicas(pinned_names)
         if names:
-            yield f"it runs the declared processes {format_names(names)}"
+            yield f"it runs the declared processes {format_names(sorted(names))}"

@@ -4,6 +4,8 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
+from runctl.runs.change import ControlChange
+
 
 class ProcessFailure(Struct, frozen=True):
     name: str
@@ -24,6 +26,8 @@ class TransitionReports:
     def __init__(self) -> None:
         self._reports: dict[str, TransitionReport] = {}
         self.listeners: list[Callable[[], None]] = []
+        # Each adds what it has observed of the processes to the run records of a change.
+        self.run_updaters: list[Callable[[ControlChange], None]] = []
 
     def report(self, partition: str, report: TransitionReport) -> None:
         if self._reports.get(partition) != report:

@@ -25,6 +25,8 @@ class AgentTable:
         self._connections: dict[str, Connection] = {}
         self.replicas: dict[str, ReplicaRecord] = {}
         self.report_listeners: list[Callable[[list[ProcessStatus]], None]] = []
+        # Each gets the server's name, and a report that has failures.
+        self.failure_listeners: list[Callable[[str, ProcessReport], None]] = []
         replica_view = context.mirror.get_view(REPLICAS)
         replica_view.listeners.append(self._index_replica)
         self.replicas.update((record.name, record) for record in replica_view.values.values())
@@ -45,6 +47,10 @@ class AgentTable:
 
     def has_reported(self, server: str) -> bool:
         return server in self._statuses
+
+    def list_reported_replicas(self, server: str) -> list[str]:
+        """Unlike `replicas`, this includes those that have moved or been removed and are still stopping."""
+        return [name for name, status in self._statuses.get(server, {}).items() if status.kind is NodeKind.DECLARED]
 
     def send_message(self, server: str, message: Message) -> None:
         if connection := self._connections.get(server):
@@ -93,5 +99,7 @@ class AgentTable:
     def _record_report(self, connection: Connection, report: ProcessReport) -> None:
         if member := self._context.membership.find_member(connection):
             self._statuses[member.node.server.name] = {status.name: status for status in report.processes}
+            for failure_listener in self.failure_listeners if report.failures else ():
+                failure_listener(member.node.server.name, report)
             for listener in self.report_listeners:
                 listener(report.processes)

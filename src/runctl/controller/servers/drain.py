@@ -10,14 +10,17 @@ from msgspec.structs import replace
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_live_servers
+from runctl.controller.processes.placement import describe_pinned_replicas, list_pinned_replicas
 from runctl.controller.segments.replication import count_writable_domains
 from runctl.controller.slots.assignments import build_storage_map
 from runctl.controller.slots.capacity import CapacitySnapshot, list_captured_slots
 from runctl.controller.slots.placement import place_slots
 from runctl.etcd.keys import DIRECTIVES
+from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
+from runctl.model.processes import ReplicaRecord
 from runctl.model.spec import compute_quorum, iterate_server_nodes
 from runctl.node.signals import Signal
 from runctl.protocol.maintenance import CheckDrain, DrainState, DrainStatus, GetDrainStatus
@@ -39,6 +42,16 @@ def list_hazards(context: ActiveContext, server_name: str, other_servers: Collec
     if storage and storage.is_serving_storage:
         yield from _list_storage_hazards(context, removed_servers)
     yield from list_quorum_hazards(context, server_name, removed_servers)
+    for process, names in list_pinned_replicas(
+        context.spec, _list_live_replicas(context, server_name), removed_servers
+    ):
+        if process.required:
+            yield describe_pinned_replicas(names)
+
+
+def _list_live_replicas(context: ActiveContext, server_name: str) -> list[ReplicaRecord]:
+    replicas = context.mirror.get_view(REPLICAS).values.values() if server_name in list_live_servers(context) else ()
+    return [replica for replica in replicas if replica.server == server_name]
 
 
 def list_quorum_hazards(context: ActiveContext, server_name: str, removed_servers: Collection[str]) -> Iterator[str]:
@@ -164,4 +177,5 @@ class DrainReconciler:
         if server not in directives.draining_servers:
             return DrainStatus(server, DrainState.IN_SERVICE, [])
         blockers = self._context.list_drain_blockers(server)
-        return DrainStatus(server, DrainState.DRAINING if blockers else DrainState.DRAINED, blockers)
+        names = sorted(replica.name for replica in _list_live_replicas(self._context, server))
+        return DrainStatus(server, DrainState.DRAINING if blockers else DrainState.DRAINED, blockers, names)

@@ -1,0 +1,94 @@
+"""Gives the absence tracker each change in the state of a required replica, with its detector time."""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.servers.agents import AgentTable
+from runctl.controller.servers.membership import Member
+from runctl.etcd.keys import SPEC
+from runctl.etcd.process_tables import REPLICAS
+from runctl.model.control import ProcessAbsence
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import Tick, to_ticks
+from runctl.protocol.processes import FailureReport, ProcessState, ProcessStatus
+from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, Observation, list_requirements
+from runctl.runs.change import ControlChange
+
+
+class AbsenceObserver:
+    def __init__(self, context: ActiveContext, agents: AgentTable) -> None:
+        self._context = context
+        self._agents = agents
+        self._tracker = AbsenceTracker()
+        self._loop = asyncio.get_running_loop()
+        # The detector clock minus the monotonic clock. Reading the former for each report would cost too much.
+        self._clock_offset: int | None = None
+        self._needs_scan = True
+        # Their ticks are still those of the monotonic clock.
+        self._outages: deque[ProcessAbsence] = deque(maxlen=MAX_ABSENCE_COUNT + 1)
+        agents.report_listeners.append(lambda statuses: self._observe_replicas(status.name for status in statuses))
+        context.membership.change_listeners.append(self._check_member)
+        context.mirror.get_view(SPEC).listeners.append(self._request_scan)
+        context.mirror.get_view(REPLICAS).listeners.append(self._request_scan)
+        context.transitions.run_updaters.append(self._update_runs)
+
+    def observe_failure(self, failure: FailureReport, send_time: float) -> None:
+        if self._needs_scan or failure.name in self._tracker.requirements:
+            offset_s = self._loop.time() - send_time
+            start_tick, end_tick = (
+                Tick(to_ticks(time + offset_s)) for time in (failure.start_time, failure.recovery_time or send_time)
+            )
+            self._outages.append(ProcessAbsence(failure.name, start_tick, end_tick, failure.cause))
+
+    def _request_scan(self, *_: object) -> None:
+        self._needs_scan = True
+
+    def _check_member(self, member: Member) -> None:
+        self._needs_scan |= member.node.kind is NodeKind.AGENT
+
+    def _update_runs(self, change: ControlChange) -> None:
+        if (present_tick := self._context.clock.get_present_tick()) is None:
+            return
+        self._clock_offset = present_tick - to_ticks(self._loop.time())
+        if self._needs_scan:
+            self._needs_scan = False
+            self._tracker.set_requirements(list_requirements(change.spec))
+            self._observe_replicas(self._tracker.requirements)
+        while self._outages:
+            outage = self._outages.popleft()
+            start_tick, end_tick = (Tick(tick + self._clock_offset) for tick in (outage.start_tick, outage.end_tick))
+            # The margin joins the outage to the observation that the same report has made.
+            self._tracker.add_outage(
+                replace(outage, start_tick=start_tick, end_tick=Tick(end_tick + change.spec.grid_ticks))
+            )
+        self._tracker.update_runs(change, present_tick)
+
+    def _observe_replicas(self, names: Iterable[str]) -> None:
+        if self._clock_offset is None:
+            return
+        for name in filter(self._tracker.requirements.__contains__, names):
+            status, time = self._agents.get_replica_status(name), self._loop.time()
+            if status.server and (agent := self._agents.find_agent(status.server)):
+                if status.state is ProcessState.UNKNOWN:
+                    time -= self._context.membership.clock.time - agent.heard_time
+                elif not self._agents.has_reported(status.server):
+                    continue
+            run_number = status.run_state.run_number if status.run_state else None
+            tick = Tick(self._clock_offset + to_ticks(time))
+            self._tracker.add_observation(name, Observation(tick, describe_absence(status), run_number))
+
+
+def describe_absence(status: ProcessStatus) -> str:
+    """Return why the replica does not take part in a run, or an empty string."""
+    causes = {
+        ProcessState.RUNNING: "",
+        ProcessState.STARTING: "it was not ready",
+        ProcessState.STOPPING: "it was being restarted",
+        ProcessState.UNPLACED: "it had no server",
+        ProcessState.UNKNOWN: f"its state was unknown, because the agent of server {status.server} was unreachable",
+    }
+    return causes.get(status.state, status.last_error or "it failed")
