@@ -63,7 +63,10 @@ def describe_version_conflict(version: Version, cluster_version: tuple[int, ...]
     major, minor = cluster_version[:2]
     if (major, minor) <= version[:2] <= (major, minor + 1):
         return None
-    return f"etcd {format_version(version)} cannot join a cluster of version {major}.{minor}; put etcd {major}.{minor} on this server's PATH"
+    return (
+        f"etcd {format_version(version)} cannot join a cluster of version {major}.{minor}; "
+        f"put etcd {major}.{minor} on this server's PATH"
+    )
 
 
 def _provision_binary() -> Path:

@@ -80,4 +80,5 @@ class FailureRecorder:
                     health=Health.HEALTHY,
                     cause=f"process {recent[-1].name} has failed recently: {recent[-1].cause}",
                     remedy=f"read its output with `runctl logs {recent[-1].name}`",
+                    subjects=tuple(sorted({failure.name for failure in recent})),
                 )
