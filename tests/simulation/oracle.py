@@ -24,6 +24,7 @@ from runctl.model.ticks import (
 from runctl.protocol.queries import GetLogLayouts
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from runctl.sim.frontend.faults import list_dropped_ranges
 from tests.simulation.evidence import EvidenceRecorder
 from tests.simulation.world import GRID_TICKS, build_payload
 
@@ -95,6 +96,13 @@ class Oracle:
             missing = subtract_ranges(final_ranges, list_extent_ranges(self._list_values(EXTENTS, log)))
             assert not missing, f"F1: the saved ticks {missing} of {log} are a gap"
 
+    def _is_readable(self, slot, gap):
+        """Return whether the ring holds a fragment in `gap`. A link fault drops each fragment that it overlaps."""
+        world = self._world
+        dropped = list_dropped_ranges(world.frontend_fault_periods[world.spec.slots_by_id[slot].frontend], slot)
+        ticks = range(max(gap.start_tick, world.get_oldest_tick()), gap.end_tick, GRID_TICKS)
+        return any(not clip_ranges(dropped, tick, tick + GRID_TICKS) for tick in ticks)
+
     def _check_transaction(self, transaction):
         checks = {
             SLOTS: self._check_slot_record,
@@ -109,8 +117,8 @@ class Oracle:
         for key, value in transaction.puts.items():
             if key.startswith(EXTENTS.prefix):
                 self._check_copies(parse_log_key(EXTENTS, key), EXTENTS.decode(value))
-            elif key.startswith(LOSSES.prefix) and (loss := LOSSES.decode(value)).reason is not GapReason.FRONTEND_DOWN:
-                assert loss.end_tick <= self._world.get_oldest_tick(), f"P1: {loss} of {key} is still in the ring"
+            elif key.startswith(LOSSES.prefix) and (loss := LOSSES.decode(value)).reason is not GapReason.STORAGE_LOST:
+                assert not self._is_readable(parse_log_key(LOSSES, key)[0], loss), f"P1: {loss} is still in the ring"
 
     def _check_slot_record(self, old, new):
         old_leases = {lease.epoch: lease for lease in old.leases} if old else {}

@@ -36,7 +36,7 @@ def list_move_counts(world):
 
 
 def list_owners(world):
-    return {record.owner.node for record in world.read_table(SLOTS).values()}
+    return {record.owner.node for record in world.read_table(SLOTS).values() if record.owner}
 
 
 def pause_nodes(world, names):

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from runctl.controller.alarms import AlarmReconciler
 from runctl.controller.archive.reconciler import ArchiveReconciler
+from runctl.controller.clock_health import list_clock_conditions
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_cluster_conditions
 from runctl.controller.history_retention import HistoryPruner
@@ -52,6 +53,7 @@ async def run_reconcilers(context: ActiveContext, detector: RollbackDetector, ac
     """An exception in any reconciler ends the process, and a standby takes over."""
     add_query_handlers(context)
     context.router.add(GetMarks, lambda *_: MarksReport(detector.state.marks))
+    context.condition_sources.append(lambda: list_clock_conditions(context))
     context.wait_for_state_file = detector.wait_until_saved
     async with asyncio.TaskGroup() as group:
         group.create_task(context.batches.run())
@@ -83,7 +85,7 @@ def _create_slot_reconcilers(context: ActiveContext, detector: RollbackDetector)
     )
     history = RequestIndex(detector.build_history_schedule(), context.spec)
     logs = LogReconciler(
-        table, progress, requests, history, membership, lambda: context.directives, clock.get_present_tick
+        table, progress, requests, history, membership, lambda: context.directives, clock.get_passed_tick
     )
     MoveService(context.router, table, membership, leases)
     context.greeting_listeners.append(assignments.mark_member)

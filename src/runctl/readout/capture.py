@@ -11,6 +11,7 @@ from itertools import groupby
 from runctl.log.requests import LogRequest
 from runctl.log.writer import Batch, LogWriter
 from runctl.model.chunks import Chunk
+from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.model.leases import Lease, Role
@@ -24,7 +25,6 @@ from runctl.model.ticks import (
     ceil_to_grid,
     clip_ranges,
     count_ticks,
-    floor_to_grid,
     subtract_ranges,
     to_seconds,
 )
@@ -50,7 +50,8 @@ class SlotCapture:
         self.spec = slot.spec
         self.lease = lease
         self.writers = {stream: LogWriter(slot.spec.slot, stream, lease) for stream in slot.spec.streams}
-        # The process keeps these two current.
+        # The process keeps these three current.
+        self.frontend_fault: FrontendFault | None = None
         self.state = CaptureState.CAPTURING
         self.min_priority = Priority.RUN
         # Something was saved since the last report to the other writers.
@@ -144,10 +145,8 @@ class SlotCapture:
             else:
                 writer.queue_chunks(run, self._requests[stream].get_priority(start_tick, end_tick))
 
-    def record_overruns(self, present_tick: Tick, oldest_tick: Tick | None) -> None:
-        """Record the requested ticks that have left the ring. `oldest_tick` is None if the front-end did not answer."""
-        if oldest_tick is None:
-            oldest_tick = floor_to_grid(present_tick - self._ring_depth_ticks, self._grid_ticks)
+    def record_overruns(self, oldest_tick: Tick) -> None:
+        """Record the requested ticks that have left the ring."""
         for stream, writer in self.writers.items():
             if self.min_priority is not Priority.RUN:
                 writer.discard_batches(self.min_priority)
@@ -187,7 +186,7 @@ class SlotCapture:
             )
             for stream, log in self.writers.items()
         ]
-        return SlotProgress(self.spec.slot, self.lease.epoch, self.state, *lag, streams)
+        return SlotProgress(self.spec.slot, self.lease.epoch, self.state, *lag, streams, self.frontend_fault)
 
     def _list_peer_claims(self, stream: Stream) -> list[TickRange]:
         claims = []

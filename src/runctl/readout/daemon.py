@@ -7,7 +7,8 @@ import itertools
 from msgspec.structs import replace
 
 from runctl.frontend.client import FrontendClient
-from runctl.frontend.clock import ClockEstimate
+from runctl.frontend.clock import ProcessClock
+from runctl.frontend.replies import RingGeometry
 from runctl.model.identifiers import Address
 from runctl.model.schedule import Schedule, Window
 from runctl.node.context import NodeContext
@@ -31,7 +32,7 @@ class Readout:
         router = Router()
         self._link = ControllerLink(context, router)
         self._frontend_peers = PeerPool(context.frontend_network)
-        self._cluster_clock = ClockEstimate()
+        self._clock = ProcessClock(context)
         self._schedule: Schedule | None = None
         self._alert_windows: list[Window] = []
         self._assignment: Assignment | None = None
@@ -49,6 +50,7 @@ class Readout:
         try:
             async with self._group:
                 self._group.create_task(self._link.run())
+                self._group.create_task(self._clock.follow_controller(self._link.call))
                 await self._report_progress()
         finally:
             listener.close()
@@ -61,8 +63,6 @@ class Readout:
 
     def _set_schedule(self, _: Connection, update: ScheduleUpdate) -> None:
         self._schedule = update.schedule
-        if update.present_tick:
-            self._cluster_clock.add_sample(update.present_tick)
         self._reconcile_slots()
 
     def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> HeldSlots:
@@ -83,7 +83,11 @@ class Readout:
 
     def _create_frontend(self, address: Address) -> FrontendClient:
         stall_timeout_s = STALLED_READ_FLUSH_COUNT * self._link.timing.flush_interval_s
-        return FrontendClient(self._frontend_peers, address, self._cluster_clock, stall_timeout_s)
+        return FrontendClient(self._frontend_peers, address, self._clock, self._get_geometry, stall_timeout_s)
+
+    def _get_geometry(self) -> RingGeometry:
+        assert self._assignment
+        return RingGeometry(self._assignment.ring_depth_ticks, self._assignment.grid_ticks)
 
     async def _report_progress(self) -> None:
         loop, link = asyncio.get_running_loop(), self._link

@@ -26,14 +26,8 @@ class FrontendPoller:
         self.read_requested = Signal()
         # The ranges of the request in flight.
         self.reads: dict[SlotId, dict[Stream, TickRange]] = {}
-        self._unreadable_logs: set[tuple[SlotId, Stream]] = set()
         self._get_delay = get_delay
         self._request_flush = request_flush
-
-    def is_readable(self, capture: SlotCapture) -> bool:
-        if self.frontend.is_down or self.frontend.is_overdue:
-            return False
-        return not any(slot == capture.spec.slot for slot, _ in self._unreadable_logs)
 
     async def run(self) -> None:
         while True:
@@ -41,35 +35,36 @@ class FrontendPoller:
 
     async def _read_slots(self) -> float:
         """Return the time until the next read."""
-        frontend, present_tick = self.frontend, self.frontend.get_present_tick()
+        frontend = self.frontend
+        present_tick, expired_tick = frontend.get_present_tick(), frontend.get_expired_tick()
         planned = [
-            (capture, *read)
-            for capture in self.captures
-            for read in capture.plan_reads(present_tick, frontend.oldest_tick)
+            (capture, *read) for capture in self.captures for read in capture.plan_reads(present_tick, expired_tick)
         ]
         max_bytes = min(MAX_READ_BYTES, MAX_REPLY_BYTES // (len(planned) or 1))
         for capture, stream, tick_range in planned:
             self.reads.setdefault(capture.spec.slot, {})[stream] = tick_range
         data = await frontend.read_rings(
-            [RingRead(capture.spec.slot, stream, *tick_range, max_bytes) for capture, stream, tick_range in planned]
+            [RingRead(capture.spec.slot, stream, *tick_range, max_bytes) for capture, stream, tick_range in planned],
+            [capture.spec for capture in self.captures],
         )
         self.reads = {}
         is_standby = not planned and all(capture.is_preceded for capture in self.captures)
         delay_s = self._get_delay(STANDBY_POLL_INTERVAL_S if is_standby else None)
         if data:
             for (capture, stream, (_, end_tick)), chunks in zip(planned, data.results, strict=True):
-                if chunks is None:
-                    self._unreadable_logs.add((capture.spec.slot, stream))
-                    continue
-                self._unreadable_logs.discard((capture.spec.slot, stream))
                 capture.add_chunks(stream, chunks)
                 if (chunks and chunks[-1].end_tick < data.newest_tick) or end_tick <= data.oldest_tick:
                     self.read_requested.notify()
                 elif end_tick > data.newest_tick:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.
-                    delay_s = min(delay_s, max(0.0, to_seconds(end_tick - data.present_tick)) + MIN_DELAY_S)
+                    delay_s = min(
+                        delay_s,
+                        max(0.0, to_seconds(end_tick + (data.max_latency_ticks or 0) - data.present_tick))
+                        + MIN_DELAY_S,
+                    )
         if not is_standby:
-            for capture in self.captures if data or frontend.is_down else ():
-                capture.record_overruns(present_tick, data.oldest_tick if data else None)
+            expired_tick = frontend.get_expired_tick()
+            for capture in self.captures:
+                capture.record_overruns(expired_tick)
             self._request_flush()
         return delay_s

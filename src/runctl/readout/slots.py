@@ -95,7 +95,8 @@ class CaptureSet:
         nodes = self._replicator.nodes
         for capture in self.captures.values():
             capture.min_priority = find_min_priority(capture.lease, nodes)
-            if not self.pollers[capture.spec.frontend].is_readable(capture):
+            capture.frontend_fault = self.pollers[capture.spec.frontend].frontend.get_slot_fault(capture.spec)
+            if capture.frontend_fault and capture.frontend_fault.blocks_reading:
                 state = CaptureState.FRONTEND_UNREACHABLE
             elif not has_working_copyset(capture.lease, nodes):
                 state = CaptureState.STORAGE_UNREACHABLE

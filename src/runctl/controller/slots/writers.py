@@ -79,16 +79,16 @@ class WriterMonitor:
             is_current=is_current,
             is_working=state in WORKING_STATES,
             is_saving=is_current and progress is not None and state in WORKING_STATES,
-            is_at_fault=not is_current or self._is_resource_working(slot, state, lease, selector),
+            is_at_fault=not is_current or self._is_resource_working(progress, lease, selector),
             has_only_copy=is_queued and progress is not None and progress.ring_headroom_s < STALL_TIMEOUT_S,
             earliest_failure_time=member.return_time,
         )
 
-    def _is_resource_working(self, slot: SlotId, state: CaptureState, lease: Lease, selector: NodesetSelector) -> bool:
+    def _is_resource_working(self, progress: SlotProgress | None, lease: Lease, selector: NodesetSelector) -> bool:
         membership = self._membership
-        if state is CaptureState.FRONTEND_UNREACHABLE:
-            spec = membership.spec.slots_by_id.get(slot)
-            return spec is not None and self._is_frontend_working(spec.frontend)
+        if progress and progress.state is CaptureState.FRONTEND_UNREACHABLE and (fault := progress.frontend_fault):
+            spec = membership.spec.slots_by_id.get(progress.slot)
+            return spec is not None and fault.may_depend_on_reader and self._is_frontend_working(spec.frontend)
         reports = [membership.members[node.name].storage_report for node in selector.list_working_nodes(lease.nodeset)]
         quick_count = sum(report is not None and report.sync_latency_s < STALL_TIMEOUT_S / 2 for report in reports)
         return quick_count >= lease.replica_count
