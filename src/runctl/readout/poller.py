@@ -52,7 +52,7 @@ class FrontendPoller:
         delay_s = self._get_delay(STANDBY_POLL_INTERVAL_S if is_standby else None)
         if data:
             for (capture, stream, (_, end_tick)), chunks in zip(planned, data.results, strict=True):
-                capture.add_chunks(stream, chunks)
+                capture.add_chunks(stream, chunks or [])
                 if (chunks and chunks[-1].end_tick < data.newest_tick) or end_tick <= data.oldest_tick:
                     self.read_requested.notify()
                 elif end_tick > data.newest_tick:
