@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, parse_log_key
+from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TRIMS, parse_log_key
 from runctl.etcd.store import Outcome
 from runctl.log.reader import LogReader
 from runctl.log.writer import LogWriter
@@ -92,7 +92,8 @@ class Oracle:
 
     def _check_no_saved_gap(self, log, saved_ranges):
         record = self._values[SLOTS.build_key(log[0])]
-        if final_ranges := clip_ranges(saved_ranges, 0, record.logs[log[1]].final_tick):
+        trimmed_tick = self._world.read_table(TRIMS).get(TRIMS.build_key(*log), 0)
+        if final_ranges := clip_ranges(saved_ranges, trimmed_tick, record.logs[log[1]].final_tick):
             missing = subtract_ranges(final_ranges, list_extent_ranges(self._list_values(EXTENTS, log)))
             assert not missing, f"F1: the saved ticks {missing} of {log} are a gap"
 

@@ -71,6 +71,7 @@ class SlotCapture:
             for other in slot.leases
             if other.writer and other is not lease
         }
+        self._peer_reports = {node: report for node, report in self._peer_reports.items() if node in self.peers}
         for stream, writer in self.writers.items():
             writer.set_lease(lease, slot.first_ticks[stream], slot.saved_ranges[stream])
             writer.set_unavailable_ranges(slot.unavailable_ranges.get(stream, []))
