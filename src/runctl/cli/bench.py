@@ -15,7 +15,8 @@ from runctl.cli.sim import OverridesOption
 DEFAULT_NOISE_DURATION = "30m"
 DEFAULT_FAULT_COUNT = 100
 _NAME_HELP = (
-    "rack-loss, leader-rack-loss, process-kill, row-loss, peer-rack-loss, noise, chaos, transitions or throughput."
+    "rack-loss, leader-rack-loss, no-control-rack-loss, process-kill, row-loss, peer-rack-loss, "
+    "noise, chaos, transitions or throughput."
 )
 _TRIAL_COLUMNS = (
     "peak_unsaved_age_s",

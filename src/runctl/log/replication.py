@@ -64,6 +64,7 @@ class Replicator:
         """Every node of every nodeset is kept connected, so that no failover has to dial."""
         self.writers = writers
         names = [replica.node for writer in writers for replica in writer.lease.nodeset]
+        names += [name for name, pending in self._pending_by_node.items() if pending]
         self._connections.set_addresses({name: addresses[name] for name in names if name in addresses})
         self.schedule_flush()
 

@@ -96,14 +96,18 @@ class LogWriter:
                 self.queue[Batch(self, self.lease, stamped, priority, bounds, size, tick_range in duplicates)] = None
 
     def record_sync(self, batch: Batch, replica: Replica) -> Extent | None:
-        """Return the batch's extent if this acknowledgement has saved it."""
+        """Return the batch's extent if this acknowledgement has saved it, even if it has been queued again."""
+        is_new = replica.rack not in batch.synced_replicas
         batch.synced_replicas[replica.rack] = replica
-        if len(batch.synced_replicas) < batch.lease.replica_count or batch not in self.queue:
+        if not is_new or len(batch.synced_replicas) != batch.lease.replica_count:
             return None
-        del self.queue[batch]
         self.resave_ranges = self.resave_ranges and subtract_ranges(self.resave_ranges, [batch.tick_range])
         extent = Extent(*batch.tick_range, batch.lease.epoch, tuple(sorted(batch.synced_replicas.values())))
         self._add_extents([extent])
+        if batch in self.queue:
+            del self.queue[batch]
+        else:
+            self._prune_queue(self.first_tick)
         return extent
 
     def discard_batches(self, min_priority: Priority) -> None:
