@@ -99,6 +99,12 @@ class GroupCommitter:
         peak_s = max(pending_s, last_s if now - end_time < last_s else 0.0)
         return max(median_low(durations or [0.0]), peak_s if peak_s > SLOW_COMMIT_S else 0.0)
 
+    def needs_latency_sample(self) -> bool:
+        """Writers leave a disk after one late commit, which is too few to raise the median."""
+        end_time, last_s = self._latencies[-1] if self._latencies else (0.0, 0.0)
+        idle_s = self._loop.time() - end_time
+        return SLOW_COMMIT_S < idle_s < LATENCY_WINDOW_S and last_s > 2 * self.get_sync_latency()
+
     async def run(self) -> None:
         while True:
             await self._has_work.wait()

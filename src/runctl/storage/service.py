@@ -16,6 +16,7 @@ from runctl.protocol.storage import (
     GetInventory,
     Inventory,
     LogData,
+    Priority,
     ReadLog,
     Trim,
 )
@@ -150,12 +151,14 @@ class StorageService:
         self.log.index.drop_trimmed()
 
     async def maintain_files(self) -> None:
-        """Store new epochs, free trimmed files, measure the space and index closed files. Calls must not overlap."""
+        """Store new epochs, free trimmed files, measure the disk and index closed files. Calls must not overlap."""
         if self.committer.is_disk_failed:
             return
         try:
             if epochs := self._find_unsynced_epochs():
                 await self.committer.submit_write(lambda batch: batch.add_epochs(epochs))
+            if self.committer.needs_latency_sample() and self.log.space.min_priority is Priority.RUN:
+                await self.committer.submit_write(Batch.add_checkpoint)
             await self._delete_unused_files()
             await self.log.sample_space()
             await self.log.replenish_reserve()

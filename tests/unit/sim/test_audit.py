@@ -379,9 +379,10 @@ def test_declared_loss_counts_only_requested_ticks(scenario):
     assert scenario.run_audit().lost_ticks == to_ticks(2)
 
 
-def test_declared_loss_requires_that_no_listed_replica_survives(scenario):
+def test_declared_loss_requires_that_no_replica_survives(scenario):
     scenario.record_run(1, 3)
     scenario.state.losses[LOG] = [Gap(to_tick(1), to_tick(3), GapReason.STORAGE_LOST)]
+    scenario.state.extents[LOG] = []
     scenario.state.lost_nodes = frozenset(NODES[:1])
     assert scenario.list_violation_kinds() == {"hidden"}
     scenario.state.lost_nodes = frozenset(NODES)

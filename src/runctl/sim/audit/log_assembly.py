@@ -54,6 +54,7 @@ class AssembledLog:
         self.saves = merge_content([*inventory.traced[log], *self._find_untrimmed_saves()])
         self._check_saves(self.saves)
         self._check_fenced_epochs()
+        self._check_declared_losses()
 
     def add_violation(self, kind: ViolationKind, tick_range: TickRange, cause: str) -> None:
         self.violations.append(build_violation(kind, LogRange(*self.log, *tick_range), cause))
@@ -80,8 +81,6 @@ class AssembledLog:
         self._add_extents(extents)
         self._add_gaps(self.indexed_losses)
         self._add_gaps([ContentRange(MIN_TICK, self.final_tick, GapReason.NOT_REQUESTED)])
-        for extent in extents:
-            self._check_declared_losses(extent)
 
     def _add_layout(self, layout: LogLayout) -> None:
         reported = [ContentRange(extent.start_tick, extent.end_tick, None, extent.epoch) for extent in layout.extents]
@@ -101,10 +100,10 @@ class AssembledLog:
         for overlap in find_overlaps((extent.start_tick, extent.end_tick) for extent in extents):
             self.add_violation(ViolationKind.DUPLICATED, overlap, "two extents of the log hold them")
         for extent in extents:
-            self._add_data(self._get_replica_content(extent), extent, "their extent")
-
-    def _get_replica_content(self, extent: Extent) -> dict[str, list[ContentRange]]:
-        return {replica.node: self._inventory.stored[self.log].get(replica.node, []) for replica in extent.replicas}
+            stored = {
+                replica.node: self._inventory.stored[self.log].get(replica.node, []) for replica in extent.replicas
+            }
+            self._add_data(stored, extent, "their extent")
 
     def _add_data(self, stored: Mapping[str, list[ContentRange]], data: Extent | ContentRange, source: str) -> None:
         ranges = subtract_ranges(clip_ranges(self.pending, data.start_tick, data.end_tick), self._declared_lost)
@@ -163,9 +162,12 @@ class AssembledLog:
                 cause = f"epoch={save.epoch} saved them, but its lease was dropped before they were committed"
                 self.add_violation(ViolationKind.STALE_WRITE, save[:2], cause)
 
-    def _check_declared_losses(self, extent: Extent) -> None:
-        lost = clip_ranges(self._declared_lost, max(extent.start_tick, self._trimmed_tick), extent.end_tick)
-        for node, content in self._get_replica_content(extent).items():
+    def _check_declared_losses(self) -> None:
+        # Once a whole copyset is lost, F1 does not require a search for unreferenced duplicates.
+        if len(self._state.lost_nodes) >= self._state.spec.replica_count:
+            return
+        lost = clip_ranges(self._declared_lost, self._trimmed_tick, MAX_TICK)
+        for node, content in self._inventory.stored[self.log].items():
             for part in () if node in self._state.lost_nodes else intersect_content(content, lost):
                 cause = f"they are listed as storage_lost, but {node} holds them and is not declared lost"
                 self.add_violation(ViolationKind.HIDDEN, part[:2], cause)

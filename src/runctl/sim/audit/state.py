@@ -5,14 +5,26 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from runctl.controller.archive.catalogue import CATALOGUE
-from runctl.etcd.keys import DIRECTIVES, EXTENTS, LIVE_PREFIX, LOSSES, SLOTS, SPEC, TRIMS, Table, ValueT, parse_log_key
+from runctl.etcd.keys import (
+    DIRECTIVES,
+    EVENTS,
+    EXTENTS,
+    LIVE_PREFIX,
+    LOSSES,
+    SLOTS,
+    SPEC,
+    TRIMS,
+    Table,
+    ValueT,
+    parse_log_key,
+)
 from runctl.etcd.store import Entry, Store, compute_prefix_end
 from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import LogId
 from runctl.model.control import Alert, ControlRecord, DumpRecord, RunRecord
 from runctl.model.extents import Extent
 from runctl.model.gaps import Gap
-from runctl.model.identifiers import SlotId
+from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.leases import SlotRecord
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick
@@ -34,6 +46,7 @@ class ClusterState:
     trimmed_ticks: dict[LogId, Tick] = field(default_factory=dict)
     catalogue: list[ArchiveFile] = field(default_factory=list)
     layouts: dict[LogId, LogLayout] = field(default_factory=dict)
+    # Every node that was declared lost, even if it has been readmitted since.
     lost_nodes: frozenset[str] = frozenset()
     control: ControlRecord = field(default_factory=ControlRecord)
     runs: list[RunRecord] = field(default_factory=list)
@@ -52,6 +65,10 @@ async def read_cluster_state(store: Store, controller: ControllerClient) -> Clus
     spec = _decode_table(entries, SPEC).get(SPEC.build_key())
     if spec is None:
         raise AuditError("etcd holds no configuration; apply one first")
+    lost_nodes = {node for directives in _decode_table(entries, DIRECTIVES).values() for node in directives.lost_nodes}
+    for event in (await read_table(store, EVENTS)).values():
+        if event.kind == "declared_lost":
+            lost_nodes.update(f"{NodeKind.STORAGE}-{server}" for server in event.servers)
     return ClusterState(
         spec=spec,
         slot_records={record.slot: record for record in _decode_table(entries, SLOTS).values()},
@@ -60,7 +77,7 @@ async def read_cluster_state(store: Store, controller: ControllerClient) -> Clus
         trimmed_ticks={parse_log_key(TRIMS, key): tick for key, tick in _decode_table(entries, TRIMS).items()},
         catalogue=list((await read_table(store, CATALOGUE)).values()),
         layouts={(layout.slot, layout.stream): layout for layout in layouts},
-        lost_nodes=frozenset(node for item in _decode_table(entries, DIRECTIVES).values() for node in item.lost_nodes),
+        lost_nodes=frozenset(lost_nodes),
         control=_decode_table(entries, CONTROL).get(CONTROL.build_key(), ControlRecord()),
         runs=list(runs.values()),
         dumps=list(dumps.values()),

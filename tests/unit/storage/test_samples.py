@@ -1,4 +1,4 @@
-"""The samples were written by the release that had log format version 1."""
+"""Each sample was written by a storage node of its log format version."""
 
 import shutil
 from contextlib import closing
@@ -36,6 +36,8 @@ EXPECTED = {
             build_inventory(10, Stream.RAW, 0, (3, 5, 5)),
         ],
     ),
+    # Epoch 2 appended [6, 10), then epoch 1 appended [0, 8), and a fence named epoch 3.
+    "version_2": ({7: 3}, [build_inventory(7, Stream.RAW, 2, (2, 8, 1), (8, 10, 2))]),
 }
 
 
