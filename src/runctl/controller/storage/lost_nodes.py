@@ -122,4 +122,6 @@ class LostNodeHandler:
         remaining = tuple(node for node in self.directives.lost_nodes if node not in nodes)
         puts = {key: DIRECTIVES.encode(replace(self.directives, lost_nodes=remaining))}
         if (await self._commit(Transaction({key: self._view.get_revision()}, puts))).outcome is Outcome.APPLIED:
-            self._record_event("storage_readmitted", f"{format_names(nodes)} works and is no longer declared lost")
+            servers = tuple(node.removeprefix(f"{NodeKind.STORAGE}-") for node in nodes)
+            message = f"{format_names(nodes)} works and is no longer declared lost"
+            self._record_event("storage_readmitted", message, servers=servers)

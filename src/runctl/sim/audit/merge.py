@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, count_ticks, intersect_ranges
 from runctl.sim.audit.digest import MachineDigest
@@ -49,7 +50,10 @@ def merge_digests(
         check_requests(log, log_requests)
         violations += log.violations
         for loss in list_losses(log, log_requests):
-            lost_ticks[str(loss.gap_reason)] += loss.end_tick - loss.start_tick
+            # A `storage_lost` range that was migrated from store format 1 can include the idle time since tick 0.
+            is_declared = loss.gap_reason is GapReason.STORAGE_LOST
+            lost_ranges = clip_ranges(log_requests.requested, *loss[:2]) if is_declared else [loss[:2]]
+            lost_ticks[str(loss.gap_reason)] += count_ticks(lost_ranges)
         verified_ticks += count_ticks(list_data_ranges(log))
         pending = clip_ranges(log.pending, MIN_TICK, present_tick)
         pending_ticks += count_ticks(intersect_ranges(log_requests.requested, pending))

@@ -67,7 +67,7 @@ async def read_cluster_state(store: Store, controller: ControllerClient) -> Clus
         raise AuditError("etcd holds no configuration; apply one first")
     lost_nodes = {node for directives in _decode_table(entries, DIRECTIVES).values() for node in directives.lost_nodes}
     for event in (await read_table(store, EVENTS)).values():
-        if event.kind == "declared_lost":
+        if event.kind == "storage_readmitted":
             lost_nodes.update(f"{NodeKind.STORAGE}-{server}" for server in event.servers)
     return ClusterState(
         spec=spec,
