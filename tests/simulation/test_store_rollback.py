@@ -11,7 +11,8 @@ from runctl.controller.store.rollback_detector import ObservedState
 from runctl.etcd.keys import LOSSES, SLOTS, TERM
 from runctl.etcd.store import Snapshot
 from runctl.model.control import RunState
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.leases import Role
 from runctl.model.ticks import to_ticks
 from runctl.runs.dumps import build_alert, record_alert
 from runctl.runs.tables import DUMPS, RUNS
@@ -168,4 +169,34 @@ async def play_rollback_after_late_alert(world, oracle, _faults, _is_tolerated):
 def test_settled_dump_keeps_its_late_ticks_when_the_controllers_forget_them(monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_rollback_after_late_alert)
     result = scenario.run_seed(0, is_tolerated=True)
+    assert not result.failure, result.failure
+
+
+async def play_rollback_without_a_storage_node(world, oracle, _faults, _is_tolerated):
+    """The data can be read before the node returns, and no hole is decided without its answer."""
+    operator = Operator(world)
+    await world.boot()
+    await scenario.wait_until_capturing(world, operator)
+    snapshot = world.store.take_snapshot()
+    await operator.start_run()
+    await asyncio.sleep(world.spec.ring_depth_s + 1)
+    node = world.read_slot_record(1).find_lease(Role.OWNER).nodeset[0].node
+    world.kill_node(node)
+    roll_back_store(world, oracle, snapshot)
+    await asyncio.sleep(10)
+    await scenario.settle_runs(world, operator)
+    assert await oracle.check_stored_logs(operator) == 0
+    assert world.read_slot_record(1).logs[Stream.REDUCED].final_tick == 0
+
+    world.start_node(node)
+    await asyncio.sleep(3)
+    [run] = world.read_table(RUNS).values()
+    assert world.read_slot_record(1).logs[Stream.REDUCED].final_tick >= run.stop_tick
+    assert await oracle.check_stored_logs(operator) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_logs_are_rebuilt_while_a_storage_node_is_down(seed, monkeypatch):
+    monkeypatch.setattr(scenario, "play_scenario", play_rollback_without_a_storage_node)
+    result = scenario.run_seed(seed, is_tolerated=True)
     assert not result.failure, result.failure

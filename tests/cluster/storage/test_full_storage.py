@@ -1,9 +1,10 @@
 """Storage fills up: an alarm comes first, gaps are recorded, runs are refused, and freeing space resumes capture."""
 
+from runctl.model.ticks import to_ticks
 from runctl.sim.profiles import build_profile
 from tests.support.cli import run_cli, run_cli_json
-from tests.support.progress import wait_for_capture
-from tests.support.promises import check_promises
+from tests.support.progress import get_present_tick, wait_for_capture, wait_until_saved
+from tests.support.promises import RESUME_BOUND_S, check_promises
 from tests.support.storage_cluster import build_unarchived_config, get_condition_keys
 from tests.support.waiting import wait_until
 
@@ -63,7 +64,8 @@ def test_enospc_on_every_storage_disk_is_survived_and_reversible(start_cluster):
 
     # The takeover needs a fence on the full disks.
     cluster.inject_fault("kill", f"process/{cluster.client.list_slots()[0].process}")
-    wait_for_capture(cluster, 1)
+    # Only a committed gap moves the saved tick now.
+    wait_until_saved(cluster, get_present_tick(cluster) + to_ticks(1), 1 + RESUME_BOUND_S)
 
     cluster.restore(*targets)
     cluster.client.stop_run()
