@@ -92,9 +92,8 @@ class RunReconciler:
         while True:
             revisions = self._view.get_revision(), context.mirror.get_view(SPEC).get_revision()
             control = self._view.get() or ControlRecord()
-            # Without a present tick nothing becomes due, so a dump does not end while an alert may still extend it.
-            may_be_extended = control.is_dump_in_progress and self._alerts.may_have_unrecorded_alerts()
-            present_tick = None if may_be_extended else context.clock.get_present_tick()
+            # Without a present tick nothing becomes due: an unrecorded alert may extend a dump, or defer a timed stop.
+            present_tick = None if self._alerts.may_have_unrecorded_alerts() else context.clock.get_present_tick()
             change = ControlChange(control, context.spec, present_tick, context.node.node.name)
             self._decide_change(change)
             if not change.is_empty and await self._index_late_requests(change):

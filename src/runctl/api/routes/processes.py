@@ -9,7 +9,7 @@ from msgspec.structs import asdict, replace
 from runctl.api.auth import Expert, Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import ApiContext, Context
-from runctl.api.control_commands import get_mirrored_control
+from runctl.api.control_commands import read_control_for_change
 from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.locks import check_all_control_locks
 from runctl.api.schemas.base import CommandRequest, NormalizedName
@@ -85,9 +85,10 @@ async def restart_process(
 ) -> ProcessInfo:
     """Restart one process on its server, and return its status before the restart."""
     status = await _fetch_status(context, name)
-    if get_mirrored_control(context).is_dump_in_progress:
-        raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
     await check_all_control_locks(context, principal)
+    control, _ = await read_control_for_change(context)
+    if control and control.is_dump_in_progress:
+        raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
     if status.pid == request.pid:
         await context.record_event(principal.name, "process_restarted", f"restarted process {name}")
         await context.controller.call(RestartProcess(name, request.pid))
