@@ -53,6 +53,8 @@ class RefusalLog:
             health=Health.HEALTHY,
             cause=f"an alert from {principal.name} was refused, and started no dump: {reason}",
             remedy="if it may have been a supernova, use `runctl alert` now; then correct what the source sends",
+            subjects=(request_id,),
+            is_latched=True,
         )
 
         async def decide_alarm() -> Decision[ResponseModel]:

@@ -8,7 +8,15 @@ import typer
 
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.dumps import AlertResult, Disposition, DumpInfo, DumpState
-from runctl.cli.options import RequestIdOption, create_client, is_tick, parse_optional_time, parse_tick
+from runctl.cli.options import (
+    RequestIdOption,
+    create_client,
+    is_age,
+    is_tick,
+    parse_duration,
+    parse_optional_time,
+    parse_tick,
+)
 from runctl.cli.output import Column, format_fields, format_table, print_notice, print_result, print_table
 from runctl.cli.runs import format_missing_data
 from runctl.model.health import format_slots
@@ -40,13 +48,15 @@ def send_alert(
         str | None, typer.Option(metavar="T", help="An ISO 8601 time, a tick, or an age such as 3s. Default: now.")
     ] = None,
     file: Annotated[
-        Path | None, typer.Option(exists=True, dir_okay=False, help="A SNEWS 2.0 alert or a GCN notice, as JSON.")
+        Path | None, typer.Option(exists=True, dir_okay=False, help="A SNEWS 2.0 alert, a GCN notice or a VOEvent.")
     ] = None,
     is_drill: Annotated[bool, typer.Option("--drill", help="Mark the data as a drill, and defer nothing.")] = False,
 ) -> None:
     """Start or extend a supernova dump."""
     if file is None and trigger_time and is_tick(trigger_time):
         result = create_client().send_alert(alert_id, is_drill=is_drill, trigger_tick=parse_tick(trigger_time))
+    elif file is None and trigger_time and is_age(trigger_time):
+        result = create_client().send_alert(alert_id, is_drill=is_drill, trigger_age_s=parse_duration(trigger_time))
     elif file is None:
         parsed_time = parse_optional_time(trigger_time)
         result = create_client().send_alert(alert_id, parsed_time, is_drill)

@@ -11,6 +11,7 @@ import typer
 
 from runctl.api.errors import BadInputError
 from runctl.model.ticks import MAX_TICK, Tick, convert_time_to_tick
+from runctl.model.times import parse_timestamp
 
 if TYPE_CHECKING:
     from runctl.client.client import Client
@@ -64,19 +65,22 @@ def parse_duration(text: str) -> float:
     return sum(float(number) * _SECONDS_PER_UNIT[unit] for number, unit in re.findall(_DURATION_TERM_PATTERN, text))
 
 
+def is_age(text: str) -> bool:
+    return text.endswith(tuple(_SECONDS_PER_UNIT))
+
+
 def parse_time(text: str) -> datetime:
     """Parse an ISO 8601 time (UTC unless it has an offset), Unix seconds, or an age with a unit, such as "2h"."""
     try:
         if re.fullmatch(r"0|[0-9]{9,10}(\.[0-9]+)?", text):
             return datetime.fromtimestamp(float(text), UTC)
-        if text.endswith(tuple(_SECONDS_PER_UNIT)):
+        if is_age(text):
             return datetime.fromtimestamp(max(0.0, time.time() - parse_duration(text)), UTC)
-        parsed = datetime.fromisoformat(text)
+        return parse_timestamp(text)
     except (ValueError, BadInputError) as error:
         raise BadInputError(
             f"invalid time {text!r}: expected ISO 8601 (2030-01-31T08:00:00Z), Unix seconds, or an age such as 2h"
         ) from error
-    return parsed if parsed.tzinfo else parsed.replace(tzinfo=UTC)
 
 
 def parse_optional_time(text: str | None) -> datetime | None:

@@ -11,10 +11,10 @@ from fastapi import APIRouter, Depends, Query, Request
 from msgspec.structs import asdict, replace
 
 from runctl.api.alert_dispatch import Acknowledgement, AlertDispatcher
-from runctl.api.alert_log import log_ignored_alert
+from runctl.api.alert_log import MAX_REQUEST_ID_LENGTH, RefusalLog, log_ignored_alert
 from runctl.api.auth import AlertSource, AnyRole, Expert
 from runctl.api.context import ApiContext, Context
-from runctl.api.control_commands import commit_control_command, get_mirrored_control
+from runctl.api.control_commands import commit_control_command, fetch_present_tick, get_mirrored_control
 from runctl.api.errors import BadInputError, NotFoundError
 from runctl.api.routes.dumps import describe_dump
 from runctl.api.schemas.base import generate_request_id
@@ -35,16 +35,13 @@ from runctl.etcd.store import StoreUnavailableError
 from runctl.model.health import Condition
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
-from runctl.protocol.queries import GetHealth
 from runctl.runs import dumps
 from runctl.runs.change import ControlChange
 from runctl.runs.notices import decode_notice, parse_notice
-from runctl.transport.errors import TransportError
 
 router = APIRouter()
-SERVICES = [AlertDispatcher]
+SERVICES = [AlertDispatcher, RefusalLog]
 
-_CLOCK_TIMEOUT_S = 0.5
 # How long the reply waits for the progress of a dump that had begun before the request.
 _PROGRESS_TIMEOUTS_S = {Disposition.ACCEPTED: 0.1, Disposition.DUPLICATE: 1.0}
 _NOTICE_SCHEMA = {"requestBody": {"required": True, "content": {"application/json": {"schema": {"type": "object"}}}}}
@@ -59,7 +56,7 @@ class Submission:
 
 
 async def _parse_submission(
-    request_id: Annotated[str | None, Query(min_length=1, max_length=100)] = None,
+    request_id: Annotated[str | None, Query(min_length=1, max_length=MAX_REQUEST_ID_LENGTH)] = None,
     issued_tick: Annotated[Tick | None, Query(ge=0, le=MAX_TICK, description="When the sender acted.")] = None,
 ) -> Submission:
     return Submission(request_id or generate_request_id(), issued_tick)
@@ -82,7 +79,7 @@ async def send_alert(
     if principal.name in get_mirrored_control(context).muted_sources:
         return await _ignore_alert(context, principal, submission, request.id, Disposition.MUTED)
     warnings = []
-    present_tick = context.clock.get_present_tick() or await _fetch_controller_tick(context) or submission.issued_tick
+    present_tick = await fetch_present_tick(context) or submission.issued_tick
     if present_tick is None:
         present_tick = context.spec.convert_time_to_tick(datetime.now(UTC))
         warnings.append("no front-end has answered, so the window follows from the API server's wall clock")
@@ -115,7 +112,7 @@ async def send_alert(
 async def send_notice(
     context: Context, principal: AlertSource, request: Request, submission: SubmissionQuery, drill: bool = False
 ) -> AlertResult:
-    """Accept a SNEWS 2.0 alert or a GCN notice. A retraction is only logged, and so is a test unless `drill`."""
+    """Accept a SNEWS 2.0 alert, a GCN notice or a VOEvent. One that cannot be a present supernova is only logged."""
     try:
         notice = parse_notice(decode_notice(await request.body()))
     except ValueError as error:
@@ -124,6 +121,9 @@ async def send_notice(
         return await _ignore_alert(context, principal, submission, notice.id, Disposition.RETRACTION)
     if notice.is_test and not drill:
         return await _ignore_alert(context, principal, submission, notice.id, Disposition.TEST)
+    if (kinds := notice.kinds.difference(context.spec.dump.notice_kinds)) and not drill:
+        warning = f"dump.notice_kinds does not list its kind: {', '.join(sorted(kinds))}"
+        return await _ignore_alert(context, principal, submission, notice.id, Disposition.UNRELATED, warning)
     alert_request = AlertRequest(id=notice.id, trigger_time=notice.trigger_time, is_drill=drill)
     result = await send_alert(context, principal, alert_request, submission)
     return result.model_copy(update={"warnings": notice.warnings + result.warnings})
@@ -180,13 +180,8 @@ async def _fetch_progress(
 
 
 async def _ignore_alert(
-    context: ApiContext, principal: Principal, submission: Submission, alert_id: str, cause: Disposition
+    context: ApiContext, principal: Principal, submission: Submission, alert_id: str, cause: Disposition, *warnings: str
 ) -> AlertResult:
-    await log_ignored_alert(context, principal, submission.request_id, f"ignored alert {alert_id}: {cause}")
-    return AlertResult(alert_id=alert_id, disposition=cause)
-
-
-async def _fetch_controller_tick(context: ApiContext) -> Tick | None:
-    with contextlib.suppress(TransportError):
-        return (await context.controller.call(GetHealth(), _CLOCK_TIMEOUT_S)).present_tick
-    return None
+    message = "; ".join([f"ignored alert {alert_id}: {cause}", *warnings])
+    await log_ignored_alert(context, principal, submission.request_id, message)
+    return AlertResult(alert_id=alert_id, disposition=cause, warnings=list(warnings))

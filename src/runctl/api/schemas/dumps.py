@@ -4,7 +4,7 @@ from datetime import datetime
 from enum import StrEnum
 from typing import Self
 
-from pydantic import AwareDatetime, Field, model_validator
+from pydantic import Field, model_validator
 
 from runctl.api.schemas.base import (
     CommandRequest,
@@ -13,6 +13,7 @@ from runctl.api.schemas.base import (
     Name,
     NonBlankText,
     RequestModel,
+    RequestTime,
     ResponseModel,
     generate_request_id,
 )
@@ -33,13 +34,15 @@ class Disposition(StrEnum):
     MUTED = "muted"
     TEST = "test"
     RETRACTION = "retraction"
+    # The notice says that it reports something other than a present supernova.
+    UNRELATED = "unrelated"
 
 
 class AlertRequest(RequestModel):
     """Alerts are deduplicated by `id`. The trigger is given in at most one form; the default is `issued_tick`."""
 
     id: str = Field(default_factory=generate_request_id, max_length=MAX_ALERT_ID_LENGTH, pattern=r"\S")
-    trigger_time: AwareDatetime | None = None
+    trigger_time: RequestTime | None = None
     trigger_tick: JsonTick | None = None
     # Counted back from `issued_tick`.
     trigger_age_s: float | None = Field(default=None, ge=0, le=to_seconds(MAX_TICK))
