@@ -1,7 +1,6 @@
 """Health follows from what happens to requested ticks, whatever the cause."""
 
 import asyncio
-from itertools import product
 from unittest.mock import patch
 
 import pytest
@@ -46,10 +45,8 @@ async def withhold_dump_from_writers(_world, operator):
     await operator.send_alert()
 
 
-@pytest.mark.parametrize(
-    ("inject_fault", "is_controller_replaced"),
-    [(stop_frontend_clock, False), *product([cut_fibre, hang_all_disks, pause_all_writers], [False, True])],
-)
+@pytest.mark.parametrize("is_controller_replaced", [False, True])
+@pytest.mark.parametrize("inject_fault", [cut_fibre, stop_frontend_clock, hang_all_disks, pause_all_writers])
 def test_every_report_is_degraded_from_3_s_after_a_stall(inject_fault, is_controller_replaced):
     async def play_script(world, operator):
         await operator.start_run()
@@ -69,6 +66,26 @@ def test_window_that_no_writer_knows_of_is_a_stall():
         await asyncio.sleep(1)
         await withhold_dump_from_writers(world, operator)
         assert list_health_changes(await sample_health(world, operator, 4), after_s=2.5) == ["degraded"]
+
+    run_health_script(play_script)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize(
+    ("kind", "options", "expected_cause"),
+    [
+        ("frontend-link-down", {"slots": [1]}, "slots 1 get only gaps"),
+        ("frontend-clock", {"rate": 0}, "clock or rings have stopped"),
+        ("frontend-corrupt", {"corruption": "chunk-checksum", "slots": [1]}, "slots 1 get chunks with wrong checksums"),
+    ],
+)
+def test_unreadable_slot_is_degraded_and_its_alarm_names_the_cause(kind, options, expected_cause, is_running):
+    async def play_script(world, operator):
+        if is_running:
+            await operator.start_run()
+        world.inject_frontend_fault(kind, **options)
+        assert list_health_changes(await sample_health(world, operator, 12), after_s=2.5) == ["degraded"]
+        assert any(expected_cause in alarm.condition.cause for alarm in read_alarms(world).values())
 
     run_health_script(play_script)
 

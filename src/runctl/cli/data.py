@@ -10,7 +10,7 @@ from typing import Annotated
 import typer
 
 from runctl.api.errors import BadInputError
-from runctl.api.schemas.data import DataSelection
+from runctl.api.schemas.data import DataSelection, VerificationReport
 from runctl.api.targets import parse_slots_argument
 from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_optional_tick
 from runctl.cli.output import format_bytes, print_notice, print_result, print_text
@@ -47,9 +47,23 @@ def _build_selection(
 
 def _warn_of_missing_ticks(lost_ticks: int, pending_ticks: int) -> None:
     if lost_ticks:
-        print_notice(f"{to_seconds(lost_ticks):.2f} slot-seconds were lost; `runctl get gaps` lists them.")
+        print_notice(f"{to_seconds(lost_ticks):g} slot-seconds were lost; `runctl get gaps` lists them.")
     if pending_ticks:
-        print_notice(f"{to_seconds(pending_ticks):.2f} slot-seconds are still pending; repeat the command later.")
+        print_notice(f"{to_seconds(pending_ticks):g} slot-seconds are still pending; repeat the command later.")
+
+
+def _summarize_verification(report: VerificationReport) -> str:
+    """The line starts with "OK" only if every requested tick was read and is intact."""
+    findings = [] if report.ok else [f"FAILED with {len(report.violations)} violations"]
+    for label, tick_count, state in (
+        ("DATA LOST", report.lost_ticks, "were lost"),
+        ("PENDING", report.pending_ticks, "are not saved yet"),
+        ("NOT READ", report.released_ticks, "are in released files"),
+    ):
+        if tick_count:
+            findings.append(f"{label}: {to_seconds(tick_count):g} slot-seconds {state}")
+    verdict = f"{'; '.join(findings)};" if findings else "OK:"
+    return f"{verdict} read {report.fragment_count:,} fragments with {format_bytes(report.payload_bytes)}."
 
 
 def verify_data(
@@ -64,9 +78,7 @@ def verify_data(
     selection = _build_selection(run, dump, slots, module, start, end)
     with show_transfer_progress("Verifying") as on_progress:
         report = create_client().verify_data(selection, on_progress)
-    verdict = "OK" if report.ok else f"FAILED with {len(report.violations)} violations"
-    summary = f"{verdict}: read {report.fragment_count:,} fragments with {format_bytes(report.payload_bytes)}."
-    print_result(report, "\n".join([*report.violations, summary]))
+    print_result(report, "\n".join([_summarize_verification(report), *report.violations]))
     _warn_of_missing_ticks(report.lost_ticks, report.pending_ticks)
     if report.released_ticks:
         print_notice(f"{to_seconds(report.released_ticks):.2f} slot-seconds were not read: their files are released.")
@@ -91,6 +103,11 @@ def export_data(
         report = create_client().export_data(selection, output, on_progress)
     print_result(report, "\n".join(report.files))
     _warn_of_missing_ticks(report.lost_ticks, report.pending_ticks)
+    if report.corrupt_fragment_count:
+        print_notice(
+            f"{report.corrupt_fragment_count:,} fragments of slots {format_slots(report.corrupt_slots)} do not match "
+            "their CRC-32C checksum. The files hold them as they were received; `runctl verify` locates them."
+        )
     if not report.is_final:
         print_notice(
             f"The {'dump' if run is None else 'run'} has not ended; the files stop at tick {report.stop_tick}."

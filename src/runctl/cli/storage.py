@@ -28,17 +28,22 @@ def _format_time_to_full(disk: DiskInfo) -> str | None:
     return f"{disk.time_to_full_s:.0f} s"
 
 
+def _format_size(disk: DiskInfo, byte_count: int) -> str | None:
+    """The sizes of a disk that does not report are unknown."""
+    return None if disk.write_bytes_per_s is None else format_bytes(byte_count)
+
+
 def list_storage() -> None:
     """List the disks of both sites, with their backlog and their time to full if nothing is freed."""
     columns: list[Column[DiskInfo]] = [
         "server",
         "site",
         "state",
-        ("used", lambda disk: format_bytes(disk.used_bytes)),
-        ("free", lambda disk: format_bytes(disk.free_bytes)),
+        ("used", lambda disk: _format_size(disk, disk.used_bytes)),
+        ("free", lambda disk: _format_size(disk, disk.free_bytes)),
         ("dump_reserve", lambda disk: format_bytes(disk.dump_reserve_bytes) if disk.dump_reserve_bytes else None),
-        ("backlog", lambda disk: format_bytes(disk.backlog_bytes)),
-        ("rate", lambda disk: f"{format_bytes(disk.write_bytes_per_s)}/s"),
+        ("backlog", lambda disk: _format_size(disk, disk.backlog_bytes)),
+        ("rate", lambda disk: None if disk.write_bytes_per_s is None else f"{format_bytes(disk.write_bytes_per_s)}/s"),
         ("time_to_full", _format_time_to_full),
     ]
     print_table(create_client().list_storage(), columns)

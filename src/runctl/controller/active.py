@@ -23,6 +23,7 @@ from runctl.controller.slots.leases import LeaseReconciler
 from runctl.controller.store.health import StoreHealthReconciler
 from runctl.controller.store.recovery import StoreRecovery
 from runctl.controller.store.witness import StoreWitness
+from runctl.controller.store_latency import StoreLatencyMonitor
 from runctl.controller.trends import TrendRecorder
 from runctl.protocol.membership import GetMarks, MarksReport
 
@@ -45,6 +46,7 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     ProcessReconciler,
     ArchiveReconciler,
     StoreHealthReconciler,
+    StoreLatencyMonitor,
     AlarmReconciler,
     TrendRecorder,
     HistoryPruner,

@@ -8,6 +8,7 @@ import asyncio
 from runctl.controller.alerts import AlertRecorder
 from runctl.controller.backfill import list_pending_ranges, list_unindexed_gaps
 from runctl.controller.context import ActiveContext
+from runctl.controller.loss_reports import LossReporter
 from runctl.controller.processes.transition_reports import ProcessFailure
 from runctl.controller.throttling import QueryThrottle
 from runctl.etcd.keys import SPEC
@@ -71,6 +72,7 @@ class RunReconciler:
         self._context = context
         self._view = context.mirror.get_view(CONTROL)
         self._alerts = AlertRecorder(context)
+        self._loss_reporter = LossReporter(context)
         self._changed = Signal()
         self._trackers: dict[tuple[type, int], SaveTracker] = {}
         # For each partition, its latest sequence and the time at which this controller first saw it.
@@ -99,7 +101,7 @@ class RunReconciler:
             if not change.is_empty and await self._index_late_requests(change):
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
                 await context.wait_for_witness()
-                await context.commit(change.build_transaction(*revisions))
+                await context.commit(self._loss_reporter.build_transaction(change, *revisions))
             await self._changed.wait(self._compute_timeout(change))
 
     def _publish_schedule(self) -> None:

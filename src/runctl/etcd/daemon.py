@@ -119,7 +119,7 @@ class MemberSupervisor:
         self._report.has_leader = self._server.name in self._store.monitor.get_statuses()
         # Only a rejoin needs the result. A cold start polls for reports, and the check could make them time out.
         is_in_quorum = self._report.state is MemberState.VOTER and self._store.monitor.route
-        if is_in_quorum and self._loop.time() >= self._next_connection_check_time:
+        if request.checks_connections and is_in_quorum and self._loop.time() >= self._next_connection_check_time:
             self._check_peer_connections()
         return self._report
 

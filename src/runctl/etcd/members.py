@@ -54,12 +54,16 @@ async def lacks_running_voters(store: EtcdStore, running_peer_urls: Collection[s
     return any(len(urls.intersection(running_peer_urls)) < compute_quorum(len(urls)) for urls in voter_urls)
 
 
-async def fetch_member_reports(peers: PeerPool, servers: Iterable[ServerSpec]) -> list[MemberReport]:
+async def fetch_member_reports(
+    peers: PeerPool, servers: Iterable[ServerSpec], checks_connections: bool = True
+) -> list[MemberReport]:
     """Return the reports of the supervisors on `servers` that answer."""
 
     async def fetch_report(server: ServerSpec) -> MemberReport | None:
         try:
-            return await peers.call(get_supervisor_address(server), GetMemberReport(), REPORT_TIMEOUT_S)
+            return await peers.call(
+                get_supervisor_address(server), GetMemberReport(checks_connections), REPORT_TIMEOUT_S
+            )
         except TransportError:
             return None
 

@@ -35,13 +35,14 @@ class DiskStatus(Struct, kw_only=True):
     dump_reserve_bytes: int = 0
     # The unarchived bytes that a storage node holds, or an archiver's expected share of them.
     backlog_bytes: int
-    write_bytes_per_s: float
+    # Both are None while the node does not answer. The sizes are then the last that it reported.
+    write_bytes_per_s: float | None
     sync_latency_s: float | None = None
 
     @property
     def time_to_full_s(self) -> float | None:
         """The time until runs no longer fit if nothing is freed, or None while nothing is written."""
-        if self.write_bytes_per_s < 1:
+        if self.write_bytes_per_s is None or self.write_bytes_per_s < 1:
             return None
         return max(0, self.free_bytes - self.dump_reserve_bytes) / self.write_bytes_per_s
 

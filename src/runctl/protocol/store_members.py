@@ -51,7 +51,8 @@ class MemberReport(Message, kw_only=True):
 
 
 class GetMemberReport(Request[MemberReport]):
-    pass
+    # Whether to update `has_stalled_peer_connection`, which takes about 20 ms.
+    checks_connections: bool = True
 
 
 class SkipAbsentMembers(Request[Done]):

@@ -231,6 +231,18 @@ async def test_loss_outlasts_a_link_cut_and_is_cancelled_by_an_intact_copy():
 
 
 @run_in_loop
+async def test_long_link_cut_is_reported_as_silence_and_not_as_missing_copies():
+    surface = await create_surface_with_trimmed_file()
+    for view in surface.views:
+        view.is_current = False
+        view.heard_time -= ABSENCE_TOLERANCE_S
+    await surface.report_copies(FILE)
+    [list_conditions] = surface.context.condition_sources
+    [cause] = [condition.cause for condition in list_conditions() if condition.health is Health.AT_RISK]
+    assert cause.startswith("the archivers on a, b, c do not answer")
+
+
+@run_in_loop
 async def test_long_link_cut_records_no_loss():
     surface = await create_surface_with_trimmed_file()
     for view in surface.views:

@@ -4,7 +4,10 @@ from runctl.api.schemas.base import CommandRequest, NormalizedName, ResponseMode
 
 
 class DiskInfo(ResponseModel):
-    """`kind` is storage or archiver. `time_to_full_s` assumes the current write rate, and that nothing is freed."""
+    """`kind` is storage or archiver. `time_to_full_s` assumes the current write rate, and that nothing is freed.
+
+    While a server does not answer, its rate and times are null, and its sizes are the last that it reported.
+    """
 
     server: str
     site: str
@@ -16,7 +19,7 @@ class DiskInfo(ResponseModel):
     free_bytes: int
     dump_reserve_bytes: int
     backlog_bytes: int
-    write_bytes_per_s: float
+    write_bytes_per_s: float | None
     time_to_full_s: float | None
     sync_latency_s: float | None
 

@@ -14,6 +14,8 @@ from runctl.protocol.maintenance import DiskState, DiskStatus
 # Beyond the duration of one file, which is the backlog's normal age.
 _BACKLOG_TOLERANCE_FILES = 5
 _FILLING_FREE_FRACTION = 0.15
+# Bounds the size of an alarm record.
+_MAX_SUBJECT_COUNT = 1000
 _INVENTORY_CONDITION_KEYS = ("surface_filling", "archive_file_lost", "archive_copy_missing")
 
 
@@ -51,7 +53,7 @@ class ArchiveHealth:
                 used_bytes=report.used_bytes if report else 0,
                 free_bytes=report.free_bytes if report else 0,
                 backlog_bytes=round(share * self._backlog_bytes),
-                write_bytes_per_s=share * capture_rate,
+                write_bytes_per_s=share * capture_rate if member.is_alive and report else None,
             )
 
     def _list_conditions(self) -> list[Condition]:
@@ -106,13 +108,25 @@ class ArchiveHealth:
                 health=Health.AT_RISK,
                 cause=f"no intact copy remains of {format_names(lost_names)}",
                 remedy="use the off-site copy if there is one, and give the file up with `runctl release NAME`",
+                subjects=tuple(lost_names[-_MAX_SUBJECT_COUNT:]),
             )
-        if len(files) > len(lost_names):
+        replica_count = self._context.spec.replica_count
+        unreachable_count = sum(len(self._pool.list_holders(file)) >= replica_count for file in files)
+        if unreachable_count:
+            servers = [view.member.node.server.name for view in self._pool.views.values() if not view.is_current]
+            yield Condition(
+                key="archive_copy_unreachable",
+                health=Health.AT_RISK,
+                cause=f"the archivers on {format_names(servers)} do not answer, so their copies of "
+                f"{unreachable_count} archive files cannot be confirmed",
+                remedy="restore the surface link, or those archivers",
+                subjects=tuple(servers),
+            )
+        if missing_count := len(files) - len(lost_names) - unreachable_count:
             yield Condition(
                 key="archive_copy_missing",
                 health=Health.AT_RISK,
-                cause=f"{len(files) - len(lost_names)} archive files have fewer than "
-                f"{self._context.spec.replica_count} copies, and their data is no longer underground",
+                cause=f"{missing_count} archive files have fewer than {replica_count} intact copies",
                 remedy="the copies are restored automatically if another archiver is up and has space",
             )
 

@@ -81,7 +81,13 @@ class ProcessReconciler:
                 yield condition
         if crashing := [status for status in self._list_daemon_statuses() if status.state is ProcessState.BACKOFF]:
             cause, remedy = describe_outage(crashing)
-            yield Condition(key="daemons_crashing", health=Health.HEALTHY, cause=f"daemon {cause}", remedy=remedy)
+            yield Condition(
+                key="daemons_crashing",
+                health=Health.HEALTHY,
+                cause=f"daemon {cause}",
+                remedy=remedy,
+                subjects=tuple(status.name for status in crashing),
+            )
 
     def _check_process(self, process: ProcessSpec) -> Condition | None:
         """An optional process is only a notice, and not even that while it starts or while its server is down."""
@@ -99,6 +105,7 @@ class ProcessReconciler:
             cause=f"{'required' if process.required else 'optional'} process {cause}",
             remedy=remedy,
             modules=get_partition_spec(spec, process.partition).modules if process.partition else None,
+            subjects=tuple(status.name for status in failing),
         )
 
 

@@ -70,7 +70,7 @@ def describe_disk(context: ActiveContext, member: Member) -> DiskStatus:
         free_bytes=report.free_bytes,
         dump_reserve_bytes=report.dump_reserve_bytes,
         backlog_bytes=report.backlog_bytes,
-        write_bytes_per_s=report.write_bytes_per_s if member.is_alive else 0.0,
+        write_bytes_per_s=report.write_bytes_per_s if member.is_alive else None,
         sync_latency_s=report.sync_latency_s if member.is_alive else None,
     )
 
@@ -94,7 +94,7 @@ def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
     for state, (health, description, remedy) in DISK_CONDITIONS.items():
         if servers := [server for server in states if states[server] is state]:
             cause = f"the storage disks of servers {format_names(servers)} {description}"
-            yield Condition(key=f"storage_{state}", health=health, cause=cause, remedy=remedy)
+            yield Condition(key=f"storage_{state}", health=health, cause=cause, remedy=remedy, subjects=tuple(servers))
     undersized_servers = [
         member.node.server.name
         for member in members
@@ -106,6 +106,7 @@ def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
             health=Health.HEALTHY,
             cause=f"the storage disks of servers {format_names(undersized_servers)} cannot reserve room for two dumps",
             remedy=f"give each at least {2 * spec.dump_reserve_bytes} bytes, or add storage servers",
+            subjects=tuple(undersized_servers),
         )
 
 

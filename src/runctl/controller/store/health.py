@@ -61,6 +61,7 @@ class StoreHealthReconciler:
             ]
             yield Condition(
                 key="store_members_missing",
+                subjects=tuple(missing),
                 health=Health.HEALTHY if len(voting_servers) > compute_quorum(len(servers)) else Health.AT_RISK,
                 cause=f"the etcd members on {format_names(missing)} do not vote{''.join(reasons)}",
                 remedy="`runctl store status` shows whether each is catching up, or what it waits for",
