@@ -48,3 +48,14 @@ shortened the look-back of a trigger that the client had fixed, so the rule was 
 Asking the controller for unrecorded alerts would make `run stop` depend on it, and asking every agent would add a whole
 delivery to each command. A command asks one agent in each of up to nine racks, and records what a majority holds. An alert that
 reached only a few racks can escape that, so recording an alert also defers the exclusions that began after its acceptance.
+
+## Load
+
+Verification runs on the API server's event loop. Moving it to another process would isolate alerts fully, but needs a
+second copy of the server's state. Instead, two verifications run at once, and reads yield to an alert in progress. On `small`,
+with one trial of 12 alerts for each cell, an alert took:
+
+| | Idle | 150 clients verifying, over three servers |
+|---|---|---|
+| Release | 49 to 88 ms | 59 to 1,917 ms |
+| Now | 53 to 112 ms | 78 to 152 ms |
