@@ -9,7 +9,10 @@ import typer
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.dumps import AlertResult, Disposition, DumpInfo, DumpState
 from runctl.cli.options import (
+    BeforeNumberOption,
+    LimitOption,
     RequestIdOption,
+    SearchOption,
     create_client,
     is_age,
     is_tick,
@@ -76,9 +79,9 @@ def send_alert(
         print_notice(f"Warning: {warning}")
 
 
-def list_dumps() -> None:
+def list_dumps(limit: LimitOption = None, before: BeforeNumberOption = None, search: SearchOption = None) -> None:
     """List the dumps with their progress, oldest first."""
-    print_table(create_client().list_dumps(), _DUMP_COLUMNS)
+    print_table(create_client().list_dumps(limit=limit, before=before, search=search), _DUMP_COLUMNS)
 
 
 def describe_dump(

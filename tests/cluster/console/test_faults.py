@@ -3,11 +3,22 @@
 import re
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from runctl.api.schemas.tokens import Role
+from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind
-from tests.support.browser import click_button, confirm_command, requires_chromium, select_tab, submit_token
+from runctl.model.timing import derive_timing
+from tests.support.browser import (
+    click_button,
+    click_link,
+    confirm_command,
+    requires_chromium,
+    select_page,
+    submit_token,
+)
+from tests.support.waiting import wait_until
 
 pytestmark = requires_chromium
 
@@ -18,6 +29,19 @@ def start_run(cluster, page):
     expect(page.get_by_role("status")).to_contain_text("Healthy, not recording")
     confirm_command(page, "Start run")
     expect(page.get_by_role("status")).to_contain_text("Data is safe")
+
+
+def check_failover_headroom(cluster, page):
+    """Every API server has the same minimum, which is at least the time of detection below the ring's depth."""
+    events = wait_until(lambda: cluster.client.list_events(kind="failover"))
+    headroom_s = min(event.min_ring_headroom_s for event in events)
+    assert 0 < headroom_s < cluster.spec.ring_depth_s - derive_timing(cluster.spec).rack_timeout_s
+    page.reload()
+    expect(page.locator("#timeline")).to_contain_text(f"the lowest ring headroom was {headroom_s:.2f} s")
+    expect(page.locator("#plots")).to_contain_text(f"lowest {headroom_s:.2f} s")
+    for endpoint in cluster.client.settings.endpoints:
+        with Client(replace(cluster.client.settings, endpoints=[endpoint])) as client:
+            assert min(sample.min_ring_headroom_s for sample in client.list_samples()) == headroom_s
 
 
 def test_crew_takes_a_run_through_a_rack_failure(cluster, page):
@@ -32,6 +56,7 @@ def test_crew_takes_a_run_through_a_rack_failure(cluster, page):
     expect(page.get_by_role("status")).to_contain_text("Recording, but at risk")
     expect(page.locator("#summary")).to_contain_text("check the power and network of rack r1")
     expect(page.locator("#timeline")).to_contain_text("from r1-s")
+    check_failover_headroom(cluster, page)
     expect(alarms).to_contain_text(["Rack r1 is down"])
     expect(alarms).to_have_count(1)
     click_button(alarms, "Acknowledge")
@@ -42,8 +67,13 @@ def test_crew_takes_a_run_through_a_rack_failure(cluster, page):
     expect(rack).to_contain_text("3/3 up")
     expect(page.get_by_role("status")).to_contain_text("Data is safe")
     expect(page.locator("#alarms")).to_contain_text("No alarms.")
+    confirm_command(page, "Rebalance", scope=page.locator("#summary"))
+    expect(rack.locator(".slot.normal")).not_to_have_count(0)
+    expect(page.locator("#summary")).to_contain_text("No fault needs attention.")
     confirm_command(page, "Stop run")
-    expect(select_tab(page, "Runs")).to_contain_text("stopped")
+    expect(select_page(page, "Alarms").locator("#past-alarms")).to_contain_text("rack r1 is down")
+    expect(select_page(page, "Events")).to_contain_text("Recovered: rack_down/r1 has cleared")
+    expect(select_page(page, "Runs")).to_contain_text("stopped")
     expect(page.get_by_role("status")).to_contain_text("Healthy, not recording")
     (run,) = cluster.client.list_runs()
     assert (run.operator, run.stopped_by, run.lost_ticks) == ("night-shift", "night-shift", 0)
@@ -67,7 +97,7 @@ def test_console_fails_over_and_is_stale_without_any_api_server(cluster, page):
 
     expect(page.get_by_role("status")).to_have_text("STALE: state unknown")
     expect(page).to_have_title(re.compile("^STALE"))
-    expect(page.locator("#map")).to_contain_text("Stale for")
+    expect(page.locator("#map")).to_contain_text("Stale since")
     expect(page.get_by_role("button", name="Stop run")).to_be_disabled()
 
     cluster.restore(*other_targets)
@@ -76,7 +106,7 @@ def test_console_fails_over_and_is_stale_without_any_api_server(cluster, page):
     expect(page.locator(".stale-warning")).to_have_count(0)
 
 
-def test_lost_data_stays_visible_after_health_recovers(cluster, page):
+def test_lost_data_stays_visible_after_health_recovers_and_unreachable_output_says_why(cluster, page):
     target = f"module/{cluster.spec.slots[0].module}"
 
     cluster.inject_fault("frontend-down", target)
@@ -84,9 +114,19 @@ def test_lost_data_stays_visible_after_health_recovers(cluster, page):
     expect(page.get_by_role("status")).to_contain_text("Capture is degraded")
     expect(page.locator("#summary")).to_contain_text("check the front-end")
     expect(page.locator("[data-slot='0']")).to_have_class("slot critical")
+    expect(page.locator("#timeline")).to_contain_text("continuing")
 
     cluster.restore(target)
 
     expect(page.get_by_role("status")).to_contain_text("Recovered, with a loss")
     expect(page.locator("#summary")).to_contain_text("Run 1 has lost")
     expect(page.locator("#timeline")).to_contain_text("(frontend down) in slots 0")
+    expect(page.locator("#timeline")).not_to_contain_text("continuing")
+
+    process = cluster.client.get_process("data-quality-0")
+    cluster.inject_fault("network-partition", "site/surface")
+    select_page(page, "Processes").get_by_role("searchbox").fill("quality")
+    click_link(page, process.name)
+
+    expect(page.locator("#output")).to_contain_text(f"on server {process.server}, which is unreachable")
+    expect(page.locator("#output")).not_to_contain_text("No output yet")

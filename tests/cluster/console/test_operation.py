@@ -9,8 +9,17 @@ from playwright.sync_api import Error, expect
 from runctl.api.schemas.tokens import Role
 from runctl.client.client import Client
 from runctl.sim.profiles import build_profile
-from tests.support.browser import click_button, confirm_command, requires_chromium, select_tab, submit_token
+from tests.support.browser import (
+    click_button,
+    click_link,
+    confirm_command,
+    requires_chromium,
+    select_page,
+    submit_dialog,
+    submit_token,
+)
 from tests.support.cli import run_cli
+from tests.support.waiting import wait_until
 
 pytestmark = requires_chromium
 
@@ -39,9 +48,10 @@ def test_sign_in_follows_the_role_and_ends_with_a_revocation(cluster, page):
     page.reload()
     expect(page.locator("#run-control")).to_contain_text("Control lock is free")
     expect(page.locator(".controls button")).to_have_count(0)
-    expect(select_tab(page, "Storage").locator("tbody tr")).to_have_count(len(cluster.client.list_storage()))
-    page.locator("[data-slot='3']").click()
-    expect(page.get_by_role("dialog", name="Slot 3")).to_contain_text("got a new lease because")
+    expect(select_page(page, "Storage").locator("tbody tr")).to_have_count(len(cluster.client.list_storage()))
+    expect(page.locator("#totals")).to_contain_text(re.compile("Archive backlog[0-9.]+ k?B"))
+    select_page(page, "Overview").locator("[data-slot='3']").click()
+    expect(page.locator("#events")).to_contain_text("got a new lease because")
 
     cluster.client.revoke_token("guest")
 
@@ -88,7 +98,7 @@ def test_retry_after_lost_responses_applies_the_command_once(cluster, page):
 
     page.route("**/runs/next*", drop_response)
     click_button(page, "Next run")
-    click_button(dialog, "Next run")
+    submit_dialog(page, "Next run")
     expect(dialog).to_contain_text("The outcome is unknown")
     page.unroute("**/runs/next*")
     click_button(dialog, "Retry")
@@ -102,12 +112,52 @@ def test_drill_shows_its_progress_and_is_plotted(cluster, page):
     sign_in_user(page, cluster, "drill-operator")
     confirm_command(page, "Start drill")
     expect(page.get_by_role("progressbar")).to_have_attribute("value", re.compile(r"^0\.[0-9]"))
-    expect(page.locator("#dumps .badge")).to_have_text(["drill", "complete"])
-    # After a reload, the peak can only come from the API server's samples.
+    expect(page.locator("#dumps").locator("h3, .badge")).to_have_text(["Drill 1", "complete"])
+    # After a reload, the peak can only come from the stored samples.
     page.reload()
-    expect(page.locator("#plots")).to_contain_text(re.compile(r"highest sample [0-9.]+ MB/s"))
-    for name in ("Data rate", "Ring headroom"):
-        expect(page.get_by_role("img", name=name).locator(".line")).to_have_attribute("d", re.compile(r"^M[0-9. ML]+$"))
+    expect(page.locator("#plots")).to_contain_text(re.compile(r"highest [0-9.]+ MB/s"))
+    for name, unit in [("Data rate", "[kM]?B/s"), ("Ring headroom", "s")]:
+        page.get_by_role("figure", name=name).press("End")
+        expect(page.get_by_role("figure", name=name)).to_contain_text(re.compile(f"{name}[0-9.]+ {unit}"))
+
+    (file, *_) = wait_until(lambda: cluster.client.list_files(dump_number=1))
+    click_link(page, "Drill 1")
+    click_button(page, "Verify")
+    expect(page.locator("#verification")).to_contain_text(re.compile("stored data is intact.*Payload[0-9.]+ MB"))
+    expect(page.locator("#files")).to_contain_text(file.name)
+    select_page(page, "Files").get_by_role("searchbox").fill("absent")
+    expect(page.locator("#files")).to_contain_text("Nothing matches.")
+    page.get_by_role("searchbox").fill(file.sha256)
+    expect(page.locator("#files summary")).to_have_text([file.name])
+
+
+def test_crew_moves_drains_and_restarts(cluster, page):
+    client = cluster.client
+    sign_in_user(page, cluster, "maintainer")
+    old_server = client.list_slots()[3].server
+    page.locator("[data-slot='3']").click()
+    confirm_command(page, "Move")
+    expect(page.locator("#pending")).to_contain_text("1 slot moved")
+    assert client.list_slots()[3].server != old_server
+
+    click_link(select_page(page, "Servers"), "r1-s2")
+    confirm_command(page, "Drain", {"Reason": "new fan"})
+    expect(page.locator("#maintenance")).to_contain_text("It can be rebooted.")
+    old_pid = client.get_process("readout-r1-s2-0").pid
+    confirm_command(page, "Restart", scope=page.locator("#processes").get_by_role("row", name="readout-r1-s2-0"))
+    wait_until(lambda: client.get_process("readout-r1-s2-0").pid not in (None, old_pid))
+    confirm_command(page, "Undrain")
+    expect(page.locator("#maintenance")).to_contain_text("In service.")
+    click_link(page, "Output of its agent")
+    expect(page.get_by_role("main").get_by_role("heading")).to_have_text(["Output of agent-r1-s2"])
+    controller_server = client.get_status().active_controller
+    click_link(select_page(page, "Servers"), controller_server)
+    click_link(page, f"controller-{controller_server}")
+    click_button(page, "Load earlier output")
+    page.get_by_role("searchbox").fill("BECAME the active")
+    expect(page.locator("#output pre")).to_contain_text(re.compile("^.*became the active controller.*$"))
+    expect(select_page(page, "Cluster").locator("#members .badge")).to_have_text(["voter"] * 3)
+    expect(page.get_by_role("status")).to_contain_text("Healthy, not recording")
 
 
 def test_text_of_users_stays_text(cluster, page):
@@ -120,16 +170,18 @@ def test_text_of_users_stays_text(cluster, page):
     assert [alarm.state for alarm in cluster.client.list_alarms()] == ["shelved"]
     click_button(page, "Unshelve")
     expect(page.locator("#alarms")).to_contain_text("Not acknowledged")
-    select_tab(page, "Logbook")
+    select_page(page, "Logbook")
     confirm_command(page, "Add note", {"Note": HOSTILE_TEXT + "x" * 3000})
     (process,) = (process for process in cluster.client.list_processes() if process.kind == "declared")
-    select_tab(page, "Process logs").get_by_label("Process").select_option(process.name)
+    click_link(select_page(page, "Processes"), process.name)
 
+    expect(page.locator("#output")).to_contain_text(HOSTILE_TEXT)
+    select_page(page, "Overview")
     for panel in ("#summary", "#run-control", "#alarms"):
         expect(page.locator(panel)).to_contain_text(HOSTILE_TEXT)
-    for tab in ("Process logs", "Runs", "Events", "Logbook"):
-        expect(select_tab(page, tab)).to_contain_text(HOSTILE_TEXT)
-    expect(page.locator("body img, body script")).to_have_count(0)
+    for name in ("Runs", "Events", "Logbook"):
+        expect(select_page(page, name)).to_contain_text(HOSTILE_TEXT)
+        expect(page.locator("body img, body script")).to_have_count(0)
     assert page.evaluate("window.injected") is None
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
     with pytest.raises(Error, match="TrustedHTML"):

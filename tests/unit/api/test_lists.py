@@ -27,6 +27,14 @@ def test_search_needs_every_word_and_ignores_case(api, run_command):
     assert run_command("get", "events", "--search", "absent", "--json").parse_json() == []
 
 
+def test_dumps_are_searched_and_paged(api, run_command):
+    api.client.send_alert("first")
+    api.client.send_alert("second", is_drill=True)
+    for options, expected_numbers in [(["--search", "drill"], [2]), (["--before", 2], [1]), (["--limit", 1], [2])]:
+        dumps = run_command("get", "dumps", *options, "--json").parse_json()
+        assert [dump["number"] for dump in dumps] == expected_numbers
+
+
 def test_gap_groups_keep_faults_apart_and_show_which_continue():
     def build_gap(slot, start_s, end_s, reason):
         ticks = {"start_tick": to_ticks(start_s), "end_tick": to_ticks(end_s)}

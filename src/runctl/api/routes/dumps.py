@@ -1,9 +1,8 @@
 """Dumps and drills."""
 
 from collections.abc import Sequence
-from typing import Annotated
 
-from fastapi import APIRouter, Query
+from fastapi import APIRouter
 
 from runctl.api.auth import Operator, Viewer
 from runctl.api.context import Context
@@ -17,6 +16,7 @@ from runctl.api.schemas.dumps import (
     DumpInfo,
 )
 from runctl.api.schemas.runs import RecordNumber, StoredRecord
+from runctl.api.search import RecordQuery
 from runctl.model.health import Condition
 from runctl.model.identifiers import DumpNumber
 from runctl.runs import dumps
@@ -39,10 +39,9 @@ async def cancel_drill(context: Context, principal: Operator, request: CancelDri
 
 
 @router.get("/dumps")
-async def list_dumps(context: Context, _: Viewer, limit: Annotated[int | None, Query(ge=1)] = None) -> list[DumpInfo]:
+async def list_dumps(context: Context, _: Viewer, selection: RecordQuery) -> list[DumpInfo]:
     """List all dumps, or the latest `limit`, with their progress, oldest first."""
-    records = await context.get_service(RunRegistry).list_dumps()
-    records = records[-limit:] if limit else records
+    records = selection.select_records(await context.get_service(RunRegistry).list_dumps())
     snapshot = await read_snapshot(context, records)
     return [
         build_dump_info(context.spec, dump, list(snapshot.iterate_missing(dump)), snapshot.present_tick)

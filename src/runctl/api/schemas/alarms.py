@@ -20,6 +20,8 @@ class AlarmInfo(HistoryRow):
     cause: str
     remedy: str
     slots: list[SlotId]
+    # All affected servers, processes or files, of which `cause` may name only the first few.
+    subjects: list[str] = []
     raised_time: datetime
     cleared_time: datetime | None
     acknowledged_by: str | None

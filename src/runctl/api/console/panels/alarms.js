@@ -1,12 +1,14 @@
 // The alarm list, with the most urgent first.
 
-import { confirmCommand, createInput } from "../dialogs.js";
-import { createElement } from "../dom.js";
-import { formatCause, formatDateTime } from "../format.js";
-import {
-  createBadge, createButton, createHeading, createPlaceholder, createRow, createTrailingGroup, createUserText,
-  formatRemedy,
-} from "../widgets.js";
+import { CommandButton } from "../commands/button.js";
+import { Remedy } from "../commands/remedy.js";
+import { buildAcknowledgeCommand, buildShelveCommand, buildUnshelveCommand } from "../commands/shift.js";
+import { Badge, Panel, Placeholder, UserText } from "../components/basic.js";
+import { useStableRows } from "../components/stable-rows.js";
+import { ExpandableText } from "../components/values.js";
+import { alarms } from "../core/cluster.js";
+import { formatCause, formatDateTime } from "../core/format.js";
+import { html } from "../core/view.js";
 
 const STATE_ORDER = ["active", "acknowledged", "cleared", "shelved"];
 const SEVERITY_ORDER = ["critical", "warning", "notice"];
@@ -18,26 +20,6 @@ function compareAlarms(left, right) {
     STATE_ORDER.indexOf(left.state) - STATE_ORDER.indexOf(right.state) ||
     SEVERITY_ORDER.indexOf(left.severity) - SEVERITY_ORDER.indexOf(right.severity)
   );
-}
-
-function listCommands({ key, state, acknowledged_by: acknowledgedBy }) {
-  const buildImmediateCommand = (label, path) => ({
-    title: `${label} alarm ${key}`, label, path, isConfirmed: true, buildBody: () => ({ key }),
-  });
-  if (OUTAGE_KEYS.includes(key)) return [];
-  if (state === "shelved") return [buildImmediateCommand("Unshelve", "/alarms/unshelve")];
-  const shelveCommand = {
-    title: `Shelve alarm ${key}?`,
-    description: "It is not counted or sent to the webhook during this time, even if it recurs.",
-    inputs: [
-      createInput("Hours", "hours", { type: "number", value: 8, min: 0.1, max: 720, step: "any", required: true }),
-      createInput("Reason", "reason", { required: true }),
-    ],
-    label: "Shelve",
-    path: "/alarms/shelve",
-    buildBody: ({ hours, reason }) => ({ key, reason, duration_s: 3600 * Number(hours) }),
-  };
-  return [...(acknowledgedBy ? [] : [buildImmediateCommand("Acknowledge", "/alarms/acknowledge")]), shelveCommand];
 }
 
 function describeState(alarm) {
@@ -53,32 +35,56 @@ function describeState(alarm) {
   }
 }
 
-function createAlarm(state, alarm) {
-  const createCommandButton = (command) =>
-    createButton(command.label, () => confirmCommand(state, command), { disabled: state.alarms.isStale });
-  return createElement(
-    "article",
-    { class: `alarm ${alarm.state === "active" ? alarm.severity : "neutral"}`, "data-key": alarm.key },
-    createRow(
-      alarm.cleared_time ? createBadge("cleared") : createBadge(alarm.severity, alarm.severity),
-      createElement("h3", {}, alarm.key),
-      createTrailingGroup(createPlaceholder(formatDateTime(alarm.raised_time))),
-    ),
-    createElement("p", { class: "cause", title: alarm.cause }, createUserText(formatCause(alarm.cause))),
-    !alarm.cleared_time && createElement("p", { class: "remedy" }, "What to do: ", formatRemedy(alarm.remedy)),
-    createRow(
-      createPlaceholder(createUserText(describeState(alarm))),
-      createTrailingGroup(state.canOperate && listCommands(alarm).map(createCommandButton)),
-    ),
-  );
+function renderCause({ cause, subjects, slots }) {
+  const text = formatCause(cause);
+  const isAbbreviated = text.length !== cause.length || / and [0-9]+ more/.test(cause);
+  if (isAbbreviated) return html`<${ExpandableText} text=${text} values=${{ affected: subjects, slots }} />`;
+  return html`<p><${UserText}>${text}<//></p>`;
 }
 
-export function renderAlarms(state) {
-  const alarms = state.alarms.value?.toSorted(compareAlarms);
-  return [
-    createHeading("Alarms", [state.alarms]),
-    alarms?.length
-      ? createElement("div", { class: "scrollable" }, alarms.map((alarm) => createAlarm(state, alarm)))
-      : createPlaceholder(alarms ? "No alarms." : "Loading…"),
-  ];
+function Alarm({ alarm, isRemoved }) {
+  const { key } = alarm;
+  const isCleared = isRemoved || Boolean(alarm.cleared_time);
+  const isShelved = alarm.state === "shelved";
+  const isDisabled = isRemoved || alarms.isStale || (OUTAGE_KEYS.includes(key) && !isCleared);
+  const stateText = isRemoved ? "Moved to the past alarms" : describeState(alarm);
+  return html`
+    <article class="alarm ${alarm.state === "active" && !isRemoved ? alarm.severity : "neutral"}" data-key=${key}>
+      <div class="row unwrapped">
+        <${Badge} text=${isCleared ? "cleared" : alarm.severity} />
+        <h3 class="one-line" title=${key}>${key}</h3>
+        <time class="muted trailing">${formatDateTime(alarm.raised_time)}</time>
+      </div>
+      ${renderCause(alarm)}
+      <${Remedy} text="What to do: ${alarm.remedy}" slots=${alarm.slots} alarmKey=${key} />
+      <div class="row unwrapped">
+        <bdi class=${isShelved ? "muted user-text" : "muted one-line"}>${stateText}</bdi>
+        <${CommandButton}
+          class="trailing"
+          command=${buildAcknowledgeCommand(key)}
+          isDisabled=${isDisabled || alarm.acknowledged_by}
+        />
+        <${CommandButton}
+          command=${(isShelved ? buildUnshelveCommand : buildShelveCommand)(key)}
+          isDisabled=${isDisabled}
+        />
+      </div>
+    </article>
+  `;
+}
+
+export function Alarms() {
+  const sorted = alarms.value?.toSorted(compareAlarms) ?? [];
+  const { entries, withheld, attributes } = useStableRows(sorted, (alarm) => alarm.key);
+  // A new alarm is never withheld. While the list is in use, it is added at the end.
+  const shown = [...entries, ...withheld];
+  const count = sorted.length > 0 && html`<span class="muted">${sorted.length} listed</span>`;
+  return html`
+    <${Panel} id="alarms" title="Alarms" resources=${[alarms]} actions=${count}>
+      <div class="column" ...${attributes}>
+        ${shown.map(({ key, row, isRemoved }) => html`<${Alarm} key=${key} alarm=${row} isRemoved=${isRemoved} />`)}
+        ${!sorted.length && html`<${Placeholder}>${alarms.value ? "No alarms." : "Loading…"}<//>`}
+      </div>
+    <//>
+  `;
 }

@@ -1,71 +1,72 @@
-// The latest dumps with their progress, and manual alerts.
+// The dumps in progress and the latest ones, and manual alerts.
 
-import { confirmCommand } from "../dialogs.js";
-import { createElement } from "../dom.js";
-import { convertTicksToMs, formatDateTime, formatDuration } from "../format.js";
-import {
-  createBadge, createButton, createHeading, createLossText, createPlaceholder, createRow, createTrailingGroup,
-} from "../widgets.js";
+import { ALERT_COMMAND, DRILL_COMMAND, buildCancelDrillCommand } from "../commands/alerts.js";
+import { CommandButton } from "../commands/button.js";
+import { Badge, Panel, Placeholder } from "../components/basic.js";
+import { formatTick, renderLink, renderValue } from "../components/values.js";
+import { findRecord, getPresentTimeMs, getRecentDumps, status } from "../core/cluster.js";
+import { capitalizeText, convertTickToTime, formatDumpName, formatDuration } from "../core/format.js";
+import { html } from "../core/view.js";
 
-const STATE_SEVERITIES = { capturing: "notice", complete: "ok", incomplete: "critical" };
-const ALERT_COMMANDS = [
-  {
-    title: "Start a drill?",
-    description: "A drill records raw data like a supernova dump. It is marked as a test, and can be cancelled.",
-    label: "Start drill",
-    buildBody: () => ({ is_drill: true }),
-  },
-  {
-    title: "Send a supernova alert?",
-    description: "This starts or extends a dump of raw data from every slot. It cannot be cancelled.",
-    label: "Send alert",
-    isDestructive: true,
-    buildBody: () => ({}),
-  },
-].map((command) => ({ ...command, path: "/alerts", idField: "id" }));
+/** These stay enabled while the status is stale, because any one API server can deliver an alert. */
+export const AlertButtons = () =>
+  [DRILL_COMMAND, ALERT_COMMAND].map((command) => html`<${CommandButton} command=${command} needsStatus=${false} />`);
 
-function confirmCancellation(state, number) {
-  confirmCommand(state, {
-    title: `End drill ${number} now?`,
-    label: "End drill",
-    path: "/dumps/cancel",
-    buildBody: () => ({ number }),
-  });
+export const getDumpState = (dump) => (dump.cancelled_by ? "cancelled" : (dump.state ?? "capturing"));
+
+export function renderDumpName(dump) {
+  const name = capitalizeText(formatDumpName(dump));
+  return dump.number ? renderLink("dumps", dump.number, name) : name;
 }
 
-function createProgress(state, dump) {
-  const remainingS = (convertTicksToMs(dump.stop_tick) - state.presentTimeMs) / 1000;
-  const remainingText = remainingS > 0 ? `${formatDuration(remainingS)} left` : "waiting for the last ticks";
-  const canCancel = state.canOperate && dump.is_drill;
-  return [
-    createElement("progress", { value: dump.progress, "aria-label": `Progress of dump ${dump.number}` }),
-    createRow(
-      `${Math.floor(100 * dump.progress)}% · ${remainingText}`,
-      createTrailingGroup(canCancel && createButton("End drill", () => confirmCancellation(state, dump.number))),
-    ),
-  ];
+function renderProgress(dump, record) {
+  const remainingS = (convertTickToTime(dump.stop_tick) - getPresentTimeMs()) / 1000;
+  const remainingText = remainingS > 0 ? `${formatDuration(remainingS)} left` : "waiting for the last data";
+  const cancelCommand = dump.is_drill && dump.number && buildCancelDrillCommand(dump.number);
+  return html`
+    ${record && html`<progress value=${record.progress} aria-label="Progress of ${formatDumpName(dump)}" />`}
+    <div class="row">
+      ${record ? `${Math.floor(100 * record.progress)}%` : "Progress unknown"} · ${remainingText}
+      ${
+        cancelCommand &&
+        html`<${CommandButton} class="trailing" command=${cancelCommand} isDisabled=${dump.cancelled_by} />`
+      }
+    </div>
+  `;
 }
 
-function createDump(state, dump) {
-  return createElement(
-    "article",
-    { "data-key": dump.number },
-    createRow(
-      createElement("h3", {}, `Dump ${dump.number}`),
-      dump.is_drill && createBadge("drill"),
-      createTrailingGroup(createBadge(dump.state, STATE_SEVERITIES[dump.state])),
-    ),
-    createPlaceholder([`From ${formatDateTime(dump.start_time)} · lost: `, createLossText(dump.lost_ticks)]),
-    dump.state === "capturing" && createProgress(state, dump),
-  );
-}
+/** `record` has the figures, if they are known. */
+const renderDump = (dump, record, progress) => html`
+  <article key=${dump.number ?? `${dump.is_drill} ${dump.start_tick}`}>
+    <div class="row">
+      <h3>${renderDumpName(dump)}</h3>
+      <${Badge} text=${getDumpState(dump)} />
+      ${dump.cancelled_by && html`<span class="muted">by ${dump.cancelled_by}</span>`}
+    </div>
+    <${Placeholder}>
+      From ${formatTick(dump.start_tick)}${record && [" · lost: ", renderValue("lost_ticks", record.lost_ticks)]}
+    <//>
+    ${progress}
+  </article>
+`;
 
-export function renderDumps(state) {
-  // These stay enabled while the panel is stale, because an alert needs neither etcd nor a controller.
-  const buttons = ALERT_COMMANDS.map((command) => createButton(command.label, () => confirmCommand(state, command)));
-  return [
-    createHeading("Supernova dumps", [state.dumps], state.canOperate && buttons),
-    state.dumps.value?.toReversed().map((dump) => createDump(state, dump)),
-    state.dumps.value?.length === 0 && createPlaceholder("No dumps."),
-  ];
+/** The open dumps come from the status, which needs no etcd quorum. Real dumps precede drills. */
+export function Dumps() {
+  const recent = getRecentDumps();
+  const openDumps = (status.value?.open_dumps ?? []).toSorted((left, right) => left.is_drill - right.is_drill);
+  const isEnded = (dump) => !openDumps.some(({ number }) => number === dump.number);
+  const endedDumps = recent.isStale ? [] : (recent.value ?? []).filter(isEnded).toReversed();
+
+  function renderOpenDump(dump) {
+    const record = !recent.isStale && findRecord("/dumps", dump.number);
+    return renderDump(dump, record, renderProgress(dump, record));
+  }
+
+  return html`
+    <${Panel} id="dumps" title="Dumps" resources=${[status]} actions=${html`<${AlertButtons} />`}>
+      ${[...openDumps.map(renderOpenDump), ...endedDumps.map((dump) => renderDump(dump, dump))]}
+      ${recent.isStale && html`<p class="stale-warning">Earlier dumps cannot be listed now.</p>`}
+      ${!recent.isStale && recent.value?.length === 0 && !openDumps.length && html`<${Placeholder}>No dumps.<//>`}
+    <//>
+  `;
 }

@@ -1,92 +1,128 @@
-// The map of sites, racks, servers and slots.
+// The map of sites, racks, servers and slots. The keyboard reaches each rack, whose link lists its servers.
 
-import { createElement } from "../dom.js";
-import { formatCount, formatIdentifier, formatSeconds } from "../format.js";
-import { createHeading, createRow } from "../widgets.js";
-import { showServerDetails, showSlotDetails } from "./details.js";
+import { Panel } from "../components/basic.js";
+import { getScaledResource, getServers, settings, status } from "../core/cluster.js";
+import { formatCount, formatIdentifier, sumValues } from "../core/format.js";
+import { buildDetailsAddress, buildPageAddress } from "../core/router.js";
+import { computed, html } from "../core/view.js";
 
-const SERVER_SEVERITIES = { down: "critical", probation: "warning", draining: "notice", drained: "notice" };
-const LEGEND = { normal: "normal", warning: "at risk", critical: "not saving", excluded: "excluded", spare: "spare" };
+const SERVER_SEVERITIES = { ready: "normal", down: "critical", draining: "notice", drained: "notice" };
+const SLOT_LEGEND = {
+  normal: "normal",
+  warning: "at risk",
+  critical: "not saving",
+  excluded: "excluded",
+  spare: "spare",
+};
+const SERVER_LEGEND = { normal: "ready", warning: "on probation", critical: "down", notice: "drained" };
 // A slot that has less than this fraction of its ring left is at risk.
 const MIN_HEADROOM_FRACTION = 0.5;
+// A larger cluster gets one cell per server, so that it fits on a screen.
+const MAX_DRAWN_SLOT_COUNT = 1500;
 
-function classifySlot(state, slot) {
-  if (state.status.value?.excluded.includes(slot.slot)) return "excluded";
+// The text changes less often than the status, and the map is drawn again only when it does.
+const excludedSlotsText = computed(() => JSON.stringify(status.value?.excluded ?? []));
+export const excludedSlots = computed(() => new Set(JSON.parse(excludedSlotsText.value)));
+
+const getServerSeverity = (server) => SERVER_SEVERITIES[server.state] ?? "warning";
+const describeServer = ({ name, state, slot_count: slotCount, roles }) =>
+  [`${name}: ${state}`, formatCount(slotCount, "slot"), ...roles].join(", ");
+
+function classifySlot(slot) {
+  if (excludedSlots.value.has(slot.slot)) return "excluded";
   if (["recovering", "spooling"].includes(slot.state)) return "warning";
   if (slot.state !== "capturing") return "critical";
-  const ringDepthS = state.settings.value?.ring_depth_s ?? 0;
-  return slot.ring_headroom_s < MIN_HEADROOM_FRACTION * ringDepthS ? "warning" : "normal";
+  return slot.ring_headroom_s < MIN_HEADROOM_FRACTION * settings.value.ring_depth_s ? "warning" : "normal";
 }
 
-function createSlot(state, slot) {
-  const headroom = formatSeconds(slot.ring_headroom_s);
-  return createElement("span", {
-    class: `slot ${classifySlot(state, slot)}`,
-    "data-slot": slot.slot,
-    title: `Slot ${slot.slot} (${slot.module}): ${formatIdentifier(slot.state)}, ring headroom ${headroom}`,
-    onclick: () => showSlotDetails(state, slot.slot),
-  });
-}
+const renderSlot = (slot) => html`
+  <a
+    key=${slot.slot}
+    class="slot ${classifySlot(slot)}"
+    data-slot=${slot.slot}
+    tabindex="-1"
+    href=${buildDetailsAddress("slots", slot.slot)}
+    title="Slot ${slot.slot} (${slot.module}): ${formatIdentifier(slot.state)}"
+  />
+`;
 
-function createServer(state, server, slots) {
+const renderServerCell = (server) => html`
+  <a
+    key=${server.name}
+    class="slot ${getServerSeverity(server)}"
+    data-server=${server.name}
+    tabindex="-1"
+    href=${buildDetailsAddress("servers", server.name)}
+    title=${describeServer(server)}
+  />
+`;
+
+function renderServerRow(server, slots) {
   const spareCount = server.state === "ready" ? Math.max(0, server.slot_capacity - slots.length) : 0;
   const shortName = server.name.startsWith(`${server.rack}-`) ? server.name.slice(server.rack.length + 1) : server.name;
-  const title = [`${server.name}: ${server.state}`, ...server.roles].join(", ");
-  return createElement(
-    "div",
-    { class: `server ${SERVER_SEVERITIES[server.state] ?? ""}`, "data-server": server.name },
-    createElement("button", { title, onclick: () => showServerDetails(state, server.name) }, shortName),
-    createElement(
-      "div",
-      { class: "slots" },
-      slots.map((slot) => createSlot(state, slot)),
-      Array.from({ length: spareCount }, () => createElement("span", { class: "slot spare" })),
-      server.state !== "ready" && !slots.length && server.state,
-    ),
-  );
+  return html`
+    <div key=${server.name} class="server ${getServerSeverity(server)}" data-server=${server.name}>
+      <a href=${buildDetailsAddress("servers", server.name)} title=${describeServer(server)} tabindex="-1"
+        >${shortName}</a
+      >
+      <div class="slots">
+        ${slots.map(renderSlot)}
+        ${Array.from({ length: spareCount }, (_, index) => html`<span key=${index} class="slot spare" />`)}
+        ${server.state !== "ready" && !slots.length && server.state}
+      </div>
+    </div>
+  `;
 }
 
-function createRack(state, name, servers, slotsByServer) {
+function renderRack([name, servers], renderServers) {
   const upCount = servers.filter((server) => server.state !== "down").length;
-  return createElement(
-    "div",
-    { class: upCount ? "rack" : "rack critical", "data-rack": name },
-    createElement("h4", {}, name, createElement("span", {}, upCount ? `${upCount}/${servers.length} up` : "DOWN")),
-    createElement(
-      "div",
-      { class: "servers" },
-      servers.map((server) => createServer(state, server, slotsByServer.get(server.name) ?? [])),
-    ),
-  );
+  return html`
+    <div key=${name} class=${upCount ? "rack" : "rack critical"} data-rack=${name}>
+      <h4>
+        <a href=${buildPageAddress("servers", { search: `rack:${name}` })}>${name}</a>
+        <span>${upCount ? `${upCount}/${servers.length} up` : "DOWN"}</span>
+      </h4>
+      ${renderServers(servers)}
+    </div>
+  `;
 }
 
-function createSite(state, name, servers, slotsByServer) {
+function renderSite([name, servers], renderServers) {
   const racks = [...Map.groupBy(servers, (server) => server.rack)];
-  const hasSlots = servers.some((server) => server.slot_capacity > 0);
-  return [
-    createElement("h3", { class: "muted" }, `${name} · ${formatCount(servers.length, "server")}`),
-    createElement(
-      "div",
-      { class: hasSlots ? "racks" : "racks without-slots" },
-      racks.map(([rackName, members]) => createRack(state, rackName, members, slotsByServer)),
-    ),
-  ];
+  const [slotCount, capacity] = ["slot_count", "slot_capacity"].map((field) =>
+    sumValues(servers.map((row) => row[field])),
+  );
+  const usage = capacity ? ` · ${formatCount(slotCount, "slot")}, with capacity for ${capacity}` : "";
+  return html`
+    <h3 class="muted">${name} · ${formatCount(servers.length, "server")}${usage}</h3>
+    <div class=${capacity ? "racks" : "racks without-slots"}>
+      ${racks.map((rack) => renderRack(rack, renderServers))}
+    </div>
+  `;
 }
 
-export function renderMap(state) {
-  const slotsByServer = Map.groupBy(state.slots.value ?? [], (slot) => slot.server);
-  const sites = [...Map.groupBy(state.servers.value ?? [], (server) => server.site)];
+export function ClusterMap() {
+  const servers = getServers();
+  const slots = settings.value.slot_count <= MAX_DRAWN_SLOT_COUNT ? getScaledResource("/slots") : null;
+  const slotsByServer = Map.groupBy(slots?.value ?? [], (slot) => slot.server);
   const unownedSlots = slotsByServer.get(null);
-  const legend = Object.entries(LEGEND).map(([className, label]) =>
-    createElement("span", { class: "legend" }, createElement("span", { class: `slot ${className}` }), label),
+  const renderRow = (server) => renderServerRow(server, slotsByServer.get(server.name) ?? []);
+  const renderServers = (members) =>
+    html`<div class=${slots ? "servers" : "slots"}>${members.map(slots ? renderRow : renderServerCell)}</div>`;
+  const legend = Object.entries(slots ? SLOT_LEGEND : SERVER_LEGEND).map(
+    ([className, label]) => html`<span class="legend"><span class="slot ${className}" />${label}</span>`,
   );
-  return [
-    createHeading("Racks, servers and slots", [state.servers, state.slots], legend),
-    sites.map(([name, servers]) => createSite(state, name, servers, slotsByServer)),
-    unownedSlots &&
-      createRow(
-        createElement("strong", { class: "error" }, `${formatCount(unownedSlots.length, "slot")} without an owner`),
-        createElement("div", { class: "slots" }, unownedSlots.map((slot) => createSlot(state, slot))),
-      ),
-  ];
+  const title = slots ? "Racks, servers and slots" : "Racks and servers";
+  return html`
+    <${Panel} id="map" title=${title} resources=${[servers, slots].filter(Boolean)} actions=${legend}>
+      ${[...Map.groupBy(servers.value ?? [], (server) => server.site)].map((site) => renderSite(site, renderServers))}
+      ${
+        unownedSlots &&
+        html`
+          <strong class="error">${formatCount(unownedSlots.length, "slot")} without an owner</strong>
+          <div class="slots">${unownedSlots.map(renderSlot)}</div>
+        `
+      }
+    <//>
+  `;
 }

@@ -1,77 +1,100 @@
-// Plots of the data rate and the ring headroom.
+// Plots of the data rate and the ring headroom, from the samples that the controller stores.
 
-import { createElement, createSvgElement } from "../dom.js";
-import { formatRate, formatSeconds } from "../format.js";
-import { PLOT_WINDOW_MS } from "../state.js";
-import { createHeading, createPlaceholder } from "../widgets.js";
+import { Button, Panel } from "../components/basic.js";
+import { Plot } from "../components/plot.js";
+import { api, buildPath } from "../core/api.js";
+import { getPresentTimeMs, settings } from "../core/cluster.js";
+import { MISSING_VALUE, formatRate } from "../core/format.js";
+import { getResource } from "../core/resource.js";
+import { getParameter, setParameters } from "../core/router.js";
+import { html, useState } from "../core/view.js";
 
-// Samples further apart than this are not joined, so an outage shows as a break in the line.
-const MAX_SAMPLE_INTERVAL_MS = 6000;
-const WINDOW_MINUTES = PLOT_WINDOW_MS / 60_000;
+const WINDOWS_MS = { "15 min": 900_000, "1 h": 3_600_000, "8 h": 28_800_000, "24 h": 86_400_000 };
+const SAMPLE_INTERVAL_MS = 5000;
+const SERIES = [
+  {
+    field: "bytes_per_s",
+    label: "Data rate",
+    formatValue: formatRate,
+    getUpperLimit: (max) => Math.max(1000, 1.1 * max),
+    extreme: { label: "highest", select: Math.max },
+  },
+  {
+    field: "min_ring_headroom_s",
+    label: "Ring headroom",
+    formatValue: (seconds) => `${seconds.toFixed(2)} s`,
+    getUpperLimit: (max) => Math.max(max, settings.value.ring_depth_s),
+    extreme: { label: "lowest", select: Math.min },
+  },
+];
 
-function roundUpAxisLimit(value) {
-  const magnitude = 10 ** Math.floor(Math.log10(value));
-  return magnitude * [1, 1.5, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= value);
-}
+export const getWindowMs = () => WINDOWS_MS[getParameter("window")] ?? WINDOWS_MS["15 min"];
 
-/** Return SVG path data in a box of 100 by 100. */
-function buildLinePath(samples, field, axisLimit) {
-  const startTime = performance.now() - PLOT_WINDOW_MS;
-  const commands = samples.map((sample, index) => {
-    const isJoined = index > 0 && sample.time - samples[index - 1].time < MAX_SAMPLE_INTERVAL_MS;
-    const x = (100 * (sample.time - startTime)) / PLOT_WINDOW_MS;
-    const y = 100 * (1 - sample[field] / axisLimit);
-    return `${isJoined ? "L" : "M"}${x.toFixed(2)} ${y.toFixed(2)}`;
-  });
-  return commands.join("");
-}
-
-function createAxis(className, labels) {
-  return createElement("div", { class: className }, labels.map((label) => createElement("span", {}, label)));
-}
-
-function createPlot(state, { title, field, formatValue, minAxisLimit, extremeLabel, selectExtreme }) {
-  const samples = state.samples.filter((sample) => sample.time > performance.now() - PLOT_WINDOW_MS);
-  const values = samples.map((sample) => sample[field]);
-  const axisLimit = roundUpAxisLimit(Math.max(minAxisLimit, ...values));
-  const extreme = values.length ? selectExtreme(...values) : null;
-  const timeLabels = Array.from({ length: WINDOW_MINUTES }, (_, index) => `−${WINDOW_MINUTES - index} min`);
-  return createElement(
-    "div",
-    {},
-    createHeading(title, [state.status], createPlaceholder(`${extremeLabel} sample ${formatValue(extreme)}`)),
-    createElement(
-      "div",
-      { class: "plot" },
-      createAxis("y-axis", [axisLimit, axisLimit / 2, 0].map(formatValue)),
-      createSvgElement(
-        "svg",
-        { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": title },
-        createSvgElement("path", { class: "grid", d: "M0 0H100M0 50H100M0 100H100" }),
-        createSvgElement("path", { class: "line", d: buildLinePath(samples, field, axisLimit) }),
-      ),
-      createAxis("x-axis", [...timeLabels, "now"]),
-    ),
+async function fetchSamples(previous, windowMs) {
+  const limit = windowMs / SAMPLE_INTERVAL_MS;
+  const since = previous?.length ? new Date(previous.at(-1).timeMs + 1).toISOString() : null;
+  const added = await api.get(buildPath("/status/history", { since, limit }));
+  return [...(previous ?? []), ...added.map((sample) => ({ ...sample, timeMs: Date.parse(sample.time) }))].slice(
+    -limit,
   );
 }
 
-export function renderPlots(state) {
-  return [
-    createPlot(state, {
-      title: "Data rate",
-      field: "bytes_per_s",
-      formatValue: formatRate,
-      minAxisLimit: 1000,
-      extremeLabel: "highest",
-      selectExtreme: Math.max,
-    }),
-    createPlot(state, {
-      title: "Ring headroom of the worst slot",
-      field: "min_ring_headroom_s",
-      formatValue: formatSeconds,
-      minAxisLimit: state.settings.value?.ring_depth_s ?? 1,
-      extremeLabel: "lowest",
-      selectExtreme: Math.min,
-    }),
-  ];
+/** A null value interrupts the line where samples are missing. */
+function buildPlotData(samples, field) {
+  const points = samples.flatMap(({ timeMs, [field]: value }, index) => {
+    const followsOutage = index > 0 && timeMs - samples[index - 1].timeMs > 3 * SAMPLE_INTERVAL_MS;
+    return [...(followsOutage ? [[timeMs - SAMPLE_INTERVAL_MS, null]] : []), [timeMs, value]];
+  });
+  return [points.map(([timeMs]) => timeMs / 1000), points.map(([, value]) => value)];
+}
+
+export function Plots() {
+  const [selectedRange, setSelectedRange] = useState(null);
+  const windowMs = getWindowMs();
+  const resource = getResource(`samples ${windowMs}`, SAMPLE_INTERVAL_MS, (previous) =>
+    fetchSamples(previous, windowMs),
+  );
+  const samples = resource.value ?? [];
+  const range = selectedRange ?? [getPresentTimeMs() - windowMs, getPresentTimeMs()].map((timeMs) => timeMs / 1000);
+  const visibleSamples = samples.filter(({ timeMs }) => range[0] <= timeMs / 1000 && timeMs / 1000 <= range[1]);
+
+  function renderWindowButton([label, durationMs]) {
+    const selectWindow = () => {
+      setSelectedRange(null);
+      setParameters({ window: label });
+    };
+    return html`<${Button} aria-pressed=${durationMs === windowMs && !selectedRange} onClick=${selectWindow}
+      >${label}<//
+    >`;
+  }
+
+  function renderSeries({ field, extreme, ...options }) {
+    const values = visibleSamples.map((sample) => sample[field]);
+    const extremeText = values.length ? options.formatValue(extreme.select(...values)) : MISSING_VALUE;
+    return html`
+      <div>
+        <div class="row">
+          <h3>${options.label}</h3>
+          <span class="muted trailing">${extreme.label} ${extremeText}</span>
+        </div>
+        <${Plot}
+          data=${buildPlotData(visibleSamples, field)}
+          range=${range}
+          onSelectRange=${setSelectedRange}
+          ...${options}
+        />
+      </div>
+    `;
+  }
+
+  return html`
+    <${Panel}
+      id="plots"
+      title="Trends"
+      resources=${[resource]}
+      actions=${Object.entries(WINDOWS_MS).map(renderWindowButton)}
+    >
+      <div class="plots">${SERIES.map(renderSeries)}</div>
+    <//>
+  `;
 }

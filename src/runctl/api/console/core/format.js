@@ -2,11 +2,21 @@
 
 const TICKS_PER_MS = 62_500;
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
+const MAX_SLOT_COUNT = 20_000;
 export const MISSING_VALUE = "–";
+
+export const sumValues = (values) => values.reduce((sum, value) => sum + Number(value), 0);
 
 /** The result is rounded to a double, so it is for display only. */
 export const convertTicksToMs = (ticks) => Number(ticks) / TICKS_PER_MS;
-export const convertMsToTicks = (timeMs) => BigInt(Math.round(timeMs)) * BigInt(TICKS_PER_MS);
+export const convertMsToTicks = (durationMs) => BigInt(Math.round(durationMs)) * BigInt(TICKS_PER_MS);
+
+// Detector time minus UTC.
+let utcOffsetMs = 0;
+
+export const setUtcOffset = (offsetS) => (utcOffsetMs = 1000 * offsetS);
+export const convertTickToTime = (tick) => convertTicksToMs(tick) - utcOffsetMs;
+export const convertTimeToTick = (timeMs) => convertMsToTicks(timeMs + utcOffsetMs);
 
 export const formatTime = (time) => new Date(time).toISOString().slice(11, 19);
 export const formatDateTime = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
@@ -50,5 +60,27 @@ export function formatSlots(slots) {
 export function formatCause(cause) {
   const countSlots = (ranges) =>
     ranges.split(",").reduce((count, range) => count + (range.split("-").at(-1) - range.split("-")[0] + 1), 0);
-  return capitalizeText(cause.replace(/slots ((?:[0-9-]+,){4,}[0-9-]+)/g, (_, ranges) => `${countSlots(ranges)} slots`));
+  return capitalizeText(
+    cause.replace(/slots ((?:[0-9-]+,){4,}[0-9-]+)/g, (_, ranges) => `${countSlots(ranges)} slots`),
+  );
+}
+
+/** Return the slots of `text`, which is in range notation. */
+export function parseSlots(text) {
+  const ranges = text.split(",").map((part) => {
+    const [, first, last = first] = /^\s*([0-9]{1,10})\s*(?:-\s*([0-9]{1,10})\s*)?$/.exec(part) ?? [];
+    if (!first || last - first < 0) throw new Error(`“${part.trim()}” is not a slot number or a range such as 0-3`);
+    return { first: Number(first), length: last - first + 1 };
+  });
+  if (sumValues(ranges.map((range) => range.length)) > MAX_SLOT_COUNT) {
+    throw new Error(`there are more than ${MAX_SLOT_COUNT} slots in these ranges`);
+  }
+  return ranges.flatMap(({ first, length }) => Array.from({ length }, (_, index) => first + index));
+}
+
+export const formatDumpName = (dump) => `${dump.is_drill ? "drill" : "dump"} ${dump.number ?? "(not numbered yet)"}`;
+
+/** Return, for example, "pedestal run of 5 min 0 s with raw data". */
+export function formatRunSettings({ run_type: runType, duration_s: durationS, is_raw: isRaw }) {
+  return `${runType} run${durationS ? ` of ${formatDuration(durationS)}` : ""}${isRaw ? " with raw data" : ""}`;
 }

@@ -1,0 +1,37 @@
+// The button of a command. A command is an object with these properties, of which the first two are required:
+//
+//   label, title       The text of the button, and the question of the dialog.
+//   description        What will happen.
+//   fields             The inputs of the dialog (fields.js). Their values are added to `body`.
+//   path, body         What is posted, unless `buildMessage(values, requestId)` returns both.
+//   sendMessage        Replaces the post with failover.
+//   isImmediate        There is no dialog.
+//   isDestructive      The confirming button is red.
+//   isIrrevocable      The cluster cannot refuse an attempt that is on its way.
+//   rebuild            Returns the command for the present state, which the dialog offers after a refusal.
+//   findObsolescence   Returns why the pending command must be abandoned, or false.
+//   describeResult     Returns the message to show after a success.
+//   onSuccess          Is called after a success.
+
+import { Button } from "../components/basic.js";
+import { status } from "../core/cluster.js";
+import { canOperate } from "../core/session.js";
+import { html, signal } from "../core/view.js";
+import { requests, startRequest } from "./request.js";
+
+export const openCommand = signal(null);
+
+/** A viewer gets no button. */
+export function CommandButton({ command, isDisabled = false, needsStatus = true, ...attributes }) {
+  if (!canOperate.value) return null;
+  const isPending = requests.value.some((request) => request.isPending && request.command.title === command.title);
+  return html`
+    <${Button}
+      data-command
+      isDisabled=${isDisabled || (needsStatus && status.isStale) || (command.isImmediate && isPending)}
+      onClick=${() => (command.isImmediate ? startRequest(command) : (openCommand.value = command))}
+      ...${attributes}
+      >${command.label}<//
+    >
+  `;
+}

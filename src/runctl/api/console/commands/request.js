@@ -1,0 +1,105 @@
+// The life of one command, from its first attempt until the user has seen its outcome.
+
+import { api } from "../core/api.js";
+import { refreshResources } from "../core/resource.js";
+import { loadSessionValue, saveSessionValue } from "../core/session.js";
+import { effect, signal } from "../core/view.js";
+
+const SUCCESS_DISPLAY_MS = 6000;
+
+export const requests = signal([]);
+
+/**
+ * `phase` is sending, unknown, abandoning, abandoned, failed or done. Every attempt has the same request ID, so the
+ * command applies at most once.
+ */
+export class CommandRequest {
+  #abortController = null;
+  state = signal({ phase: "unknown", messages: ["the page was reloaded"] });
+
+  /** `message` has the `requestId`, and the `path` and `body` to post. */
+  constructor(command, message) {
+    this.command = command;
+    this.message = message;
+    requests.value = [...requests.value, this];
+  }
+
+  get isPending() {
+    return ["sending", "unknown", "abandoning"].includes(this.state.value.phase);
+  }
+
+  async send({ isRetry = false } = {}) {
+    const { sendMessage = postWithFailover, describeResult, onSuccess } = this.command;
+    const { signal: abortSignal } = (this.#abortController = new AbortController());
+    this.#setPhase("sending");
+    try {
+      const result = await sendMessage(this.message, abortSignal);
+      if (abortSignal.aborted) return;
+      const { warnings = [] } = result;
+      onSuccess?.();
+      this.#setPhase("done", ...warnings, ...(describeResult ? [describeResult(result)] : []));
+      if (!warnings.length) setTimeout(() => this.dismiss(), describeResult ? SUCCESS_DISPLAY_MS : 0);
+    } catch (error) {
+      if (abortSignal.aborted) return;
+      const isUnknown = isRetry ? error.isTransient : error.kind === "outcome_unknown";
+      this.#setPhase(isUnknown ? "unknown" : "failed", error.message);
+    }
+    refreshResources();
+  }
+
+  /** Stop sending, and have the cluster refuse any attempt that is still on its way. */
+  async abandon(cause = "") {
+    this.#abortController?.abort();
+    if (this.command.isIrrevocable) {
+      this.#setPhase("abandoned", "it is no longer sent, but an earlier attempt may have arrived");
+      return;
+    }
+    this.#setPhase("abandoning");
+    try {
+      const result = await api.post("/requests/abandon", JSON.stringify({ request_id: this.message.requestId }));
+      if (result.is_abandoned) this.#setPhase("abandoned", `it will not be applied${cause && `, because ${cause}`}`);
+      else await this.send({ isRetry: true });
+    } catch (error) {
+      this.#setPhase("unknown", `it could not be abandoned: ${error.message}`);
+    }
+  }
+
+  dismiss() {
+    requests.value = requests.value.filter((request) => request !== this);
+  }
+
+  #setPhase(phase, ...messages) {
+    this.state.value = { phase, messages };
+  }
+}
+
+const postWithFailover = ({ path, body }, abortSignal) => api.post(path, body, abortSignal);
+
+function abandonWhenObsolete(request) {
+  effect(function () {
+    const cause = request.isPending && request.command.findObsolescence();
+    if (cause || !request.isPending) this.dispose();
+    if (cause) queueMicrotask(() => request.abandon(cause));
+  });
+}
+
+/** Send `command` with the `values` of its fields. See button.js for the properties of a command. */
+export function startRequest(command, values = {}) {
+  const requestId = crypto.randomUUID();
+  const message = command.buildMessage?.(values, requestId) ?? {
+    path: command.path,
+    body: JSON.stringify({ ...command.body, ...values, request_id: requestId }),
+  };
+  const request = new CommandRequest(command, { requestId, ...message });
+  request.send();
+  if (command.findObsolescence) abandonWhenObsolete(request);
+  return request;
+}
+
+// Pending commands survive a reload, so that they can still be repeated or abandoned.
+for (const { title, message } of loadSessionValue("pending") ?? []) new CommandRequest({ title }, message);
+effect(() => {
+  const pending = requests.value.filter((request) => request.isPending && !request.command.isIrrevocable);
+  const records = pending.map(({ command, message }) => ({ title: command.title, message }));
+  saveSessionValue("pending", records.length ? records : null);
+});

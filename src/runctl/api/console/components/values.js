@@ -1,0 +1,87 @@
+// Labels and renderings of the API's fields. They follow from a field's name, so a new field needs no code.
+
+import {
+  MISSING_VALUE,
+  capitalizeText,
+  convertTickToTime,
+  formatBytes,
+  formatDateTime,
+  formatDuration,
+  formatIdentifier,
+  formatRate,
+  formatSlotTime,
+  formatSlots,
+} from "../core/format.js";
+import { buildDetailsAddress } from "../core/router.js";
+import { html, useState } from "../core/view.js";
+import { Badge, UserText } from "./basic.js";
+
+const LABELS = { pid: "PID", id: "ID", sha256: "SHA-256", time: "Time (UTC)" };
+
+export const renderLink = (page, name, text = name) => html`<a href=${buildDetailsAddress(page, name)}>${text}</a>`;
+export const formatTick = (tick) => formatDateTime(convertTickToTime(tick));
+
+// The first pattern that matches a field's name applies.
+const RENDERERS = [
+  [/(^|_)servers?$/, (name) => renderLink("servers", name)],
+  [/^process$/, (name) => renderLink("processes", name)],
+  [/^(slot|owned_slots)$/, (slot) => renderLink("slots", slot)],
+  [/^run_numbers?$/, (number) => renderLink("runs", number)],
+  [/^dump_numbers?$/, (number) => renderLink("dumps", number)],
+  [/^(config_)?generation$/, (number) => renderLink("cluster", number)],
+  [/^(state|health|severity)$/, (state) => html`<${Badge} text=${state} />`],
+  [/_tick$/, (tick) => html`<span title="Tick ${tick}">${formatTick(tick)}</span>`],
+  [/lost_ticks$/, (count) => html`<span class=${Number(count) ? "error" : ""}>${formatSlotTime(count)}</span>`],
+  [/_ticks$/, formatSlotTime],
+  [/(^|_)time$|_until$/, formatDateTime],
+  [/bytes_per_s$/, formatRate],
+  [/_bytes$/, formatBytes],
+  [/_slot_s$/, (seconds) => `${seconds.toLocaleString("en", { maximumSignificantDigits: 4 })} slot-s`],
+  [/_s$/, (seconds) => (seconds < 60 ? `${Number(seconds.toPrecision(3))} s` : formatDuration(seconds))],
+  [/_fraction$|^(progress|goal)$/, (fraction) => `${Math.floor(100_000 * fraction) / 1000}%`],
+];
+
+export function formatLabel(name) {
+  const withoutUnit = name.replace(/bytes_per_s$/, "rate").replace(/^is_|_(bytes|slot_s|s|ticks?)$/g, "");
+  return LABELS[name] ?? capitalizeText(formatIdentifier(withoutUnit));
+}
+
+function joinParts(parts) {
+  return parts.length ? parts.map((part, index) => [index > 0 && ", ", part]) : MISSING_VALUE;
+}
+
+export function renderValue(name, value) {
+  if ((value ?? "") === "") return MISSING_VALUE;
+  if (typeof value === "boolean") return value ? "yes" : "no";
+  const [, render] = RENDERERS.find(([pattern]) => pattern.test(name)) ?? [];
+  if (Array.isArray(value)) {
+    if (!render && name.endsWith("slots")) return formatSlots(value) || MISSING_VALUE;
+    return joinParts(value.map((element) => renderValue(name, element)));
+  }
+  if (typeof value === "object") {
+    const renderEntry = ([key, element]) => [`${formatIdentifier(key)}: `, renderValue(name, element)];
+    return joinParts(Object.entries(value).map(renderEntry));
+  }
+  return render ? render(value) : html`<${UserText}>${value}<//>`;
+}
+
+/** `values` maps the names of fields to their values. */
+export function FieldList({ values }) {
+  const renderField = ([name, value]) =>
+    html`<div key=${name}>
+      <dt>${formatLabel(name)}</dt>
+      <dd>${renderValue(name, value)}</dd>
+    </div>`;
+  return html`<dl>${Object.entries(values).map(renderField)}</dl>`;
+}
+
+/** A `text` that abbreviates lists, and that expands to the whole lists in `values`. */
+export function ExpandableText({ text, values }) {
+  const [isOpen, setIsOpen] = useState(false);
+  return html`
+    <details onToggle=${(event) => setIsOpen(event.target.open)}>
+      <summary>${text}</summary>
+      ${isOpen && html`<${FieldList} values=${values} />`}
+    </details>
+  `;
+}

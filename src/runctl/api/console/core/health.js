@@ -1,0 +1,85 @@
+// The headline that says whether data is safe, and its causes, each with a remedy.
+
+import { findRecord, getRecentDumps, getServers, settings, status } from "./cluster.js";
+import { formatCount, formatDumpName, formatSlotTime, formatSlots, formatTime } from "./format.js";
+import { computed } from "./view.js";
+
+/** Health recovers when a fault ends, so losses of the current runs and dumps are reported separately. */
+function listLosses({ partitions, open_dumps: openDumps }) {
+  const runs = partitions.map((partition) => findRecord("/runs", partition.run_number)).filter(Boolean);
+  const isCurrent = (dump) =>
+    dump?.state === "capturing" || (dump && runs.some((run) => BigInt(run.start_tick) < BigInt(dump.stop_tick)));
+  const dumps = [...openDumps.map((dump) => findRecord("/dumps", dump.number)), ...(getRecentDumps().value ?? [])];
+  const describeLoss = (noun, name, { number, lost_ticks: lostTicks }) =>
+    Number(lostTicks) > 0 && {
+      key: `data_lost/${noun}/${number}`,
+      cause: `${name} has lost ${formatSlotTime(lostTicks)}`,
+      remedy: `see \`runctl get gaps --${noun} ${number}\`, and note it in the logbook`,
+    };
+  return [
+    ...dumps.filter(isCurrent).map((dump) => describeLoss("dump", formatDumpName(dump), dump)),
+    ...runs.map((run) => describeLoss("run", `run ${run.number}`, run)),
+  ].filter(Boolean);
+}
+
+/** Return what is left to do after a repair. No alarm says it, because nothing is faulty. */
+function listReminders({ exclusions }) {
+  const servers = getServers().value ?? [];
+  const reminders = exclusions.map(({ slots, operator, reason }) => ({
+    key: `exclusion/${slots[0]}`,
+    cause: `slots ${formatSlots(slots)} are excluded by ${operator}: ${reason}`,
+    remedy: "`runctl include` them when they are repaired",
+    slots,
+  }));
+  for (const { name, state } of servers.filter((server) => ["draining", "drained"].includes(server.state))) {
+    const remedy = `after its maintenance, \`runctl undrain ${name}\``;
+    reminders.push({ key: `drain/${name}`, cause: `server ${name} is ${state}`, remedy });
+  }
+  const readoutServers = servers.filter((server) => server.state === "ready" && server.slot_capacity > 0);
+  const idleCount = readoutServers.filter((server) => server.slot_count === 0).length;
+  if (idleCount && readoutServers.some((server) => server.slot_count > 1)) {
+    const cause = `slots are placed unevenly: ${formatCount(idleCount, "ready server")} without any`;
+    reminders.push({ key: "unbalanced", cause, remedy: "`runctl rebalance`" });
+  }
+  return reminders;
+}
+
+function listCauses(report, losses) {
+  const { conditions } = report;
+  // A failure in a rack is the usual root cause of lost redundancy, so it comes before everything but a loss of data.
+  const causes = [
+    ...conditions.filter((condition) => condition.health === "degraded"),
+    ...losses,
+    ...conditions.filter((condition) => condition.key.startsWith("rack_down/")),
+    ...conditions,
+    ...listReminders(report),
+  ];
+  return [...new Map(causes.map((cause) => [cause.key, cause])).values()];
+}
+
+export const describeExclusions = ({ excluded }) => `${excluded.length} of ${settings.value.slot_count} slots excluded`;
+
+function selectHeadline(report, hasLoss) {
+  const isCapturing = report.open_dumps.length > 0 || report.partitions.some(({ state }) => state === "running");
+  if (report.active_controller === null) return ["critical", "?", "Capture is not confirmed"];
+  if (report.health === "degraded") return ["critical", "✕", "Capture is degraded"];
+  if (report.health === "at_risk") {
+    return ["warning", "!", isCapturing ? "Recording, but at risk" : "At risk, not recording"];
+  }
+  if (report.excluded.length && isCapturing) return ["warning", "!", describeExclusions(report)];
+  if (hasLoss) return ["warning", "!", "Recovered, with a loss"];
+  return isCapturing ? ["ok", "✓", "Data is safe"] : ["notice", "–", "Healthy, not recording"];
+}
+
+export const healthSummary = computed(() => {
+  if (status.isStale) {
+    const cause = `no API server has answered${status.updateTime ? ` since ${formatTime(status.updateTime)}` : ""}`;
+    const remedy = "check this computer's network. Capture does not depend on the API.";
+    const causes = [{ key: "stale", cause, remedy }];
+    return { severity: "unknown", symbol: "?", headline: "STALE: state unknown", causes };
+  }
+  if (!status.value) return { severity: "neutral", symbol: "…", headline: "Connecting", causes: [] };
+  const losses = listLosses(status.value);
+  const [severity, symbol, headline] = selectHeadline(status.value, losses.length > 0);
+  return { severity, symbol, headline, causes: listCauses(status.value, losses) };
+});
