@@ -47,10 +47,16 @@ def list_runs(
 def describe_run(number: int) -> None:
     """Show a run's registry entry, with its exclusions and lost ticks per slot."""
     run = create_client().get_run(number)
-    fields = run.model_dump(exclude={"exclusions", "losses"})
+    fields = run.model_dump(exclude={"exclusions", "losses", "process_absences"})
     fields["pauses"] = [f"{start}-{stop or ''}" for start, stop in run.pauses]
+    fields["config_changes"] = [f"generation {item.generation} at tick {item.tick}" for item in run.config_changes]
     fields["configuration"] = f"runctl get config --generation {run.config_generation}"
-    print_result(run, format_fields(fields) + format_missing_data(run.exclusions, run.losses))
+    print_result(run, format_fields(fields) + _format_absences(run) + format_missing_data(run.exclusions, run.losses))
+
+
+def _format_absences(run: RunInfo) -> str:
+    table = format_table(run.process_absences, ["process", "start_tick", "end_tick", "cause"])
+    return f"\n\nAbsences of required processes:\n{table}" if run.process_absences else ""
 
 
 def format_missing_data(exclusions: list[ExclusionInfo], losses: list[SlotLoss]) -> str:
