@@ -1,6 +1,7 @@
 """Commands that install a cluster and run its servers."""
 
 import os
+import shutil
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -100,7 +101,9 @@ def run_doctor(
         results = list(doctor.check_api_servers(load_client_settings(GLOBAL_OPTIONS.config_path)))
     else:
         detail = f"{bundle_directory} does not exist, so no server was checked; pass --bundle or --config"
-        results = [doctor.CheckResult("bundle", doctor.Verdict.WARNING, detail), doctor.check_etcd()]
+        # On a machine that is no server, the downloaded etcd serves only simulations.
+        fault_verdict = doctor.Verdict.FAILED if shutil.which("etcd") else doctor.Verdict.WARNING
+        results = [doctor.CheckResult("bundle", doctor.Verdict.WARNING, detail), doctor.check_etcd(fault_verdict)]
     is_ok = all(result.result is not doctor.Verdict.FAILED for result in results)
     print_result({"ok": is_ok, "checks": results}, format_table(results, ["check", "result", "detail"]))
     if not is_ok:

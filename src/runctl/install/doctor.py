@@ -21,7 +21,14 @@ from runctl.api.errors import ApiError
 from runctl.client.client import Client
 from runctl.client.settings import ClientSettings
 from runctl.etcd.addresses import get_supervisor_address
-from runctl.etcd.binary import EtcdBinaryError, read_etcd_version, resolve_etcd_binary
+from runctl.etcd.binary import (
+    PRODUCTION_VERSIONS,
+    EtcdBinaryError,
+    format_version,
+    list_known_faults,
+    read_etcd_version,
+    resolve_etcd_binary,
+)
 from runctl.install.bundles import Bundle
 from runctl.install.frontend_check import FrontendChecker, ProtocolViolationError
 from runctl.model.health import format_names
@@ -63,12 +70,16 @@ def check_server(bundle: Bundle) -> Iterator[CheckResult]:
     yield asyncio.run(_check_reachability(bundle))
 
 
-def check_etcd() -> CheckResult:
+def check_etcd(fault_verdict: Verdict = Verdict.FAILED) -> CheckResult:
     try:
         binary = resolve_etcd_binary()
     except (EtcdBinaryError, OSError) as error:
         return CheckResult("etcd", Verdict.FAILED, str(error))
-    return CheckResult("etcd", Verdict.OK, f"{binary} is version {'.'.join(map(str, read_etcd_version(binary)))}")
+    version = read_etcd_version(binary)
+    detail = f"{binary} is version {format_version(version)}"
+    if faults := list_known_faults(version):
+        detail += f": {', and '.join(faults)}; for production, put etcd {PRODUCTION_VERSIONS}, on PATH"
+    return CheckResult("etcd", fault_verdict if faults else Verdict.OK, detail)
 
 
 def check_api_servers(settings: ClientSettings) -> Iterator[CheckResult]:

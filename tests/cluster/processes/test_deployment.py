@@ -15,6 +15,7 @@ import pytest
 import yaml
 
 from runctl.client.client import Client
+from runctl.etcd.binary import list_known_faults, read_etcd_version, resolve_etcd_binary
 from runctl.sim.processes import CLUSTER_ID_VARIABLE, find_cluster_pids, is_process_alive, kill_processes
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.waiting import wait_until
@@ -81,8 +82,12 @@ class Deployment:
 
     def run_doctor(self, server):
         report = run_cli_json(None, "doctor", *self.list_server_options(server), expected_code=None)
+        results = {check["check"]: check["result"] for check in report["checks"]}
+        has_known_faults = list_known_faults(read_etcd_version(resolve_etcd_binary()))
+        assert results.pop("etcd") == ("failed" if has_known_faults else "ok")
         # The disk check rightly fails on a machine whose temporary directory is a tmpfs.
-        return {check["check"]: check["result"] for check in report["checks"] if check["check"] != "disk"}
+        del results["disk"]
+        return results
 
     def get_health(self):
         with Client.from_file(self.client_config_path) as client:

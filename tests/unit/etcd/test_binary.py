@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from runctl.etcd.binary import EtcdBinaryError, resolve_etcd_binary
+from tests.support.cli import run_cli
 
 
 def write_executable(directory, version):
@@ -33,6 +34,24 @@ def test_unsupported_etcd_on_path_is_refused(tmp_path, version):
     write_executable(tmp_path, version)
     with pytest.raises(EtcdBinaryError, match=version):
         resolve_etcd_binary()
+
+
+@pytest.mark.parametrize(
+    ("version", "expected_faults"),
+    [
+        ("3.4.16", ["defragmentation"]),
+        ("3.4.38", []),
+        ("3.5.19", ["defragmentation", "promotion"]),
+        ("3.5.20", ["defragmentation"]),
+        ("3.5.23", []),
+        ("3.6.4", ["defragmentation"]),
+        ("3.6.5", []),
+    ],
+)
+def test_doctor_fails_a_version_with_a_known_fault(tmp_path, version, expected_faults):
+    write_executable(tmp_path, version)
+    report = run_cli(None, "doctor", expected_code=1 if expected_faults else 0).stdout
+    assert [fault for fault in ("defragmentation", "promotion") if fault in report] == expected_faults
 
 
 def test_failed_installation_is_repeated_once_by_concurrent_callers(monkeypatch):
