@@ -25,6 +25,7 @@ from runctl.controller.storage.settings import build_storage_settings
 from runctl.controller.store.health import StoreHealthReconciler
 from runctl.controller.store.recovery import StoreRecovery
 from runctl.controller.store.rollback_detector import RollbackDetector
+from runctl.controller.store_latency import StoreLatencyMonitor
 from runctl.controller.trends import TrendRecorder
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.protocol.maintenance import CheckDeclareLost
@@ -43,6 +44,7 @@ RECONCILERS: list[Callable[[ActiveContext], Reconciler]] = [
     ProcessReconciler,
     ArchiveReconciler,
     StoreHealthReconciler,
+    StoreLatencyMonitor,
     AlarmReconciler,
     TrendRecorder,
     HistoryPruner,

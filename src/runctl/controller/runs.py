@@ -7,6 +7,7 @@ import asyncio
 
 from runctl.controller.alerts import AlertRecorder
 from runctl.controller.context import ActiveContext
+from runctl.controller.loss_reports import LossReporter
 from runctl.controller.processes.transition_reports import ProcessFailure
 from runctl.controller.slots.settlement import CommitTracker
 from runctl.controller.throttling import QueryThrottle
@@ -36,6 +37,7 @@ class RunReconciler:
         self._context = context
         self._view = context.mirror.get_view(CONTROL)
         self._alerts = AlertRecorder(context)
+        self._loss_reporter = LossReporter(context)
         self._changed = Signal()
         self._trackers: dict[tuple[type, int], CommitTracker] = {}
         # For each partition, its latest sequence and the time at which this controller first saw it.
@@ -58,15 +60,14 @@ class RunReconciler:
         while True:
             revisions = self._view.get_revision(), context.mirror.get_view(SPEC).get_revision()
             control = self._view.get() or ControlRecord()
-            # Without a present tick nothing becomes due, so a dump does not end while an alert may still extend it.
-            may_be_extended = control.is_dump_in_progress and self._alerts.may_have_unrecorded_alerts()
-            present_tick = None if may_be_extended else context.clock.get_present_tick()
+            # Without a present tick nothing becomes due: an unrecorded alert may extend a dump, or defer a timed stop.
+            present_tick = None if self._alerts.may_have_unrecorded_alerts() else context.clock.get_present_tick()
             change = ControlChange(control, context.spec, present_tick, context.node.node.name)
             self._decide_change(change)
             if not change.is_empty:
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
                 await context.wait_for_state_file()
-                await context.commit(change.build_transaction(*revisions))
+                await context.commit(self._loss_reporter.build_transaction(change, *revisions))
             await self._changed.wait(self._compute_timeout(change))
 
     def _publish_schedule(self) -> None:
