@@ -152,7 +152,7 @@ class StatusCache:
             # Without a controller, nothing confirms that the slots are being saved.
             health=Health.AT_RISK if self._health else Health.DEGRADED,
             cause=f"the API on {self._context.node_context.node.server.name} cannot reach {missing}: capture and "
-            "alerts do not depend on it, but failures do not heal and no run can start",
+            "alerts go on, and standbys save through the loss of one rack, but no run can start",
             remedy=f"check the power and network of the {kind} servers {format_names(servers)}",
         )
 

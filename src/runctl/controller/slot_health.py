@@ -144,6 +144,7 @@ class SlotHealth:
         return diagnoses
 
     def _diagnose_states(self, slots: Set[SlotId]) -> dict[SlotId, Diagnosis]:
+        slots = slots - self._context.progress.list_confirmed_slots()
         return {slot: diagnosis for slot in slots if (diagnosis := self._diagnose_state(slot))}
 
     def _diagnose_state(self, slot: SlotId) -> Diagnosis | None:

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from runctl.model.chunks import Chunk, clip_chunk
-from runctl.model.extents import Extent, Replica, clip_extents, list_extent_ranges, merge_extents
+from runctl.model.extents import Extent, Replica, clip_extents, extend_extents
 from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, remove_overlaps
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import Lease
@@ -115,8 +115,8 @@ class LogWriter:
         self.queue = {batch: None for batch in self.queue if batch.priority >= min_priority}
 
     def _add_extents(self, extents: list[Extent]) -> None:
-        self.extents = merge_extents(self.extents + extents)
-        self.saved_ranges = merge_ranges(self.saved_ranges + list_extent_ranges(extents))
+        self.extents = extend_extents(self.extents, extents)
+        self.saved_ranges = merge_ranges(self.saved_ranges + [(item.start_tick, item.end_tick) for item in extents])
 
     def _prune_queue(self, first_tick: Tick) -> None:
         for batch in list(self.queue):

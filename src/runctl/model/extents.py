@@ -57,6 +57,16 @@ def merge_extents(extents: Iterable[Extent]) -> list[Extent]:
     return merged
 
 
+def extend_extents(extents: list[Extent], added: list[Extent]) -> list[Extent]:
+    """Return `merge_extents` of both, quickly in the usual case that the last of the merged `extents` has grown."""
+    if extents and len(added) == 1:
+        last, new = extents[-1], added[0]
+        is_continuation = last.start_tick <= new.start_tick <= last.end_tick <= new.end_tick
+        if is_continuation and last.epoch == new.epoch and last.replicas == new.replicas:
+            return [*extents[:-1], Extent(last.start_tick, new.end_tick, last.epoch, last.replicas)]
+    return merge_extents(extents + added)
+
+
 def select_extents(candidates: Iterable[Extent], excluded: Iterable[TickRange]) -> list[Extent]:
     """Return one copy of each tick of `candidates` outside `excluded`: the one with the highest epoch."""
     selected = []

@@ -44,36 +44,47 @@ def merge_ranges(ranges: Iterable[TickRange]) -> list[TickRange]:
     """Return the union of `ranges` as sorted, non-empty, non-adjacent ranges."""
     merged: list[TickRange] = []
     for start, end in sorted(ranges):
-        if start >= end:
-            continue
         if merged and start <= merged[-1][1]:
-            merged[-1] = (merged[-1][0], max(end, merged[-1][1]))
-        else:
+            if end > merged[-1][1]:
+                merged[-1] = merged[-1][0], end
+        elif start < end:
             merged.append((start, end))
     return merged
 
 
+# These run several times per log and flush, so they avoid calls, even of min and max.
 def clip_ranges(ranges: Iterable[TickRange], start_tick: Tick, end_tick: Tick) -> list[TickRange]:
     """Return the non-empty parts of `ranges` inside [start_tick, end_tick)."""
-    clipped = ((max(start, start_tick), min(end, end_tick)) for start, end in ranges)
-    return [(start, end) for start, end in clipped if start < end]
+    clipped = []
+    for start, end in ranges:
+        start, end = start if start > start_tick else start_tick, end if end < end_tick else end_tick
+        if start < end:
+            clipped.append((start, end))
+    return clipped
 
 
 def subtract_ranges(ranges: Iterable[TickRange], removed: Iterable[TickRange]) -> list[TickRange]:
     """Return the ticks of `ranges` that are not in `removed`."""
-    holes = merge_ranges(removed)
+    holes = sorted(removed)
     remaining: list[TickRange] = []
-    for start, end in merge_ranges(ranges):
-        position = start
-        for hole_start, hole_end in clip_ranges(holes, start, end):
-            remaining.append((position, hole_start))
-            position = hole_end
-        remaining.append((position, end))
-    return [(start, end) for start, end in remaining if start < end]
+    for position, end in merge_ranges(ranges):
+        for hole_start, hole_end in holes:
+            if hole_start >= end:
+                break
+            if hole_end > position and hole_end > hole_start:
+                if hole_start > position:
+                    remaining.append((position, hole_start))
+                position = hole_end
+        if position < end:
+            remaining.append((position, end))
+    return remaining
 
 
 def intersect_ranges(ranges: Sequence[TickRange], others: Iterable[TickRange]) -> list[TickRange]:
-    return merge_ranges(part for other in others for part in clip_ranges(ranges, *other))
+    parts = []
+    for start_tick, end_tick in others:
+        parts += clip_ranges(ranges, start_tick, end_tick)
+    return merge_ranges(parts) if len(parts) > 1 else parts
 
 
 def count_ticks(ranges: Iterable[TickRange]) -> int:

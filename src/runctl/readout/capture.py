@@ -60,6 +60,7 @@ class SlotCapture:
         self.peers: dict[str, bool] = {}
         # The latest report of each other writer that is saving.
         self._peer_reports: dict[str, SlotProgress] = {}
+        self._unmerged_reports: dict[str, SlotProgress] = {}
         self._saved_bytes = dict.fromkeys(self.writers, 0)
         self._rates = dict.fromkeys(self.writers, 0.0)
         self._peak_age_ticks, self._min_headroom_ticks = 0, int(MAX_TICK)
@@ -87,30 +88,35 @@ class SlotCapture:
         if report is None:
             self._peer_reports.pop(node, None)
             return
-        self._peer_reports[node] = report
-        for progress in report.streams:
-            if writer := self.writers.get(progress.stream):
-                writer.add_peer_progress(progress.extents, progress.losses)
+        # Reports are cumulative, so an idle standby needs only the last.
+        self._peer_reports[node] = self._unmerged_reports[node] = report
+        if self._has_queued_data():
+            self._merge_peer_reports()
 
     @property
     def is_preceded(self) -> bool:
         """Whether a writer that precedes this one says that it is saving."""
-        return any(
+        return bool(self._peer_reports) and any(
             self.peers.get(node) and report.state is CaptureState.CAPTURING
             for node, report in self._peer_reports.items()
         )
 
     @property
     def is_saving(self) -> bool:
-        return not self.is_preceded or self.has_unreported_extent or any(log.queue for log in self.writers.values())
+        return not self.is_preceded or self.has_unreported_extent or self._has_queued_data()
+
+    @property
+    def has_new_statistics(self) -> bool:
+        return self._min_headroom_ticks != MAX_TICK
 
     @property
     def is_shared(self) -> bool:
         """Whether this writer holds unsaved data while another is saving too."""
-        return bool(self._peer_reports) and any(writer.queue for writer in self.writers.values())
+        return bool(self._peer_reports) and self._has_queued_data()
 
     def plan_reads(self, present_tick: Tick, oldest_tick: Tick) -> Iterator[tuple[Stream, TickRange]]:
         """Yield the oldest range of each stream from `oldest_tick` on that this writer should read."""
+        self._merge_peer_reports()
         is_preceded = self.is_preceded
         for stream, writer in self.writers.items():
             request = self._requests[stream]
@@ -137,6 +143,7 @@ class SlotCapture:
 
     def add_chunks(self, stream: Stream, chunks: list[Chunk]) -> None:
         """Take the consecutive `chunks` that a front-end has returned."""
+        self._merge_peer_reports()
         writer = self.writers[stream]
         for reason, group in groupby(chunks, key=lambda chunk: chunk.gap_reason):
             run = list(group)
@@ -148,6 +155,7 @@ class SlotCapture:
 
     def record_overruns(self, oldest_tick: Tick) -> None:
         """Record the requested ticks that have left the ring."""
+        self._merge_peer_reports()
         for stream, writer in self.writers.items():
             if self.min_priority is not Priority.RUN:
                 writer.discard_batches(self.min_priority)
@@ -170,6 +178,7 @@ class SlotCapture:
 
     def update_statistics(self, elapsed_s: float, present_tick: Tick) -> tuple[float, float]:
         """Return the peak unsaved age and the least headroom of the `elapsed_s` since the previous call."""
+        self._merge_peer_reports()
         for stream, writer in self.writers.items():
             expected_bytes = self._rates[stream] * elapsed_s
             self._rates[stream] += (self._saved_bytes[stream] - expected_bytes) / max(elapsed_s, RATE_AVERAGING_S)
@@ -188,6 +197,15 @@ class SlotCapture:
             for stream, log in self.writers.items()
         ]
         return SlotProgress(self.spec.slot, self.lease.epoch, self.state, *lag, streams, self.frontend_fault)
+
+    def _has_queued_data(self) -> bool:
+        return any(writer.queue for writer in self.writers.values())
+
+    def _merge_peer_reports(self) -> None:
+        while self._unmerged_reports:
+            for progress in self._unmerged_reports.popitem()[1].streams:
+                if writer := self.writers.get(progress.stream):
+                    writer.add_peer_progress(progress.extents, progress.losses)
 
     def _list_peer_claims(self, stream: Stream) -> list[TickRange]:
         claims = []

@@ -1,10 +1,12 @@
 """Reads all the slots that one process has on one front-end, with one request per flush."""
 
+import asyncio
 from collections.abc import Callable
 
 from runctl.frontend.client import FrontendClient
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import TickRange, to_seconds
+from runctl.model.timing import JITTER_S
 from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingRead
 from runctl.readout.capture import SlotCapture
@@ -12,7 +14,7 @@ from runctl.readout.capture import SlotCapture
 MAX_READ_BYTES = 4 * 2**20
 MAX_REPLY_BYTES = 16 * 2**20
 MIN_DELAY_S = 0.002
-# A process that is only a standby checks its slots and their front-end this often.
+# An idle standby checks this often that its front-end answers and that its owner misses nothing.
 STANDBY_POLL_INTERVAL_S = 0.5
 
 
@@ -26,8 +28,13 @@ class FrontendPoller:
         self.read_requested = Signal()
         # The ranges of the request in flight.
         self.reads: dict[SlotId, dict[Stream, TickRange]] = {}
+        self._standby_check_time = 0.0
         self._get_delay = get_delay
         self._request_flush = request_flush
+
+    def check_all_slots(self) -> None:
+        self._standby_check_time = 0.0
+        self.read_requested.notify()
 
     async def run(self) -> None:
         while True:
@@ -37,9 +44,12 @@ class FrontendPoller:
         """Return the time until the next read."""
         frontend = self.frontend
         present_tick, expired_tick = frontend.get_present_tick(), frontend.get_expired_tick()
-        planned = [
-            (capture, *read) for capture in self.captures for read in capture.plan_reads(present_tick, expired_tick)
-        ]
+        captures, now = self.captures, asyncio.get_running_loop().time()
+        if now - self._standby_check_time > STANDBY_POLL_INTERVAL_S - JITTER_S:
+            self._standby_check_time = now
+        else:
+            captures = [capture for capture in captures if capture.is_saving]
+        planned = [(capture, *read) for capture in captures for read in capture.plan_reads(present_tick, expired_tick)]
         max_bytes = min(MAX_READ_BYTES, MAX_REPLY_BYTES // (len(planned) or 1))
         for capture, stream, tick_range in planned:
             self.reads.setdefault(capture.spec.slot, {})[stream] = tick_range
@@ -64,7 +74,7 @@ class FrontendPoller:
                     )
         if not is_standby:
             expired_tick = frontend.get_expired_tick()
-            for capture in self.captures:
+            for capture in captures:
                 capture.record_overruns(expired_tick)
             self._request_flush()
         return delay_s

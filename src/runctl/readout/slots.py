@@ -73,7 +73,7 @@ class CaptureSet:
         self._release_omitted_slots()
         self.refresh_states()
         for poller in self.pollers.values():
-            poller.read_requested.notify()
+            poller.check_all_slots()
 
     def collect_progress(self, elapsed_s: float) -> tuple[list[SlotProgress], dict[SlotId, Epoch]]:
         """Return the progress of the slots that this process saves or could not save, and the epochs of the others."""
@@ -83,9 +83,9 @@ class CaptureSet:
         self.refresh_states()
         slots, idle_epochs = [], {}
         for slot, capture in self.captures.items():
-            poller = self.pollers[capture.spec.frontend]
-            lag = capture.update_statistics(elapsed_s, poller.frontend.get_present_tick())
-            if capture.is_saving or capture.state is not CaptureState.CAPTURING:
+            if capture.is_saving or capture.has_new_statistics or capture.state is not CaptureState.CAPTURING:
+                poller = self.pollers[capture.spec.frontend]
+                lag = capture.update_statistics(elapsed_s, poller.frontend.get_present_tick())
                 slots.append(capture.build_progress(poller.reads.get(slot, {}), lag))
             else:
                 idle_epochs[slot] = capture.lease.epoch

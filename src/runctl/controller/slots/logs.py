@@ -71,9 +71,10 @@ class LogReconciler:
                 slots = table.due_slots & table.records.keys()
                 if self._clock.time - scan_time >= 2 * interval_s:
                     scan_time, slots = self._clock.time, set(table.records)
+                ring_tick = self._find_ring_tick(0.0)
                 for index, slot in enumerate(sorted(slots), 1):
                     if not table.is_busy(slot):
-                        self._reconcile_slot(table.get_record(slot))
+                        self._reconcile_slot(table.get_record(slot), ring_tick)
                     if index % SLICE_SIZE == 0:
                         await asyncio.sleep(0)
                 self._fences.send_fences()
@@ -91,10 +92,10 @@ class LogReconciler:
                 slots=slots,
             )
 
-    def _reconcile_slot(self, record: SlotRecord) -> None:
+    def _reconcile_slot(self, record: SlotRecord, ring_tick: Tick) -> None:
         table, slot, now = self._table, record.slot, self._clock.time
         is_due = slot in table.due_slots or now - self._commit_times[slot] > MAX_COMMIT_INTERVAL_S
-        if not is_due and not self._may_have_urgent_change(record):
+        if not is_due and not self._may_have_urgent_change(record, ring_tick):
             return
         table.due_slots.discard(slot)
         logs = {stream: self._collect_facts(record, stream) for stream in record.logs}
@@ -118,19 +119,25 @@ class LogReconciler:
         else:
             self._fences.discard_answers(slot)
 
-    def _may_have_urgent_change(self, record: SlotRecord) -> bool:
+    def _may_have_urgent_change(self, record: SlotRecord, ring_tick: Tick) -> bool:
         """A cheap test that is false for a slot whose logs only grow."""
         slot, progress = record.slot, self._progress
         for stream, state in record.logs.items():
             unsaved, requested = progress.list_unsaved_ranges(slot, stream), self._requests.list_ranges(slot, stream)
             extents = self._table.extents.list_values(slot, stream)
-            if len(unsaved) > 1 or progress.losses[slot, stream]:
+            if progress.losses[slot, stream]:
+                return True
+            if len(unsaved) > 1 and (unsaved[0][1] <= ring_tick or not self._has_lookback(slot, stream)):
                 return True
             if extents and extents[0].end_tick <= self._table.get_trimmed_tick(slot, stream):
                 return True
-            if requested and intersect_ranges([*state.skipped, (unsaved[0][0], self._find_ring_tick(0.0))], requested):
+            if requested and intersect_ranges([*state.skipped, (unsaved[0][0], ring_tick)], requested):
                 return True
         return self._fences.is_requested(slot) or any(lease.role is Role.RETIRED for lease in record.leases)
+
+    def _has_lookback(self, slot: SlotId, stream: Stream) -> bool:
+        spec = self._membership.spec.slots_by_id.get(slot)
+        return spec is not None and spec.dump_stream is stream
 
     def _find_ring_tick(self, age_s: float) -> Tick:
         """Return a tick that had certainly left the rings `age_s` ago."""
@@ -155,7 +162,6 @@ class LogReconciler:
         is_rebuilding = any(lease.writer is None for lease in record.leases)
         indexes = [self._requests, self._history] if is_rebuilding else [self._requests]
         requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
-        has_lookback = slot_spec is not None and slot_spec.dump_stream is stream
         return LogFacts(
             trimmed_tick=self._table.get_trimmed_tick(slot, stream),
             committed_extents=self._table.extents.list_values(slot, stream),
@@ -168,7 +174,7 @@ class LogReconciler:
             expired_tick=self._find_ring_tick(max_age_s + timing.progress_interval_s),
             queued_tick=queued_tick,
             requestable_tick=self._find_ring_tick(compute_max_lookback_s(spec))
-            if has_lookback
+            if self._has_lookback(slot, stream)
             else progress.get_saved_tick(slot, stream),
         )
 

@@ -14,8 +14,7 @@ from runctl.model.extents import (
     Extent,
     accumulate_epochs,
     clip_extents,
-    list_extent_ranges,
-    merge_extents,
+    extend_extents,
     select_extents,
 )
 from runctl.model.gaps import Gap, clip_gaps, merge_gaps
@@ -51,17 +50,21 @@ class ProgressTable:
         self.losses: defaultdict[LogId, list[Gap]] = defaultdict(list)
         # The ticks whose commit is requested as soon as they are saved.
         self._awaited_ranges: dict[LogId, list[TickRange]] = {}
-        # By node name.
+        # Each result of `list_unsaved_ranges`, after the two lists that it derives from.
+        self._unsaved_ranges: dict[LogId, tuple[list[TickRange], list[Extent], list[TickRange]]] = {}
+        # By node name: the slots that the writer owned and was capturing without a fault at its latest report.
+        self._confirmed_slots: dict[str, set[SlotId]] = {}
         self.writer_reports: dict[str, WriterReport] = {}
         # The latest report of the writer that saves each slot, and its time on the observer's clock.
         self.reports: dict[SlotId, SlotProgress] = {}
         self.report_times: dict[SlotId, float] = {}
         # Each gets the new entries of `reports`.
         self.listeners: list[Callable[[list[SlotProgress]], None]] = []
+        table.lease_listeners.append(self._withdraw_confirmation)
         table.record_listeners.append(self._discard_final_ticks)
 
     def add_extents(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
-        self.extents[slot, stream] = merge_extents(self.extents[slot, stream] + extents)
+        self.extents[slot, stream] = extend_extents(self.extents[slot, stream], extents)
         if awaited := self._awaited_ranges.pop((slot, stream), None):
             awaited = intersect_ranges(self._table.list_uncommitted_ranges(slot, stream), awaited)
             self._awaited_ranges[slot, stream] = awaited
@@ -83,9 +86,12 @@ class ProgressTable:
 
     def list_unsaved_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
         """Return the uncommitted ticks that no writer has reported as saved. The last range ends at MAX_TICK."""
-        return subtract_ranges(
-            self._table.list_uncommitted_ranges(slot, stream), list_extent_ranges(self.extents[slot, stream])
-        )
+        uncommitted, extents = self._table.list_uncommitted_ranges(slot, stream), self.extents[slot, stream]
+        cached = self._unsaved_ranges.get((slot, stream))
+        if cached is None or cached[0] is not uncommitted or cached[1] is not extents:
+            unsaved = subtract_ranges(uncommitted, [(extent.start_tick, extent.end_tick) for extent in extents])
+            cached = self._unsaved_ranges[slot, stream] = uncommitted, extents, unsaved
+        return cached[2]
 
     def get_saved_tick(self, slot: SlotId, stream: Stream) -> Tick:
         """After a change of controller this is low until a writer has reported."""
@@ -109,6 +115,13 @@ class ProgressTable:
         report = self.find_report(writer)
         is_current = report and report.time >= self.get_expiry_time() and not self._membership.has_exited(writer)
         return report if is_current else None
+
+    def list_confirmed_slots(self) -> set[SlotId]:
+        """Return most of the slots whose state is CAPTURING, at a fraction of the cost of `get_state`."""
+        writers = [report.message.writer for report in self.writer_reports.values()]
+        return set().union(
+            *[self._confirmed_slots[writer.node] for writer in writers if self.find_current_report(writer)]
+        )
 
     def get_state(self, slot: SlotId) -> CaptureState:
         record, progress, now = self._table.get_record(slot), self.reports.get(slot), self._clock.time
@@ -146,7 +159,15 @@ class ProgressTable:
         self.writer_reports[message.writer.node] = WriterReport(
             message, now, {item.slot: item for item in message.slots}
         )
-        accepted = [progress for progress in message.slots if self._is_representative(message.writer, progress)]
+        confirmed = self._confirmed_slots[message.writer.node] = {
+            progress.slot
+            for progress in message.slots
+            if progress.state is CaptureState.CAPTURING and not progress.frontend_fault
+            if (lease := self._table.get_record(progress.slot).find_lease(Role.OWNER)) and lease.epoch == progress.epoch
+        }
+        accepted = [
+            item for item in message.slots if item.slot in confirmed or self._is_representative(message.writer, item)
+        ]
         for progress in accepted:
             slot = progress.slot
             if slot not in self.reports or self.reports[slot].state is not progress.state:
@@ -167,6 +188,10 @@ class ProgressTable:
             if other and (other.state is CaptureState.CAPTURING, lease.role is Role.OWNER) > rank:
                 return False
         return is_owner or any(lease.writer == writer for lease in leases)
+
+    def _withdraw_confirmation(self, old: SlotRecord, _new: SlotRecord) -> None:
+        if old.owner and old.owner.node in self._confirmed_slots:
+            self._confirmed_slots[old.owner.node].discard(old.slot)
 
     def _discard_final_ticks(self, _old: SlotRecord, record: SlotRecord) -> None:
         for stream, state in record.logs.items():

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from runctl.controller.batching import BatchCommitter, merge_transactions
 from runctl.controller.slots.log_index import LogIndex, LossIndex
-from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TRIMS
+from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TRIMS, parse_log_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.extents import Extent, list_extent_ranges
@@ -45,6 +45,8 @@ class SlotTable:
         # The slots whose reported extents the log reconciler must commit now.
         self.due_slots: set[SlotId] = set()
         self.commit_requested = Signal()
+        self._trimmed_ticks = {parse_log_key(TRIMS, key): tick for key, tick in self._trims.values.items()}
+        self._trims.listeners.append(self._index_trim)
         self._view.listeners.append(self._index_record)
         self.extents.on_change = self.losses.on_change = lambda slot: self._uncommitted_ranges[slot].clear()
         for key, record in self._view.values.items():
@@ -57,7 +59,7 @@ class SlotTable:
         return self.get_record(slot).logs.get(stream, _EMPTY_LOG)
 
     def get_trimmed_tick(self, slot: SlotId, stream: Stream) -> Tick:
-        return self._trims.get(slot, stream) or MIN_TICK
+        return self._trimmed_ticks.get((slot, stream), MIN_TICK)
 
     def list_uncommitted_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
         """Return the ticks for which etcd has neither an extent nor a gap. The last range ends at MAX_TICK."""
@@ -107,6 +109,9 @@ class SlotTable:
         is_grant = record.last_epoch > self.get_record(slot).last_epoch
         self._last_commits[slot] = self._batches.submit(merge_transactions(parts), is_urgent=is_grant)
         return self._last_commits[slot]
+
+    def _index_trim(self, key: str, _old: Tick | None, tick: Tick | None) -> None:
+        self._trimmed_ticks[parse_log_key(TRIMS, key)] = tick or MIN_TICK
 
     def _index_record(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
         if not (record := new or old):
