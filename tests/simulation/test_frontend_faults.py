@@ -13,6 +13,7 @@ from runctl.model.ticks import to_seconds, to_ticks
 from runctl.protocol.queries import GetHealth, GetLogLayouts, GetSlots
 from runctl.runs import dumps
 from tests.simulation import scenario
+from tests.simulation.health_checks import restart_active_controller, run_health_script
 from tests.simulation.scenario import settle_runs, wait_until_capturing
 from tests.simulation.test_backfill import read_last_dump
 from tests.simulation.test_loss_reasons import run_lossy_script
@@ -146,6 +147,25 @@ def test_lasting_offset_of_all_frontends_is_adopted_with_an_alarm(monkeypatch):
         await settle_runs(world, operator)
 
     run_lossy_script(play_script, monkeypatch)
+
+
+def test_ticks_that_repeat_after_a_step_back_are_degraded_under_any_controller():
+    async def play_script(world, operator):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        period = world.inject_frontend_fault("frontend-clock", offset_s=-3600)
+        await asyncio.sleep(50)
+        for _ in range(3):
+            assert (await operator.controller.call(GetHealth())).present_tick < period.start_tick
+            assert "they have saved later ticks than the present" in read_alarm_causes(world)
+            assert await fetch_health(operator) is Health.DEGRADED
+            await restart_active_controller(world, operator)
+            await asyncio.sleep(5)
+        world.end_frontend_fault(period)
+        await asyncio.sleep(20)
+        assert await fetch_health(operator) is Health.HEALTHY
+
+    run_health_script(play_script)
 
 
 def test_reply_of_another_type_affects_only_the_slots_of_its_frontend(second_frontend):

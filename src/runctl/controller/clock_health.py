@@ -1,35 +1,34 @@
 """The conditions that follow from the controller's polls of the front-ends' clocks."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from runctl.controller.context import ActiveContext
 from runctl.frontend.clock import get_monotonic_time
-from runctl.frontend.cluster_clock import ClusterClock
+from runctl.frontend.cluster_clock import MAX_SAMPLE_AGE_S
 from runctl.frontend.streams import FAULT_HOLD_S
-from runctl.model.health import Condition, Health
+from runctl.model.health import Condition, Health, format_slots
 from runctl.model.identifiers import Address
-from runctl.model.ticks import MAX_TICK, to_seconds
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
 from runctl.runs.exclusions import collect_slots
 
 STEP_NOTICE_S = 600.0
+# More than a front-end that agrees with the cluster clock can be ahead of it.
+MAX_SAVED_LEAD_S = 1.0
 
 
 def list_clock_conditions(context: ActiveContext) -> Iterator[Condition]:
     clock, now = context.clock, get_monotonic_time()
 
     def build_condition(kind: str, address: Address, cause: str, remedy: str) -> Iterator[Condition]:
-        exclusions = context.schedule.exclusions if context.schedule else ()
-        excluded_slots = collect_slots(exclusion for exclusion in exclusions if exclusion.stop_tick == MAX_TICK)
-        if slots := [
-            slot for slot in context.spec.slots if slot.frontend == address and slot.slot not in excluded_slots
-        ]:
+        if slots := _select_included(context, (slot for slot in context.spec.slots if slot.frontend == address)):
             yield Condition(
                 key=f"{kind}/{address}",
                 health=Health.AT_RISK,
                 cause=cause,
                 remedy=f"{remedy}, or `runctl exclude` its slots",
                 modules=tuple(sorted({slot.module for slot in slots})),
-                slots=tuple(slot.slot for slot in slots),
+                slots=tuple(sorted(slot.slot for slot in slots)),
             )
 
     for address, (time, error_ticks) in clock.latest_errors.items():
@@ -41,16 +40,39 @@ def list_clock_conditions(context: ActiveContext) -> Iterator[Condition]:
         if now - time < FAULT_HOLD_S:
             cause = f"front-end {address} answered a clock request with a reply that violates the protocol"
             yield from build_condition("frontend_reply", address, cause, "check the front-end with `runctl doctor`")
-    yield from _list_step_conditions(clock.state, now)
-
-
-def _list_step_conditions(clock: ClusterClock, now: float) -> Iterator[Condition]:
-    if (step := clock.latest_step) is None:
-        return
-    is_repeating_ticks = (clock.get_present_tick(now) or 0) < step.previous_tick
-    if is_repeating_ticks or now - step.time < STEP_NOTICE_S:
+    if (step := clock.state.latest_step) and now - step.time < STEP_NOTICE_S:
         cause = f"the cluster clock stepped by {to_seconds(step.step_ticks):+.1f} s to follow the front-ends"
-        if is_repeating_ticks:
-            cause += f"; ticks before {step.previous_tick} are occurring again, and cannot be saved twice"
-        health = Health.DEGRADED if is_repeating_ticks else Health.HEALTHY
-        yield Condition(key="clock_step", health=health, cause=cause, remedy="check the detector's timing system")
+        yield Condition(key="clock_step", health=Health.HEALTHY, cause=cause, remedy="check the timing system")
+    yield from _list_repeated_tick_conditions(context, now)
+
+
+def _list_repeated_tick_conditions(context: ActiveContext, now: float) -> Iterator[Condition]:
+    """After a clock has stepped back, a slot seems to have nothing to save until the clock reaches its saved tick."""
+    if (present_tick := context.clock.get_present_tick()) is None:
+        return
+    max_tick, errors = present_tick + to_ticks(MAX_SAVED_LEAD_S), context.clock.latest_errors
+    leading = {address for address, (time, ticks) in errors.items() if ticks > 0 and now - time < MAX_SAMPLE_AGE_S}
+    slots = {
+        spec
+        for report in context.progress.reports.values()
+        for stream in report.streams
+        if stream.saved_tick > max_tick
+        and (spec := context.spec.slots_by_id.get(report.slot))
+        and spec.frontend not in leading
+    }
+    if slots := _select_included(context, slots):
+        slot_ids = sorted(slot.slot for slot in slots)
+        yield Condition(
+            key="slots_ahead_of_clock",
+            health=Health.DEGRADED,
+            cause=f"slots {format_slots(slot_ids)} save nothing, because they have saved later ticks than the present",
+            remedy="restore the clock that stepped back, or wait until it passes their saved_tick",
+            modules=tuple(sorted({slot.module for slot in slots})),
+            slots=tuple(slot_ids),
+        )
+
+
+def _select_included(context: ActiveContext, slots: Iterable[SlotSpec]) -> set[SlotSpec]:
+    exclusions = context.schedule.exclusions if context.schedule else ()
+    excluded_slots = collect_slots(exclusion for exclusion in exclusions if exclusion.stop_tick == MAX_TICK)
+    return {slot for slot in slots if slot.slot not in excluded_slots}

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from runctl.frontend.cluster_clock import ClusterClock
+from runctl.frontend.cluster_clock import CONFIRMED_S, ClusterClock
 from runctl.frontend.replies import is_reply_valid
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec
@@ -45,6 +45,9 @@ class ProcessClock:
     async def follow_controller(self, call_controller: ControllerCall) -> None:
         while True:
             await asyncio.gather(self._fetch_reference(call_controller), asyncio.sleep(POLL_INTERVAL_S))
+            if self.get_present_tick():
+                # One wrong front-end makes hundreds of processes ask, and the answer changes no faster than this.
+                await asyncio.sleep(CONFIRMED_S - POLL_INTERVAL_S)
 
     async def _fetch_reference(self, call_controller: ControllerCall) -> None:
         if self.state.needs_reference(request_time := get_monotonic_time()):

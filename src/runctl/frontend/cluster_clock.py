@@ -62,7 +62,6 @@ class Candidate(NamedTuple):
 
 class ClockStep(NamedTuple):
     time: float
-    previous_tick: Tick
     step_ticks: int
 
 
@@ -191,5 +190,5 @@ class ClusterClock:
 
     def _step_clock(self, bounds: OffsetBounds, age_s: float, now: float) -> None:
         if self._bounds:
-            self.latest_step = ClockStep(now, Tick(to_ticks(now) + self._bounds.low), bounds.low - self._bounds.low)
+            self.latest_step = ClockStep(now, bounds.low - self._bounds.low)
         self._bounds, self._start_time = bounds, now - age_s

@@ -67,7 +67,7 @@ class ReplyChecker:
     ) -> list[RingRead]:
         """Return reads of one recent fragment for the streams that `reads` omit, so that faults show between runs."""
         start_tick = Tick(self._newest_tick - geometry.grid_ticks)
-        read_keys = {(read.slot, read.stream) for read in reads}
+        read_keys = {(read.slot, read.stream) for read in reads if read.start_tick <= self._newest_tick}
         return [
             RingRead(slot.slot, stream, start_tick, self._newest_tick, PROBE_BYTES)
             for slot in (slots if start_tick > 0 else ())

@@ -109,6 +109,14 @@ def test_latency_is_judged_against_the_stated_bound(bound_s, expected_fault):
     assert checker.get_slot_fault(SLOT, NOW) == expected_fault
 
 
+def test_stream_is_probed_unless_it_is_being_read():
+    checker = create_checker()
+    check_read(checker, NOW, [])
+    for start_s, expected_count in [(NOW, 0), (NOW + 60, 1)]:
+        reads = [RingRead(7, Stream.RAW, to_ticks(start_s), MAX_TICK, 2**20)]
+        assert len(checker.plan_probes([SLOT], reads, GEOMETRY, NOW)) == expected_count
+
+
 def test_rings_that_stop_under_a_running_clock_are_a_fault():
     checker = create_checker()
     for now, expected_fault in [(NOW, None), (NOW + 1, None), (NOW + 1.1, "clock_stopped")]:

@@ -1,0 +1,53 @@
+# The cluster clock
+
+## Problem
+
+Release 53c6a88 believed every front-end. In the virtual-time simulation (`tests/simulation/test_frontend_faults.py`):
+
+| Input | Result on the release |
+|---|---|
+| Ticks a day ahead for 1 s | A `ring_overrun` of 86,390 s, most of it in the future |
+| Ticks 8 s ahead for 1 s, during an alert | 3 s of the look-back recorded as lost while the ring held them |
+| One of two front-ends 30 s ahead | The dump starts 24.9 s after its alert, because the clock was the upper median |
+| A stopped clock | `capturing` |
+| A reply of another type | `AttributeError` ends the controllers |
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+- **A better median.** One front-end has no median, and two have no majority.
+- **The wall clock as the reference.** An NTP step, or a detector that counts TAI, would reject good data.
+- **The agreed time in etcd.** Monotonic clocks are not comparable between servers, and capture must not need etcd.
+- **Holdover in each process.** The last agreed time plus the monotonic clock is a second source even with one front-end.
+  A new process asks a controller, so a restart during a fault does not adopt the fault.
+
+## Decisions
+
+- The offset is an interval, not a number. A reply that waited 5 s for a paused reader then agrees, instead of looking
+  like a clock that is 5 s behind. The interval widens by 1 ms/s, which also limits how fast a drifting front-end can
+  pull it.
+- A shared offset is adopted after 30 s. Waiting loses at most 20 s with a 10 s ring. Adopting wrongly loses the whole
+  offset, because a log cannot go back. The value is a judgement, not a measurement.
+- A readout process takes no vote. It sees only its own front-ends, and "all of them" is often one.
+- A ring that starts x seconds too late is believed after x seconds. Never believing it would lose a whole dump to a
+  lasting error of 0.3 s, since a look-back that has been overrun could never resume.
+- `get_passed_tick` is None only while a step is possible. None for any disagreement would let one stopped clock block
+  the gap records of its own slots.
+- The first version reported repeated ticks from the controller's memory of its own step back. A new controller would
+  not have known of the step, and one that had only corrected its start-up error would have been `degraded` for no
+  reason. The condition now compares saved ticks with the clock.
+- `utc_offset_s` is a number, not `tai` or `utc`, so that no table of leap seconds can become stale.
+
+## Cost
+
+The reader now verifies each fragment's checksum as well as the chunk's. Microseconds per chunk, in three alternating
+runs of 1,000 calls on a shared 32-core machine:
+
+| Chunk | `is_chunk_intact` (before) | `find_chunk_fault` |
+|---|---|---|
+| 2 kB, 5 fragments | 1.0, 0.9, 0.9 | 3.2, 3.5, 3.2 |
+| 14 kB, 5 fragments | 1.7, 1.7, 1.7 | 6.1, 5.9, 5.9 |
+| 2.05 MB, 2 fragments | 114, 184, 114 | 235, 233, 298 |
+
+That is about 0.1 core more for a slot of 1.7 GB/s. Sampling would be cheaper, but would miss a single bad fragment.
