@@ -27,7 +27,14 @@ def build_partition_info(control: ControlRecord, spec: PartitionSpec) -> Partiti
 
 
 def build_run_info(spec: ClusterSpec, run: RunRecord, missing: Iterable[LogGap] = ()) -> RunInfo:
-    fields = {"stop_tick": omit_max_tick(run.stop_tick), "start_time": spec.convert_tick_to_time(run.start_tick)}
+    fields = {
+        "stop_tick": omit_max_tick(run.stop_tick),
+        "process_absences": [
+            asdict(absence) | {"end_tick": omit_max_tick(min(absence.end_tick, run.stop_tick))}
+            for absence in run.process_absences
+        ],
+        "start_time": spec.convert_tick_to_time(run.start_tick),
+    }
     return RunInfo.model_validate({**asdict(run), **asdict(run.settings), **fields, **count_missing_ticks(missing)})
 
 

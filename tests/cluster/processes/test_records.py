@@ -97,6 +97,8 @@ def test_a_lost_server_is_an_absence_until_the_replica_has_moved(cluster):
     server = replicas["mover-0"].server
     cluster.inject_fault("power-loss", f"server/{server}")
     start_time = time.monotonic()
+    wait_until(lambda: cluster.client.get_run(number).process_failures)
+    assert [absence.end_tick for absence in cluster.client.get_run(number).process_absences] == [None]
     wait_for_replica(cluster, "mover-0", lambda replica: replica.server != server and replica.run_number == number)
     expected_duration_s = time.monotonic() - start_time
     cluster.restore(f"server/{server}")

@@ -62,6 +62,19 @@ def test_a_data_directory_serves_one_agent_and_one_cluster(tmp_path):
     assert "holds the data of server 'worker' of cluster 'pair'" in read_startup_error(other_bundle_directory, tmp_path)
 
 
+def test_an_agent_runs_on_a_python_without_the_optional_system_calls(tmp_path):
+    """conda-forge builds Python against a C library that lacks these."""
+    program = "import os; [vars(os).pop(name, None) for name in ('pidfd_open', 'copy_file_range')]; "
+    program += "from runctl.cli.main import main; main()"
+    arguments = list_agent_arguments(write_worker_bundle(tmp_path), tmp_path)
+    with subprocess.Popen([sys.executable, "-c", program, *arguments]) as agent:
+        try:
+            wait_until((tmp_path / "data" / "storage-worker").exists)
+        finally:
+            agent.terminate()
+    assert agent.returncode == 0
+
+
 def test_a_restarted_agent_adopts_its_processes_and_spares_a_reused_pid(tmp_path, pytestconfig):
     if subprocess.run([*NAMESPACE_COMMAND, "true"], check=False).returncode:
         pytest.skip("choosing a PID needs a user namespace")
