@@ -57,6 +57,9 @@ def test_declare_lost_links_the_spool_and_records_the_loss(spooling_slot):
         gap.end_tick - gap.start_tick for gap in cluster.client.list_gaps(run_number=run.number)
     )
     assert list_gap_reasons(cluster, run) == ["storage_lost"]
+    wait_until(
+        lambda: {"data_lost/storage", "data_lost/run/1"} <= {alarm.key for alarm in cluster.client.list_alarms()}
+    )
 
     cluster.restore(*list_replica_targets(slot))
     wait_until(lambda: all(disk.state not in ("lost", "down") for disk in cluster.client.list_storage()))
