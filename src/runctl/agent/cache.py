@@ -12,7 +12,7 @@ from runctl.agent.launcher import AgentSettings
 from runctl.agent.startup import StartupError
 from runctl.model.formats import decode_versioned
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.run_memory import RunMemory
+from runctl.model.run_state_cache import RunStateCache
 from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Signal
@@ -36,7 +36,7 @@ class CacheRecord(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
     generation: int
     marks: HighWaterMarks = HighWaterMarks()
-    run_memory: RunMemory = RunMemory()
+    run_state_cache: RunStateCache = msgspec.field(default=RunStateCache(), name="run_memory")
 
 
 class AgentCache:
@@ -64,7 +64,7 @@ class AgentCache:
         self._saved_record = stored = self._read_record()
         if stored:
             self.set_marks(stored.marks)
-            self.set_run_memory(stored.run_memory)
+            self.set_run_state_cache(stored.run_state_cache)
             if stored.generation and stored.bootstrap_addresses == self.record.bootstrap_addresses:
                 self.record = stored
                 self.spec = self.spec if self.has_bootstrap_spec else unpack_spec(stored.packed_spec)
@@ -85,8 +85,8 @@ class AgentCache:
     def set_marks(self, marks: HighWaterMarks) -> None:
         self._update_record(marks=marks)
 
-    def set_run_memory(self, run_memory: RunMemory) -> None:
-        self._update_record(run_memory=run_memory)
+    def set_run_state_cache(self, run_state_cache: RunStateCache) -> None:
+        self._update_record(run_state_cache=run_state_cache)
 
     async def run(self, write_delay_s: float) -> None:
         """`write_delay_s` keeps the syncs of all agents out of the transition that changed the marks."""

@@ -81,7 +81,7 @@ class Agent:
         router.add(RestartProcess, self._restart_process)
         self._link = ControllerLink(context, router)
         self._link.marks = cache.record.marks
-        self._link.run_memory = cache.record.run_memory
+        self._link.run_state_cache = cache.record.run_state_cache
         self._link.on_leadership = self._accept_leadership
         self._relay = AlertRelay(context, self._link, lambda: cache.spec)
 
@@ -164,7 +164,7 @@ class Agent:
 
     def _save_run_state(self, _connection: Connection, _update: ScheduleUpdate) -> None:
         self._cache.set_marks(self._link.marks)
-        self._cache.set_run_memory(self._link.run_memory)
+        self._cache.set_run_state_cache(self._link.run_state_cache)
 
     def _accept_spec_version(self, _: Connection, version: SpecVersion) -> None:
         self._spec_version = version

@@ -16,7 +16,7 @@ from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap, merge_gaps
 from runctl.model.identifiers import Stream
-from runctl.model.run_memory import RecordT
+from runctl.model.run_state_cache import RecordT
 from runctl.protocol.runs import GetLogProgress
 from runctl.runs.accounting import CaptureSnapshot, LogGap
 from runctl.runs.tables import CONTROL, DUMPS, RUNS

@@ -8,19 +8,19 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.run_memory import RunMemory
+from runctl.model.run_state_cache import RunStateCache
 from runctl.model.timing import derive_timing
 from runctl.node.context import NodeContext
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message, ReplyT, Request
 from runctl.protocol.membership import (
     NOT_ACTIVE,
-    GetRunMemory,
+    GetRunStateCache,
     Heartbeat,
     HighWaterMarks,
     Leadership,
     Register,
-    RunMemoryReport,
+    RunStateCacheReport,
     ScheduleUpdate,
 )
 from runctl.transport.connection import Connection, HandlerResult, Router
@@ -46,13 +46,13 @@ class ControllerLink(Router):
         self._active_changed = Broadcast()
         self.timing = derive_timing(context.spec)
         self.marks = HighWaterMarks(spec_generation=context.spec.generation)
-        self.run_memory = RunMemory()
+        self.run_state_cache = RunStateCache()
         # Called after Register on each new connection, to send the state that every controller needs.
         self.on_connect: Callable[[Connection], None] = lambda connection: None
         # Called on each Leadership message, to send the state that only the active controller needs.
         self.on_leadership: Callable[[], None] = lambda: None
         self.add(Leadership, self._accept_leadership)
-        router.add(GetRunMemory, lambda *_: RunMemoryReport(self.run_memory))
+        router.add(GetRunStateCache, lambda *_: RunStateCacheReport(self.run_state_cache))
 
     @property
     def is_connected(self) -> bool:
@@ -104,7 +104,7 @@ class ControllerLink(Router):
         if connection is not self._active:
             raise RefusedError(f"the sender is not the controller of term={self.marks.term}", NOT_ACTIVE)
         if isinstance(message, ScheduleUpdate):
-            self.run_memory = self.run_memory.add_control(message.control)
+            self.run_state_cache = self.run_state_cache.add_control(message.control)
             self.marks = replace(
                 self.marks,
                 schedule_version=max(self.marks.schedule_version, message.schedule.version),

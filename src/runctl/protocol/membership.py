@@ -5,7 +5,7 @@ from msgspec import Struct
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
 from runctl.model.identifiers import Address, Incarnation, SlotId
-from runctl.model.run_memory import RunMemory
+from runctl.model.run_state_cache import RunStateCache
 from runctl.model.schedule import Schedule, Window
 from runctl.model.ticks import Tick
 from runctl.model.timing import Timing
@@ -111,11 +111,11 @@ class ScheduleUpdate(Message):
     control: ControlRecord = ControlRecord()
 
 
-class RunMemoryReport(Message):
-    memory: RunMemory
+class RunStateCacheReport(Message):
+    cache: RunStateCache
 
 
-class GetRunMemory(Request[RunMemoryReport]):
+class GetRunStateCache(Request[RunStateCacheReport]):
     """From a controller that recovers an older store to readout processes and agents."""
 
 

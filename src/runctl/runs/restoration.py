@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from runctl.model.control import DumpRecord, RunState
-from runctl.model.run_memory import RecordT
+from runctl.model.run_state_cache import RecordT
 from runctl.model.ticks import MAX_TICK, Tick, clip_ranges
 from runctl.protocol.membership import HighWaterMarks
 from runctl.runs.change import ControlChange

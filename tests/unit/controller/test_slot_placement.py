@@ -3,12 +3,13 @@ from collections import Counter
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.slots.placement import Candidate, Demand, find_unabsorbable_rack, place_slots, plan_rebalance
+from runctl.controller.slots.placement import Candidate, SlotLoad, place_slots, plan_rebalance
+from runctl.controller.slots.standbys import StandbyPlan
 
 
 def build_candidate(name, slot_capacity=4, slots=(), **options):
     """The first letter of `name` is the rack."""
-    return Candidate(name, name, name[0], slot_capacity, demands=[Demand(slot, 1) for slot in slots], **options)
+    return Candidate(name, name, name[0], slot_capacity, demands=[SlotLoad(slot, 1) for slot in slots], **options)
 
 
 @given(st.lists(st.integers(0, 5), max_size=20), st.lists(st.tuples(st.integers(1, 4), st.integers(1, 12)), max_size=5))
@@ -16,7 +17,7 @@ def test_placement_stays_within_capacity_and_leaves_out_only_what_does_not_fit(r
     candidates = [
         build_candidate(f"{index}", count, bandwidth_bytes_per_s=rate) for index, (count, rate) in enumerate(limits)
     ]
-    placement = place_slots([Demand(slot, rate) for slot, rate in enumerate(rates)], candidates)
+    placement = place_slots([SlotLoad(slot, rate) for slot, rate in enumerate(rates)], candidates)
     unplaced_rates = [rate for slot, rate in enumerate(rates) if slot not in placement]
     for candidate in candidates:
         placed_rates = [rates[slot] for slot, node in placement.items() if node == candidate.node]
@@ -27,29 +28,29 @@ def test_placement_stays_within_capacity_and_leaves_out_only_what_does_not_fit(r
 
 
 def test_slots_are_spread_over_racks():
-    placement = place_slots([Demand(0), Demand(1)], [build_candidate(name) for name in ("a1", "a2", "b1", "b2")])
+    placement = place_slots([SlotLoad(0), SlotLoad(1)], [build_candidate(name) for name in ("a1", "a2", "b1", "b2")])
     assert {node[0] for node in placement.values()} == {"a", "b"}
 
 
 def test_least_ring_headroom_is_placed_first():
-    demands = [Demand(0, ring_headroom_s=9), Demand(1, ring_headroom_s=2)]
+    demands = [SlotLoad(0, ring_headroom_s=9), SlotLoad(1, ring_headroom_s=2)]
     assert place_slots(demands, [build_candidate("a", 1)]) == {1: "a"}
 
 
 def test_server_on_probation_is_used_only_when_the_others_are_full():
     candidates = [build_candidate("a", is_on_probation=True), build_candidate("b", 2)]
-    assert Counter(place_slots([Demand(slot) for slot in range(3)], candidates).values()) == {"a": 1, "b": 2}
+    assert Counter(place_slots([SlotLoad(slot) for slot in range(3)], candidates).values()) == {"a": 1, "b": 2}
 
 
 def test_suspected_server_is_used_only_after_those_on_probation():
     suspected = build_candidate("a", is_on_probation=True, is_suspected=True)
-    assert place_slots([Demand(0)], [suspected, build_candidate("b", slots=[1], is_on_probation=True)]) == {0: "b"}
+    assert place_slots([SlotLoad(0)], [suspected, build_candidate("b", slots=[1], is_on_probation=True)]) == {0: "b"}
 
 
 def test_isolated_slot_needs_an_empty_process():
     busy, empty = build_candidate("a", slots=[1]), build_candidate("b", is_on_probation=True)
-    assert place_slots([Demand(0, is_isolated=True)], [busy]) == {}
-    assert place_slots([Demand(0, is_isolated=True)], [busy, empty]) == {0: "b"}
+    assert place_slots([SlotLoad(0, is_isolated=True)], [busy]) == {}
+    assert place_slots([SlotLoad(0, is_isolated=True)], [busy, empty]) == {0: "b"}
 
 
 def test_rebalance_moves_only_what_lowers_the_peak_load():
@@ -59,5 +60,6 @@ def test_rebalance_moves_only_what_lowers_the_peak_load():
 
 def test_spare_capacity_counts_bandwidth():
     loaded = build_candidate("a", slots=[0, 1])
-    assert find_unabsorbable_rack([loaded, build_candidate("b", bandwidth_bytes_per_s=2)]) is None
-    assert find_unabsorbable_rack([loaded, build_candidate("b", bandwidth_bytes_per_s=1)]) == ("a", [1])
+    for bandwidth in (2, 1):
+        reservations = StandbyPlan([loaded, build_candidate("b", bandwidth_bytes_per_s=bandwidth)])
+        assert len(reservations.reserve_standbys(loaded.demands, loaded)) == bandwidth

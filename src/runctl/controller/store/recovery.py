@@ -27,10 +27,10 @@ from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
 from runctl.model.leases import LogState, build_recovered_record
-from runctl.model.run_memory import RecordT, merge_records
+from runctl.model.run_state_cache import RecordT, merge_records
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
-from runctl.protocol.membership import GetRunMemory
+from runctl.protocol.membership import GetRunStateCache
 from runctl.protocol.storage import GetInventory
 from runctl.runs.change import ControlChange
 from runctl.runs.restoration import settle_record, skip_used_numbers
@@ -48,7 +48,7 @@ QUERY_TIMEOUT_S = 1.0
 # etcd can be slow while its members rejoin, and a repeated read would be no faster.
 REGISTRY_READ_TIMEOUT_S = 10.0
 # All daemons remember about the same run state, so only this many are asked for it.
-MAX_MEMORY_SOURCE_COUNT = 32
+MAX_CACHE_SOURCE_COUNT = 32
 # How long the recovery waits for the epochs of storage nodes that it could do without.
 ABSENT_STORAGE_TIMEOUT_S = 3.0
 RETRY_INTERVAL_S = 0.1
@@ -96,7 +96,7 @@ class StoreRecovery:
         self._evidence = self._evidence or await find_unrecorded_epoch(context, self._list_storage_members())
         if evidence := self._evidence:
             logger.warning("recovering an older store: %s", evidence)
-            await self._collect_run_memories()
+            await self._collect_run_state_caches()
             while not await self._restore_control(evidence):
                 await asyncio.sleep(RETRY_INTERVAL_S)
             context.record_event("store_older", f"etcd is older than the cluster: {evidence}")
@@ -111,15 +111,15 @@ class StoreRecovery:
         context.condition_sources.remove(self._list_conditions)
         self._detector.has_seen_active_controller = True
 
-    async def _collect_run_memories(self) -> None:
+    async def _collect_run_state_caches(self) -> None:
         """This controller may have been down, or its disk may have gone back together with etcd's."""
         members = [member for kind in SCHEDULE_RECEIVERS for member in self._context.membership.list_members(kind)]
-        # An agent's memory survives its restart.
+        # An agent's cache survives its restart.
         members.sort(
             key=lambda item: (item.is_reachable, item.marks.schedule_version, item.node.kind is NodeKind.AGENT)
         )
-        reports = await call_members(members[-MAX_MEMORY_SOURCE_COUNT:], GetRunMemory(), QUERY_TIMEOUT_S)
-        self._detector.add_run_memories(report.memory for report in reports.values())
+        reports = await call_members(members[-MAX_CACHE_SOURCE_COUNT:], GetRunStateCache(), QUERY_TIMEOUT_S)
+        self._detector.add_run_state_caches(report.cache for report in reports.values())
 
     async def _restore_control(self, evidence: str) -> bool:
         """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""

@@ -14,18 +14,18 @@ from runctl.etcd.keys import LOSSES, SLOTS, SPEC, TERM, Table, TermRecord
 from runctl.etcd.migration import is_obsolete_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import StoreUnavailableError
-from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.model.formats import decode_versioned
 from runctl.model.gaps import Gap
 from runctl.model.leases import SlotRecord
-from runctl.model.run_memory import RecordT, RunMemory, merge_records
-from runctl.model.schedule import Schedule
-from runctl.model.spec import ClusterSpec
+from runctl.model.run_state_cache import RecordT, RunStateCache, merge_records
+from runctl.model.schedule import Exclusion, Schedule
+from runctl.model.spec import ClusterSpec, SlotSpec
 from runctl.model.ticks import MAX_TICK
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.membership import HighWaterMarks
-from runctl.runs.coverage import derive_schedule
+from runctl.runs.coverage import derive_schedule, get_group_slots, list_record_modules
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
 logger = logging.getLogger(__name__)
@@ -101,22 +101,27 @@ class RollbackDetector:
         version = self.state.control.schedule_version
         return any(version < marks.schedule_version for marks in (self.state.marks, *peer_marks))
 
-    def add_run_memories(self, memories: Iterable[RunMemory]) -> None:
-        """Of two forms of a record that differ only in their exclusions, the newer memory has the right one."""
-        own_memory = RunMemory(self.state.control, self.state.runs, self.state.dumps)
-        for memory in sorted([*memories, own_memory], key=lambda memory: memory.control.schedule_version):
-            self._remember_records(memory.runs.values(), memory.dumps.values())
-            if memory.control.schedule_version > self.state.control.schedule_version:
-                self._observe_control(CONTROL.prefix, None, memory.control)
+    def add_run_state_caches(self, caches: Iterable[RunStateCache]) -> None:
+        """Of two forms of a record that differ only in their exclusions, the newer cache has the right one."""
+        own_cache = RunStateCache(self.state.control, self.state.runs, self.state.dumps)
+        for cache in sorted([*caches, own_cache], key=lambda cache: cache.control.schedule_version):
+            self._remember_records(cache.runs.values(), cache.dumps.values())
+            if cache.control.schedule_version > self.state.control.schedule_version:
+                self._observe_control(CONTROL.prefix, None, cache.control)
 
     def build_history_schedule(self) -> Schedule:
         """Return what the remembered runs and dumps requested, so that a rebuilt log lists their holes as losses."""
+        records = self._mirror.get_view(SLOTS).values.values()
+        if all(lease.writer for record in records for lease in record.leases):
+            return Schedule()
         runs = {run.number: run for run in self.state.runs.values() if run.stop_tick != MAX_TICK}
         history = ControlRecord(runs=runs, dumps={dump.number: dump for dump in self.state.dumps.values()})
+        spec = self._mirror.get_view(SPEC).get()
         exclusions = tuple(
             replace(exclusion, stop_tick=min(exclusion.stop_tick, record.stop_tick))
             for record in history.list_records()
-            for exclusion in record.exclusions
+            for exclusion in (*record.exclusions, _exclude_later_slots(record, spec.slots if spec else ()))
+            if exclusion.slots
         )
         return derive_schedule(replace(history, exclusions=exclusions))
 
@@ -193,6 +198,14 @@ class RollbackDetector:
             if len(losses) > MAX_LOSS_COUNT:
                 del losses[next(iter(losses))]
             self._changed.notify()
+
+
+def _exclude_later_slots(record: CaptureRecord, slots: Iterable[SlotSpec]) -> Exclusion:
+    """A window covers whole modules, which may have gained slots since `record` ended."""
+    is_dump, modules = isinstance(record, DumpRecord), list_record_modules(record)
+    covered = frozenset(slot.slot for slot in slots if is_dump or slot.module in modules)
+    later_slots = covered.difference(*map(get_group_slots, record.slot_groups))
+    return Exclusion(slots=later_slots, start_tick=record.start_tick, applies_to_dumps=is_dump)
 
 
 def load_observed_state(path: Path) -> ObservedState:

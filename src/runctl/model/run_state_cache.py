@@ -14,17 +14,17 @@ RecordT = TypeVar("RecordT", RunRecord, DumpRecord)
 MAX_REMEMBERED_COUNT = 100
 
 
-class RunMemory(Struct, frozen=True):
+class RunStateCache(Struct, frozen=True):
     """The newest control record that a daemon has seen, and the latest forms of its most recent runs and dumps."""
 
     control: ControlRecord = ControlRecord()
     runs: dict[int, RunRecord] = {}
     dumps: dict[int, DumpRecord] = {}
 
-    def add_control(self, control: ControlRecord) -> "RunMemory":
+    def add_control(self, control: ControlRecord) -> "RunStateCache":
         if control.schedule_version < self.control.schedule_version:
             return self
-        return RunMemory(
+        return RunStateCache(
             control,
             merge_records(self.runs, control.runs.values(), MAX_REMEMBERED_COUNT),
             merge_records(self.dumps, control.dumps.values(), MAX_REMEMBERED_COUNT),
