@@ -56,7 +56,7 @@ def _list_repeated_tick_conditions(context: ActiveContext, now: float) -> Iterat
         spec
         for report in context.progress.reports.values()
         for stream in report.streams
-        if stream.saved_tick > max_tick
+        if context.progress.get_saved_tick(report.slot, stream.stream) > max_tick
         and (spec := context.spec.slots_by_id.get(report.slot))
         and spec.frontend not in leading
     }

@@ -8,6 +8,7 @@ from runctl.controller.queries import estimate_lag
 from runctl.etcd.shift_tables import SAMPLES, SampleRecord
 from runctl.etcd.store import ABSENT_REVISION, Transaction
 from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId
 from runctl.model.leases import SlotRecord
 from runctl.model.ticks import to_seconds
 from runctl.protocol.leases import SlotProgress
@@ -20,6 +21,8 @@ class TrendRecorder:
         self._context = context
         self._min_headroom_s = float("inf")
         self._failover: Failover | None = None
+        # Each slot's lowest recent headroom and its time. A standby has passed the minimum before it is promoted.
+        self._recent_minima: dict[SlotId, tuple[float, float]] = {}
         context.slots.lease_listeners.append(self._observe_owner)
         context.progress.listeners.append(self._observe_reports)
 
@@ -38,11 +41,15 @@ class TrendRecorder:
             self._failover = self._failover or Failover(self._context.membership.clock.time, spec.ring_depth_s)
             nodes = filter(None, map(spec.nodes_by_name.get, (old.owner.node, new.owner.node)))
             self._failover.record_move(new.slot, new.epoch, [node.server.name for node in nodes])
+            headroom_s, _ = self._recent_minima.get(new.slot, (spec.ring_depth_s, 0.0))
+            self._failover.min_ring_headroom_s = min(self._failover.min_ring_headroom_s, headroom_s)
 
     def _observe_reports(self, reports: list[SlotProgress]) -> None:
-        # A replaced owner that wakes reports its own lag, which is not the slot's.
-        accepted = self._context.progress.reports
-        for report in (report for report in reports if accepted.get(report.slot) is report):
+        now, max_age_s = self._context.membership.clock.time, 2 * self._context.timing.eviction_timeout_s
+        for report in reports:
+            minimum = self._recent_minima.get(report.slot)
+            if minimum is None or report.ring_headroom_s <= minimum[0] or now - minimum[1] > max_age_s:
+                self._recent_minima[report.slot] = report.ring_headroom_s, now
             self._min_headroom_s = min(self._min_headroom_s, report.ring_headroom_s)
             if self._failover:
                 self._failover.record_report(report)
