@@ -90,7 +90,7 @@ def _create_slot_reconcilers(context: ActiveContext, detector: RollbackDetector)
         table, progress, requests, history, membership, lambda: context.directives, clock.get_passed_tick
     )
     MoveService(context.router, table, membership, leases)
-    context.greeting_listeners.append(assignments.mark_member)
+    context.desired_state_senders.append(assignments.mark_member)
     specs.listeners.append(leases.check_all_slots)
     context.mirror.get_view(DIRECTIVES).listeners.append(leases.check_all_slots)
     context.condition_sources += [

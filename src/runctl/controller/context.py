@@ -87,7 +87,7 @@ class ActiveContext:
         self.drain_blocker_sources: list[Callable[[str], Iterable[str]]] = []
         # Each sends a connected member its full desired state: at the start of the term, when the member registers,
         # and when the spec changes.
-        self.greeting_listeners: list[Callable[[Member], None]] = []
+        self.desired_state_senders: list[Callable[[Member], None]] = []
         # A loop that sends to many members calls this for each, so that heartbeats continue meanwhile.
         self.record_message: Callable[[], None] = lambda: None
         # Returns when this controller's disk has the mirrored control record, or after a timeout.
@@ -150,19 +150,19 @@ class ActiveContext:
                 member.connection.send(message)
                 self.record_message()
 
-    def greet_members(self) -> None:
+    def broadcast_desired_state(self) -> None:
         for member in self.membership.members.values():
-            self.greet_member(member)
+            self.send_desired_state(member)
             self.record_message()
 
-    def greet_member(self, member: Member) -> None:
+    def send_desired_state(self, member: Member) -> None:
         self._has_seen_higher_term |= member.marks.term > self.term
         if member.connection is None or member.connection.is_closed or self._has_seen_higher_term:
             return
         member.connection.send(self._build_leadership())
         if self.schedule and member.node.kind in SCHEDULE_RECEIVERS:
             member.connection.send(ScheduleUpdate(self.schedule, self.clock.get_present_tick(), self.control))
-        for listener in self.greeting_listeners:
+        for listener in self.desired_state_senders:
             listener(member)
 
     def is_replaced(self) -> bool:
@@ -216,4 +216,4 @@ class ActiveContext:
 
     def _apply_spec(self, *_: object) -> None:
         self.requests.set_inputs(self.requests.schedule, self.spec, self.membership.clock.time)
-        self.greet_members()
+        self.broadcast_desired_state()

@@ -6,7 +6,7 @@ import logging
 
 from runctl.controller.active import run_reconcilers
 from runctl.controller.context import ActiveContext
-from runctl.controller.election import HANDICAP_S, Election, PeerReport
+from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerReport
 from runctl.controller.servers.membership import Membership
 from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.client import open_store
@@ -114,7 +114,7 @@ class Controller(Router):
             if self.rollback_detector.add_marks([registration.marks]) and self.rollback_detector.describe_regression():
                 self._abandon_term()
             if self.active:
-                self.active.greet_member(member)
+                self.active.send_desired_state(member)
             self._membership.notify_change(member)
 
     async def _observe_heartbeats(self, datagrams: DatagramListener) -> None:
@@ -154,7 +154,7 @@ class Controller(Router):
 
     def _list_peer_reports(self) -> list[PeerReport]:
         return [
-            PeerReport(member.heartbeat, member.heard_time)
+            PeerReport(member.heartbeat, member.last_heartbeat_time)
             for member in self._membership.list_members(NodeKind.CONTROLLER)
             if isinstance(member.heartbeat, ControllerHeartbeat)
             and member.is_alive
@@ -172,7 +172,7 @@ class Controller(Router):
         directives = self._mirror.get_view(DIRECTIVES).get() or Directives()
         # The controller that remembers the most should be the one to recover an older store.
         peers = self._list_peer_reports()
-        is_handicapped = server in directives.draining_servers or self.rollback_detector.has_missed_transitions(
+        is_delayed = server in directives.draining_servers or self.rollback_detector.has_missed_transitions(
             peer.heartbeat.marks for peer in peers
         )
         return self._node.node.name in membership.members and self._election.decide_campaign(
@@ -180,7 +180,7 @@ class Controller(Router):
             record,
             peers,
             membership.alive_count,
-            membership.timing.failure_timeout_s + (HANDICAP_S if is_handicapped else 0),
+            membership.timing.failure_timeout_s + (CAMPAIGN_DELAY_S if is_delayed else 0),
             is_active_server_down=record is not None and membership.is_server_down(record.node),
         )
 
@@ -226,7 +226,7 @@ class Controller(Router):
     async def _confirm_campaign(self) -> bool:
         """A standby that is cut off sends no commit, because it would apply, and depose a healthy controller, later."""
         membership = self._membership
-        if membership.hears_majority():
+        if membership.is_majority_reachable():
             return True
         try:
             await self._mirror.store.get_keys([TERM.prefix])
@@ -244,7 +244,7 @@ class Controller(Router):
         def activate() -> None:
             self.active = context
             context.record_message = self._record_message
-            context.greet_members()
+            context.broadcast_desired_state()
 
         def is_replaced() -> bool:
             return context.is_replaced() or any(peer.heartbeat.active_term > term for peer in self._list_peer_reports())

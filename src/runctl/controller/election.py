@@ -9,8 +9,8 @@ from runctl.protocol.membership import ControllerHeartbeat
 # A controller that has just started must first hear the daemons, or it would take them all for dead.
 WARM_UP_S = 1.0
 # Extra wait of a controller that hears few daemons, or that was itself replaced recently.
-HANDICAP_S = 1.5
-DEPOSITION_MEMORY_S = 5.0
+CAMPAIGN_DELAY_S = 1.5
+STEP_DOWN_COOLDOWN_S = 5.0
 # The winner of a term has this long to learn of it and become active, provided that it sends heartbeats.
 ACTIVATION_TIMEOUT_S = 1.5
 # Every change of controller adds load, so after consecutive short terms the timeout grows exponentially.
@@ -23,7 +23,7 @@ MIN_VISIBILITY_RATIO = 0.75
 
 class PeerReport(NamedTuple):
     heartbeat: ControllerHeartbeat
-    heard_time: float
+    last_heartbeat_time: float
 
 
 class Election:
@@ -56,24 +56,24 @@ class Election:
             self._term, self._term_time, self._confirmed_time = stored_term, now, now
         self.heard_term = 0
         is_partly_cut_off = alive_count <= 1
-        for heartbeat, heard_time in peers:
-            if now - heard_time > timeout_s / 2:
+        for heartbeat, last_heartbeat_time in peers:
+            if now - last_heartbeat_time > timeout_s / 2:
                 continue
             is_partly_cut_off |= alive_count < MIN_VISIBILITY_RATIO * heartbeat.alive_count
             if stored and heartbeat.incarnation == stored.incarnation and now - self._term_time < ACTIVATION_TIMEOUT_S:
-                self._confirmed_time = max(self._confirmed_time, heard_time)
+                self._confirmed_time = max(self._confirmed_time, last_heartbeat_time)
             if heartbeat.active_term >= max(1, stored_term):
                 # Hearing the successor shows that the two are not in a duel.
                 self._deposed_time = float("-inf")
                 if heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count:
                     self.heard_term = heartbeat.active_term
-                    self._confirmed_time = max(self._confirmed_time, heard_time)
+                    self._confirmed_time = max(self._confirmed_time, last_heartbeat_time)
         is_heard_by_peer = any(
-            heartbeat.heard_term >= max(1, stored_term) and now - heard_time < timeout_s / 2
-            for heartbeat, heard_time in peers
+            heartbeat.heard_term >= max(1, stored_term) and now - last_heartbeat_time < timeout_s / 2
+            for heartbeat, last_heartbeat_time in peers
         )
-        if is_partly_cut_off or now - self._deposed_time < DEPOSITION_MEMORY_S:
-            timeout_s += HANDICAP_S
+        if is_partly_cut_off or now - self._deposed_time < STEP_DOWN_COOLDOWN_S:
+            timeout_s += CAMPAIGN_DELAY_S
         # The backoff protects a controller that is only busy, and the other daemons of its server are then heard.
         if now - self._term_time < BACKOFF_MEMORY_S and not is_active_server_down:
             timeout_s += BACKOFFS_S[self._short_term_count]

@@ -159,7 +159,7 @@ async def test_copy_of_a_silent_archiver_is_replaced_after_the_tolerance_and_the
     surface.views[0].is_current = False
     await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
     assert surface.reconciler.underreplicated_files == []
-    surface.views[0].heard_time -= ABSENCE_TOLERANCE_S
+    surface.views[0].last_heartbeat_time -= ABSENCE_TOLERANCE_S
     await surface.reconciler.reconcile_copies()
     assert surface.reconciler.underreplicated_files == [FILE]
 
@@ -208,7 +208,7 @@ async def test_ticks_are_pending_until_every_archiver_has_reported_no_copy():
     surface.views[1].is_current = False
     await surface.report_copies(FILE, None)
     assert surface.list_loss_reasons() == []
-    surface.views[1].heard_time -= ABSENCE_TOLERANCE_S
+    surface.views[1].last_heartbeat_time -= ABSENCE_TOLERANCE_S
     await surface.report_copies(FILE)
     assert surface.list_loss_reasons() == [GapReason.PENDING]
     assert surface.losses.find_next_loss(0, Stream.RAW, 0) is None
@@ -235,7 +235,7 @@ async def test_long_link_cut_is_reported_as_silence_and_not_as_missing_copies():
     surface = await create_surface_with_trimmed_file()
     for view in surface.views:
         view.is_current = False
-        view.heard_time -= ABSENCE_TOLERANCE_S
+        view.last_heartbeat_time -= ABSENCE_TOLERANCE_S
     await surface.report_copies(FILE)
     [list_conditions] = surface.context.condition_sources
     [cause] = [condition.cause for condition in list_conditions() if condition.health is Health.AT_RISK]
@@ -247,7 +247,7 @@ async def test_long_link_cut_records_no_loss():
     surface = await create_surface_with_trimmed_file()
     for view in surface.views:
         view.is_current, view.report = False, None
-        view.heard_time -= ABSENCE_TOLERANCE_S
+        view.last_heartbeat_time -= ABSENCE_TOLERANCE_S
     await surface.report_copies(FILE, None, None)
     assert surface.list_loss_reasons() == []
 

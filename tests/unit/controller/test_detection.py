@@ -1,5 +1,5 @@
 from runctl.controller.election import Election, PeerReport
-from runctl.controller.servers.detector import ObserverClock, Probation, SilenceDetector
+from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
 from runctl.etcd.keys import TermRecord
 from runctl.protocol.membership import ControllerHeartbeat
 
@@ -27,7 +27,7 @@ def test_each_sender_expires_at_its_own_timeout():
 
 
 def test_probation_grows_with_repeats_and_is_forgotten():
-    probation = Probation()
+    probation = ReadmissionBackoff()
     for now, expected_duration_s in ((0, 3), (5, 9), (10, 27), (1000, 3)):
         probation.record_failure(now)
         probation.record_return(now)

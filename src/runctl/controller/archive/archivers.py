@@ -25,7 +25,7 @@ _MAX_NAMES_PER_POLL = 50
 class ArchiverView:
     member: Member
     # When the archiver last answered, or else when this term began.
-    heard_time: float
+    last_heartbeat_time: float
     # The last complete inventory. `report` is None until there is one.
     copies: dict[str, FileCopy] = field(default_factory=dict)
     report: ArchiverReport | None = None
@@ -124,7 +124,7 @@ class ArchiverPool:
             poll = self._build_poll(view, session)
             view.is_task_sent = True
             report = await connection.call(poll, _POLL_TIMEOUT_S)
-            view.heard_time = asyncio.get_running_loop().time()
+            view.last_heartbeat_time = asyncio.get_running_loop().time()
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
             view.release_names.difference_update(poll.release_names)

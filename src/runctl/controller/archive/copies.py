@@ -160,4 +160,4 @@ class CopyReconciler:
 
 
 def _is_expected_back(view: ArchiverView) -> bool:
-    return view.is_current or asyncio.get_running_loop().time() - view.heard_time < ABSENCE_TOLERANCE_S
+    return view.is_current or asyncio.get_running_loop().time() - view.last_heartbeat_time < ABSENCE_TOLERANCE_S

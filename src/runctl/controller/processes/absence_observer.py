@@ -74,7 +74,7 @@ class AbsenceObserver:
             status, time = self._agents.get_replica_status(name), self._loop.time()
             if status.server and (agent := self._agents.find_agent(status.server)):
                 if status.state is ProcessState.UNKNOWN:
-                    time -= self._context.membership.clock.time - agent.heard_time
+                    time -= self._context.membership.clock.time - agent.last_heartbeat_time
                 elif not self._agents.has_reported(status.server):
                     continue
             run_number = status.run_state.run_number if status.run_state else None

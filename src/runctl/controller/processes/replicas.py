@@ -58,7 +58,7 @@ class ReplicaReconciler:
         self._replicas_by_server: defaultdict[str, dict[str, ReplicaRecord]] = defaultdict(dict)
         for record in agents.replicas.values():
             self._replicas_by_server[record.server][record.name] = record
-        context.greeting_listeners.append(self._greet_agent)
+        context.desired_state_senders.append(self._greet_agent)
 
     async def run(self) -> None:
         while True:
@@ -119,7 +119,7 @@ class ReplicaReconciler:
         lost_servers = set()
         for agent in agents:
             grace_s = LIVE_SERVER_GRACE_S if agent.node.server.name in live_servers else AGENT_RESTART_GRACE_S
-            if self._clock.time - agent.heard_time > context.timing.agent_timeout_s + grace_s:
+            if self._clock.time - agent.last_heartbeat_time > context.timing.agent_timeout_s + grace_s:
                 lost_servers.add(agent.node.server.name)
         return ProcessSnapshot(
             spec=context.spec,

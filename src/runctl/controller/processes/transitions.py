@@ -41,7 +41,7 @@ class TransitionReconciler:
         self._control.listeners.append(self._changed.notify)
         context.mirror.get_view(SPEC).listeners.append(self._changed.notify)
         context.mirror.get_view(REPLICAS).listeners.append(self._forget_replica)
-        context.greeting_listeners.append(self._forget_agent)
+        context.desired_state_senders.append(self._forget_agent)
         context.membership.change_listeners.append(self._forget_agent)
         agents.report_listeners += [self._observe_statuses, self._reported.notify]
 

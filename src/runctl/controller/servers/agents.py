@@ -34,7 +34,7 @@ class AgentTable:
         # The context's own listener greets the members, so the version must be current before it runs.
         spec_view.listeners.insert(0, lambda _key, _old, spec: self._set_spec(spec))
         self._set_spec(spec_view.get())
-        context.greeting_listeners.append(self._greet_agent)
+        context.desired_state_senders.append(self._greet_agent)
         context.router.add(GetSpec, self._get_spec)
         context.router.add(ProcessReport, self._record_report)
 

@@ -39,7 +39,7 @@ class SilenceDetector:
         return expired
 
 
-class Probation:
+class ReadmissionBackoff:
     """A server that fails is avoided after it returns, for three times longer after each repeat."""
 
     def __init__(self) -> None:

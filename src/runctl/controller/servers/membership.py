@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from statistics import median_low
 
-from runctl.controller.servers.detector import ObserverClock, Probation, SilenceDetector
+from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
 from runctl.model.identifiers import Incarnation, NodeKind
 from runctl.model.leases import Writer
 from runctl.model.spec import ClusterSpec, NodeSpec
@@ -31,7 +31,7 @@ class Member:
     marks: HighWaterMarks = field(default_factory=HighWaterMarks)
     storage_report: StorageReport | None = None
     heartbeat: Heartbeat | None = None
-    heard_time: float = 0.0
+    last_heartbeat_time: float = 0.0
     # When it was last heard again after it had counted as down.
     return_time: float = 0.0
     past_incarnations: deque[Incarnation | None] = field(default_factory=lambda: deque(maxlen=8))
@@ -55,7 +55,7 @@ class Membership:
     def __init__(self, spec: ClusterSpec) -> None:
         self.clock = ObserverClock()
         self.members: dict[str, Member] = {}
-        self.probations: defaultdict[str, Probation] = defaultdict(Probation)
+        self.probations: defaultdict[str, ReadmissionBackoff] = defaultdict(ReadmissionBackoff)
         # Called when a member registers, returns, fails or restarts, or its disk changes state.
         self.change_listeners: list[Callable[[Member], None]] = []
         self._lag_times: dict[str, float] = {}
@@ -115,9 +115,9 @@ class Membership:
 
     def is_suspected(self, member: Member) -> bool:
         """Servers that fail together can expire a few milliseconds apart, and none should get another's slots."""
-        return self.clock.time - member.heard_time > self.timing.failure_timeout_s / 2
+        return self.clock.time - member.last_heartbeat_time > self.timing.failure_timeout_s / 2
 
-    def hears_majority(self) -> bool:
+    def is_majority_reachable(self) -> bool:
         """If this is false, it may be this controller that is cut off."""
         members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
@@ -126,7 +126,7 @@ class Membership:
         """Return whether every daemon on the server of `node` is silent, while most others are heard."""
         members = self._members_by_server[self.members[node].node.server.name] if node in self.members else []
         silent_time = self.clock.time - self.timing.failure_timeout_s
-        return all(member.heard_time < silent_time for member in members) and self.hears_majority()
+        return all(member.last_heartbeat_time < silent_time for member in members) and self.is_majority_reachable()
 
     def compute_typical_sync_latency(self) -> float:
         """Return the median over the storage nodes that have synced recently."""
@@ -205,8 +205,8 @@ class Membership:
             member.connection = None
 
     def _mark_heard(self, member: Member) -> None:
-        member.heard_time = self.clock.time
-        self._detectors[member.node.kind].record_heartbeat(member.node.name, member.heard_time)
+        member.last_heartbeat_time = self.clock.time
+        self._detectors[member.node.kind].record_heartbeat(member.node.name, member.last_heartbeat_time)
         if not member.is_alive:
             member.is_alive, member.return_time = True, self.clock.time
             self.alive_nodes[member.node.name] = member.node.server.name

@@ -17,7 +17,9 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
     nodes = []
     for member in membership.list_members(NodeKind.STORAGE):
         node, report = member.node, member.storage_report
-        may_return = not (member.has_exited or (report and report.is_disk_failed)) and member.heard_time > eviction_time
+        may_return = (
+            not (member.has_exited or (report and report.is_disk_failed)) and member.last_heartbeat_time > eviction_time
+        )
         nodes.append(
             StorageNode(
                 node.name,

@@ -131,7 +131,8 @@ class ProgressTable:
             member = self._membership.members.get(owner.node)
             # Time enough to replace the owner has passed, so no process could.
             is_overdue = (
-                member is None or now - member.heard_time > self._membership.timing.eviction_timeout_s + STALL_TIMEOUT_S
+                member is None
+                or now - member.last_heartbeat_time > self._membership.timing.eviction_timeout_s + STALL_TIMEOUT_S
             )
             return CaptureState.UNOWNED if is_overdue else CaptureState.RECOVERING
         if progress.state is CaptureState.CAPTURING:

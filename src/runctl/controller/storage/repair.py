@@ -152,7 +152,7 @@ class RepairReconciler:
         members = filter(None, (membership.members.get(copy.replica.node) for copy in part.copies))
         return any(
             (not member.is_alive or member.storage_report is None)
-            and membership.clock.time - member.heard_time < REPLACEMENT_DELAY_S
+            and membership.clock.time - member.last_heartbeat_time < REPLACEMENT_DELAY_S
             for member in members
         )
 

@@ -30,7 +30,7 @@ const describeServer = ({ name, state, slot_count: slotCount, roles }) =>
 
 function classifySlot(slot) {
   if (excludedSlots.value.has(slot.slot)) return "excluded";
-  if (["recovering", "spooling"].includes(slot.state)) return "warning";
+  if (slot.state === "recovering") return "warning";
   if (slot.state !== "capturing") return "critical";
   return slot.ring_headroom_s < MIN_HEADROOM_FRACTION * settings.value.ring_depth_s ? "warning" : "normal";
 }
