@@ -28,15 +28,19 @@ def list_usable_replicas(lease: Lease, nodes: Mapping[str, NodeStatus]) -> list[
     return [replica for replica in lease.nodeset if nodes[replica.node].boot_id == replica.boot_id]
 
 
+def list_working_replicas(lease: Lease, nodes: Mapping[str, NodeStatus]) -> list[Replica]:
+    return [replica for replica in list_usable_replicas(lease, nodes) if not nodes[replica.node].is_stalled]
+
+
 def has_working_copyset(lease: Lease, nodes: Mapping[str, NodeStatus]) -> bool:
-    usable = list_usable_replicas(lease, nodes)
-    return count_racks(replica for replica in usable if not nodes[replica.node].is_stalled) >= lease.replica_count
+    return count_racks(list_working_replicas(lease, nodes)) >= lease.replica_count
 
 
 def find_min_priority(lease: Lease, nodes: Mapping[str, NodeStatus]) -> Priority:
-    """Return the lowest priority for which some copyset had space when it last answered."""
+    """Return the lowest priority for which a working copyset has space, or for which any had space if none works."""
+    replicas = list_working_replicas(lease, nodes) if has_working_copyset(lease, nodes) else lease.nodeset
     for priority in (Priority.RUN, Priority.DUMP):
-        admitting = [replica for replica in lease.nodeset if nodes[replica.node].min_priority <= priority]
+        admitting = [replica for replica in replicas if nodes[replica.node].min_priority <= priority]
         if count_racks(admitting) >= lease.replica_count:
             return priority
     return Priority.ESSENTIAL

@@ -46,6 +46,10 @@ class CaptureState(StrEnum):
     UNOWNED = "unowned"
 
 
+# In these states a writer saves all that storage admits, so another writer could save no more.
+WORKING_STATES = (CaptureState.CAPTURING, CaptureState.STORAGE_FULL)
+
+
 class StreamProgress(Struct, array_like=True, gc=False):
     """What a writer knows of one log from its first tick on, including what the other writers have told it."""
 

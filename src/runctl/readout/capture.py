@@ -29,7 +29,7 @@ from runctl.model.ticks import (
     to_seconds,
 )
 from runctl.model.timing import STALL_TIMEOUT_S
-from runctl.protocol.leases import AssignedSlot, CaptureState, SlotProgress, StreamProgress
+from runctl.protocol.leases import WORKING_STATES, AssignedSlot, CaptureState, SlotProgress, StreamProgress
 from runctl.protocol.storage import Priority
 
 # Beyond either limit on the unsaved data of one log, the rest waits in the ring.
@@ -97,7 +97,7 @@ class SlotCapture:
     def is_preceded(self) -> bool:
         """Whether a writer that precedes this one says that it is saving."""
         return bool(self._peer_reports) and any(
-            self.peers.get(node) and report.state is CaptureState.CAPTURING
+            self.peers.get(node) and report.state in WORKING_STATES
             for node, report in self._peer_reports.items()
         )
 
@@ -211,7 +211,7 @@ class SlotCapture:
         claims = []
         for report in self._peer_reports.values():
             for progress in report.streams:
-                if progress.stream is stream and report.state is CaptureState.CAPTURING:
+                if progress.stream is stream and report.state in WORKING_STATES:
                     claims += [*progress.queued, progress.reading] if progress.reading else progress.queued
         return claims
 

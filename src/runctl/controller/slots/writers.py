@@ -12,9 +12,7 @@ from runctl.controller.slots.table import SlotTable
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.leases import Lease, Role, SlotRecord, Writer
 from runctl.model.timing import STALL_TIMEOUT_S
-from runctl.protocol.leases import CaptureState, SlotProgress
-
-WORKING_STATES = (CaptureState.CAPTURING, CaptureState.STORAGE_FULL)
+from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 
 
 class WriterMonitor:

@@ -1,0 +1,60 @@
+from hypothesis import given
+from hypothesis import strategies as st
+
+from runctl.log.copysets import NodeStatus, find_min_priority, has_working_copyset, select_targets
+from runctl.protocol.storage import Priority
+from tests.support.leases import build_lease, build_replicas
+
+LEASE = build_lease()
+DOWN, RESTARTED, LATE, ON_RESERVE = (
+    NodeStatus(),
+    NodeStatus(2),
+    NodeStatus(1, late_count=1),
+    NodeStatus(1, Priority.DUMP),
+)
+
+
+def build_nodes(**statuses):
+    return dict.fromkeys("abc", NodeStatus(1)) | statuses
+
+
+def select_nodes(priority=Priority.RUN, synced="", unanswered="", **statuses):
+    nodes = build_nodes(**statuses)
+    targets = select_targets(LEASE, priority, nodes, build_replicas(synced), build_replicas(unanswered))
+    return "".join(replica.node for replica in targets)
+
+
+def test_spare_replaces_a_node_that_is_down_restarted_late_or_full():
+    assert select_nodes() == select_nodes(Priority.DUMP, a=ON_RESERVE) == "ab"
+    for status in (DOWN, RESTARTED, LATE, ON_RESERVE, NodeStatus(1, late_time=5.0)):
+        assert select_nodes(a=status) == "bc"
+
+
+def test_batch_goes_to_the_spare_only_if_that_saves_it_sooner():
+    assert select_nodes(synced="a", unanswered="b") == ""
+    assert select_nodes(synced="a", unanswered="b", b=LATE) == "c"
+    assert select_nodes(synced="a", unanswered="b", b=LATE, c=LATE) == ""
+    assert select_nodes(unanswered="ab", a=LATE, b=LATE) == ""
+
+
+def test_copyset_works_unless_two_nodes_are_unusable_or_stalled():
+    assert has_working_copyset(LEASE, build_nodes(a=DOWN, b=LATE))
+    assert not has_working_copyset(LEASE, build_nodes(a=RESTARTED, b=NodeStatus(1, is_stalled=True)))
+
+
+STATUSES = st.builds(NodeStatus, st.sampled_from([1, 1, 2, None]), st.sampled_from(Priority), st.integers(0, 1))
+NODES = st.fixed_dictionaries(dict.fromkeys("abc", STATUSES))
+
+
+@given(NODES, st.sampled_from(Priority))
+def test_new_batch_goes_to_exactly_one_copyset_if_any_admits_it(nodes, priority):
+    admitting = {name for name, node in nodes.items() if node.boot_id == 1 and node.min_priority <= priority}
+    targets = set(select_nodes(priority, **nodes))
+    assert targets <= admitting and len(targets) == (2 if len(admitting) >= 2 else 0)
+
+
+def test_space_on_a_node_that_is_down_does_not_admit_a_priority():
+    assert find_min_priority(LEASE, build_nodes(a=ON_RESERVE)) is Priority.RUN
+    assert find_min_priority(LEASE, build_nodes(a=ON_RESERVE, c=DOWN)) is Priority.DUMP
+    # Without a usable copyset, queued data is kept for the nodes' return.
+    assert find_min_priority(LEASE, build_nodes(b=DOWN, c=DOWN)) is Priority.RUN

@@ -1,0 +1,109 @@
+"""What an owner and its standby read. Times are seconds, and the ring holds 10."""
+
+import pytest
+
+from runctl.model.chunks import Fragment, build_data_chunk
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import Address
+from runctl.model.leases import Role
+from runctl.model.schedule import Schedule, Window
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import to_seconds, to_ticks
+from runctl.protocol.leases import AssignedSlot, CaptureState
+from runctl.protocol.storage import Priority
+from runctl.readout.capture import SlotCapture
+from tests.support.leases import SLOT, STREAM, build_lease, build_replicas
+
+LEASES = [build_lease(1), build_lease(2, Role.STANDBY)]
+
+
+def build_window(start_s, accepted_s, is_dump=False):
+    return Window(stream=STREAM, start_tick=to_ticks(start_s), accepted_tick=to_ticks(accepted_s), is_dump=is_dump)
+
+
+def create_captures(*windows):
+    spec = SlotSpec(slot=SLOT, module="module", frontend=Address("frontend", 1), streams=(STREAM,))
+    slot = AssignedSlot(spec, LEASES, {STREAM: 0}, {STREAM: []})
+    captures = [SlotCapture(slot, lease) for lease in LEASES]
+    for capture in captures:
+        capture.set_assignment(slot, capture.lease)
+        capture.set_schedule(Schedule(windows=windows or (build_window(100, 100),)), to_ticks(10), to_ticks(0.5))
+    return captures
+
+
+def plan_reads(capture, now):
+    reads = capture.plan_reads(to_ticks(now), to_ticks(now - 10))
+    return [tuple(map(to_seconds, tick_range)) for _, tick_range in reads]
+
+
+def read_ring(capture, start_s, end_s):
+    capture.add_chunks(STREAM, [build_data_chunk([Fragment(to_ticks(start_s), to_ticks(end_s), 0, b"")])])
+
+
+def save_queue(capture):
+    for batch in list(capture.writers[STREAM].queue):
+        for replica in build_replicas("ab"):
+            batch.writer.record_sync(batch, replica)
+
+
+def send_report(sender, receiver):
+    receiver.set_peer_report(sender.lease.writer.node, sender.build_progress({}))
+
+
+def test_standby_continues_after_a_silent_owner_which_then_skips_those_ticks():
+    owner, standby = create_captures()
+    read_ring(owner, 100, 101)
+    save_queue(owner)
+    send_report(owner, standby)
+    assert (plan_reads(standby, 101.5), standby.is_saving) == ([], False)
+    standby.set_peer_report(owner.lease.writer.node, None)
+    assert plan_reads(standby, 101.5) == [(101, 102)]
+    read_ring(standby, 101, 105)
+    save_queue(standby)
+    send_report(standby, owner)
+    assert plan_reads(owner, 105.5) == [(105, 106)]
+
+
+@pytest.mark.parametrize("state", [CaptureState.STORAGE_UNREACHABLE, CaptureState.FRONTEND_UNREACHABLE])
+def test_standby_repeats_the_queue_of_an_owner_that_reports_a_fault(state):
+    owner, standby = create_captures()
+    read_ring(owner, 100, 101)
+    owner.state = state
+    send_report(owner, standby)
+    assert plan_reads(standby, 101) == [(100, 101)]
+
+
+def test_standby_shares_the_backlog_of_a_late_owner_only_when_headroom_is_low():
+    owner, standby = create_captures()
+    read_ring(owner, 100, 101)
+    send_report(owner, standby)
+    assert (plan_reads(standby, 107), plan_reads(standby, 109)) == ([], [(101, 102)])
+    read_ring(standby, 101, 102)
+    send_report(standby, owner)
+    assert plan_reads(owner, 109) == [(102, 103)]
+
+
+def test_standby_saves_a_window_that_the_owner_does_not_read():
+    owner, standby = create_captures(build_window(95, 100, is_dump=True))
+    send_report(owner, standby)
+    assert (plan_reads(standby, 100.5), plan_reads(standby, 101.5)) == ([], [(95, 96)])
+
+
+def test_dump_on_the_reserve_displaces_the_run_and_is_read_only_by_the_owner():
+    owner, standby = create_captures(build_window(100, 100), build_window(120, 125, is_dump=True))
+    read_ring(owner, 100, 120)
+    assert plan_reads(owner, 125) == []
+    for capture in (owner, standby):
+        capture.state, capture.min_priority = CaptureState.STORAGE_FULL, Priority.DUMP
+    owner.record_overruns(to_ticks(115))
+    send_report(owner, standby)
+    assert owner.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(115), GapReason.STORAGE_FULL)]
+    assert (plan_reads(owner, 125), plan_reads(standby, 125)) == ([(120, 121)], [])
+
+
+def test_queued_ticks_are_not_lost_when_they_leave_the_ring():
+    owner, _ = create_captures()
+    read_ring(owner, 100, 101)
+    owner.record_overruns(to_ticks(102))
+    assert owner.writers[STREAM].losses == [Gap(to_ticks(101), to_ticks(102), GapReason.RING_OVERRUN)]
+    assert owner.update_statistics(1.0, to_ticks(112)) == (11.5, -2)
