@@ -1,19 +1,20 @@
 """Checks the promises: at every save and every transaction, and against the stored logs at the end."""
 
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import pairwise, product
 
-from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TRIMS, parse_log_key
+from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SLOTS, TRIMS, parse_log_key
 from runctl.etcd.store import Outcome
 from runctl.log.reader import LogReader
 from runctl.log.writer import LogWriter
 from runctl.model.chunks import iterate_fragments
 from runctl.model.extents import list_extent_ranges
-from runctl.model.gaps import GapReason, intersect_gaps, list_gap_ranges
+from runctl.model.gaps import GapReason, intersect_gaps, list_gap_ranges, subtract_gaps
 from runctl.model.leases import LogState, Role
 from runctl.model.schedule import LATE_FRACTION
 from runctl.model.ticks import (
     MAX_TICK,
+    MIN_TICK,
     ceil_to_grid,
     clip_ranges,
     merge_ranges,
@@ -22,6 +23,7 @@ from runctl.model.ticks import (
     to_ticks,
 )
 from runctl.protocol.queries import GetLogLayouts
+from runctl.protocol.storage import ReadLog
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.sim.frontend.faults import list_dropped_ranges
@@ -36,7 +38,13 @@ class Oracle:
         self._world = world
         # For each log, the ticks that some writer has counted as saved.
         self._saved_ranges = defaultdict(list)
+        self._saved_ranges_by_epoch = defaultdict(dict)
         self._values = {}
+        self._lost_nodes = set()
+        # The checks of single transactions assume one history. Those of the stored data apply in any case.
+        self.is_store_rolled_back = False
+        # For each table and log, every key that was ever written.
+        self._log_keys = defaultdict(set)
         self.counts = Counter()
         self.peak_age_s = 0.0
         self.recorder = EvidenceRecorder(world)
@@ -48,9 +56,10 @@ class Oracle:
             return extent
 
         def observe_transaction(transaction):
+            old_entries = list(filter(None, map(world.store.entries.get, [*transaction.puts, *transaction.deletes])))
             result = apply_transaction(transaction)
-            if result.outcome is Outcome.APPLIED:
-                self._run_check(self._check_transaction, transaction)
+            if result.outcome is Outcome.APPLIED and not self.is_store_rolled_back:
+                self._run_check(self._check_transaction, transaction, old_entries)
             return result
 
         LogWriter.record_sync, world.store.apply_transaction = observe_sync, observe_transaction
@@ -62,10 +71,25 @@ class Oracle:
             self._world.errors.append(error)
 
     def _list_values(self, table, log):
-        return [value for key, value in self._world.read_table(table).items() if parse_log_key(table, key) == log]
+        entries = self._world.store.entries
+        return [table.decode(entries[key].value) for key in sorted(self._log_keys[table, log] & entries.keys())]
+
+    def _get_trimmed_tick(self, log):
+        entry = self._world.store.entries.get(TRIMS.build_key(*log))
+        return TRIMS.decode(entry.value) if entry else MIN_TICK
+
+    def _list_committed_data(self, log):
+        """Include the trimmed ticks, and the `storage_lost` ones once `replica_count` disks are gone (F1)."""
+        world = self._world
+        ranges = [(MIN_TICK, self._get_trimmed_tick(log)), *list_extent_ranges(self._list_values(EXTENTS, log))]
+        if len(self._lost_nodes.union(world.damaged_nodes)) >= world.spec.replica_count:
+            ranges += list_gap_ranges(
+                gap for gap in self._list_values(LOSSES, log) if gap.reason is GapReason.STORAGE_LOST
+            )
+        return ranges
 
     def _list_decided_ranges(self, log):
-        return list_extent_ranges(self._list_values(EXTENTS, log)) + list_gap_ranges(self._list_values(LOSSES, log))
+        return self._list_committed_data(log) + list_gap_ranges(self._list_values(LOSSES, log))
 
     def _check_copies(self, log, extent):
         world = self._world
@@ -88,13 +112,23 @@ class Oracle:
         # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.
         if new_ranges and log[1].code == 0:
             self.peak_age_s = max(self.peak_age_s, to_seconds(self._world.get_present_tick() - new_ranges[0][0]))
-        self._check_no_saved_gap(log, new_ranges)
+        ranges = self._saved_ranges_by_epoch[log]
+        ranges[extent.epoch] = merge_ranges([*ranges.get(extent.epoch, ()), (extent.start_tick, extent.end_tick)])
+        if not self.is_store_rolled_back:
+            self._check_no_saved_gap(log, new_ranges)
+            self._check_dropped_epoch(log, extent.epoch)
+
+    def _check_dropped_epoch(self, log, epoch):
+        """A late acknowledgement is the only way for an epoch to save after it has left the record."""
+        # A lease without a writer stands for all earlier epochs.
+        if all(lease.writer and lease.epoch != epoch for lease in self._values[SLOTS.build_key(log[0])].leases):
+            missing = subtract_ranges(self._saved_ranges_by_epoch[log][epoch], self._list_committed_data(log))
+            assert not missing, f"P2: epoch={epoch} is not listed, but has saved the uncommitted {missing} of {log}"
 
     def _check_no_saved_gap(self, log, saved_ranges):
         record = self._values[SLOTS.build_key(log[0])]
-        trimmed_tick = self._world.read_table(TRIMS).get(TRIMS.build_key(*log), 0)
-        if final_ranges := clip_ranges(saved_ranges, trimmed_tick, record.logs[log[1]].final_tick):
-            missing = subtract_ranges(final_ranges, list_extent_ranges(self._list_values(EXTENTS, log)))
+        if final_ranges := clip_ranges(saved_ranges, MIN_TICK, record.logs[log[1]].final_tick):
+            missing = subtract_ranges(final_ranges, self._list_committed_data(log))
             assert not missing, f"F1: the saved ticks {missing} of {log} are a gap"
 
     def _is_readable(self, slot, gap):
@@ -104,9 +138,16 @@ class Oracle:
         ticks = range(max(gap.start_tick, world.get_oldest_tick()), gap.end_tick, GRID_TICKS)
         return any(not clip_ranges(dropped, tick, tick + GRID_TICKS) for tick in ticks)
 
-    def _check_transaction(self, transaction):
+    def _check_transaction(self, transaction, old_entries):
+        for table, key in product((EXTENTS, LOSSES), transaction.puts):
+            if key.startswith(table.prefix):
+                self._log_keys[table, parse_log_key(table, key)].add(key)
+        # Only scripts write without comparing.
+        for entry in old_entries if transaction.compares else ():
+            self._check_replaced_entry(entry)
         checks = {
             SLOTS: self._check_slot_record,
+            DIRECTIVES: lambda _, directives: self._lost_nodes.update(directives.lost_nodes),
             CONTROL: self._check_control,
             RUNS: self._check_run,
             DUMPS: self._check_dump,
@@ -120,6 +161,17 @@ class Oracle:
                 self._check_copies(parse_log_key(EXTENTS, key), EXTENTS.decode(value))
             elif key.startswith(LOSSES.prefix) and (loss := LOSSES.decode(value)).reason is not GapReason.STORAGE_LOST:
                 assert not self._is_readable(parse_log_key(LOSSES, key)[0], loss), f"P1: {loss} is still in the ring"
+
+    def _check_replaced_entry(self, entry):
+        """Committed data stays until it is trimmed. A loss keeps its reason, unless a timely window is found later."""
+        if entry.key.startswith(EXTENTS.prefix):
+            log, extent = parse_log_key(EXTENTS, entry.key), EXTENTS.decode(entry.value)
+            missing = subtract_ranges(list_extent_ranges([extent]), self._list_committed_data(log))
+            assert not missing, f"P4: the committed ticks {missing} of {log} were removed"
+        elif entry.key.startswith(LOSSES.prefix):
+            log, loss = parse_log_key(LOSSES, entry.key), LOSSES.decode(entry.value)
+            kept = [gap for gap in self._list_values(LOSSES, log) if loss.reason in (gap.reason, GapReason.ALERT_LATE)]
+            assert not subtract_gaps([loss], kept), f"P4: the committed {loss} of {log} was changed"
 
     def _check_slot_record(self, old, new):
         old_leases = {lease.epoch: lease for lease in old.leases} if old else {}
@@ -138,6 +190,8 @@ class Oracle:
             log = new.slot, stream
             assert not old or state.final_tick >= old.logs.get(stream, LogState()).final_tick, f"P4: {log} went back"
             self._check_no_saved_gap(log, self._saved_ranges[log])
+            for epoch in self._saved_ranges_by_epoch[log]:
+                self._check_dropped_epoch(log, epoch)
             records = [*self._list_values(EXTENTS, log), *self._list_values(LOSSES, log)]
             for earlier, later in pairwise(sorted(records, key=lambda record: record.start_tick)):
                 assert earlier.end_tick <= later.start_tick, f"P4: {earlier} overlaps {later} in {log}"
@@ -171,6 +225,7 @@ class Oracle:
         layouts = await operator.controller.call(GetLogLayouts())
         assert len(layouts.layouts) == sum(len(slot.streams) for slot in world.spec.slots)
         for layout in layouts.layouts:
+            await self._check_all_replicas(operator, layout)
             stored = await self._check_stored_log(operator, layouts, layout)
             self._check_late_alerts(layout)
             indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]
@@ -200,6 +255,18 @@ class Oracle:
         assert not intersect_gaps(layout.losses, stored), f"P1: a loss of {log} hides data"
         self.counts["fragments"] += len(stored)
         return stored
+
+    async def _check_all_replicas(self, operator, layout):
+        """Every replica that no fault has damaged must return its whole extent."""
+        world, log = self._world, (layout.slot, layout.stream)
+        for extent in layout.extents:
+            for node in [replica.node for replica in extent.replicas if replica.node not in world.damaged_nodes]:
+                position = extent.start_tick
+                while position < extent.end_tick:
+                    request = ReadLog(*log, position, extent.end_tick)
+                    chunks = (await operator.peers.call(world.nodes[node].address, request, 5.0)).chunks
+                    assert chunks, f"P1: {node} lacks tick {position} of {extent} in {log}"
+                    position = chunks[-1].end_tick
 
     def _list_timely_ranges(self, layout, include_excluded=False):
         """Return the ticks that a run requested, or that an alert requested while the ring held them."""

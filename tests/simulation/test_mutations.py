@@ -2,26 +2,31 @@
 
 import inspect
 import textwrap
+from functools import partial
 
 import pytest
-from runctl.controller.slots.chains import ChainService
-from runctl.log.slot_log import SlotLog
-from runctl.storage.admission import Batch
 
-from runctl.controller.runs import SaveTracker
-from runctl.controller.slots.leases import LeaseReconciler
-from runctl.log import chain, recovery
-from runctl.log.writer import SegmentWriter
+from runctl.controller.archive.finality import FinalityGate
+from runctl.controller.slots import grants
+from runctl.controller.slots.settlement import CommitTracker
+from runctl.controller.slots.table import SlotTable
+from runctl.log import commit, fencing
+from runctl.log.writer import LogWriter
+from runctl.storage.fences import FenceTable
 from runctl.storage.group_commit import GroupCommitter
 from runctl.storage.log_files import LogFiles
 from runctl.storage.service import StorageService
 from tests.simulation import faults, test_races
+from tests.simulation import test_fencing_rules as outages
 from tests.simulation.scenario import run_script, run_seed
 from tests.simulation.store import RemoteStore
 from tests.support.memory_disk import MemoryDisk
-from tests.unit.storage import test_fencing
+from tests.unit.controller import test_archive_finality
+from tests.unit.log import test_commit
+from tests.unit.storage import test_appends, test_fencing
 
 MAX_SEED_COUNT = 400
+MAX_SCRIPT_SEED_COUNT = 10
 
 
 def compile_mutant(function, original, replacement):
@@ -33,69 +38,167 @@ def compile_mutant(function, original, replacement):
 
 
 # Each entry has the edits, a trigger, and a pattern for the expected violation. The trigger is a list of random faults,
-# or a script if fewer than one seed in ten would expose the edits. Without a trigger, the entry names a storage test.
+# or a script if fewer than one seed in ten would expose the edits. Without a pattern, the trigger is a unit test.
 MUTATIONS = {
-    "recovery_does_not_fence": (
-        [(Batch.admit_fences, "in entries:", "in []:")],
-        [faults.cut_owner_from_one_role, faults.delay_packets],
-        "P[12]:",
+    "f1_acknowledgement_precedes_the_sync": (
+        [(MemoryDisk.append_durably, "await self.sync_file(name)", "asyncio.create_task(self.sync_file(name))")],
+        [faults.lose_server_power],
+        "F1:",
     ),
-    "append_lands_after_the_fence": (
+    "f1_one_replica_counts_as_saved": (
+        [(LogWriter.record_sync, "batch.lease.replica_count", "1")],
+        [faults.slow_down_disk],
+        "F7:",
+    ),
+    "f2_recovery_does_not_fence": (
+        [(FenceTable.add_fence, " + entry.retired_epochs", "")],
+        outages.deliver_old_fence_before_retired_owner_returns,
+        "(F1|P2):",
+    ),
+    "f2_fence_tick_is_ignored": (
+        [(FenceTable.add_fence, "entry.fence_ticks.items()", "()")],
+        outages.deliver_appends_after_their_loss_is_committed,
+        "F1:",
+    ),
+    "f2_failed_disk_answers": (
+        [(StorageService._build_fence_reply, "self.check_disk()", "")],
+        test_fencing.test_fence_is_not_answered_if_the_sync_before_it_fails,
+        None,
+    ),
+    "f2_damage_is_read_as_absence": (
+        [(fencing.compute_fenced_tick, " if not answer.has_damage", "")],
+        outages.recover_ticks_while_only_a_damaged_replica_answers,
+        "(F1|P2):",
+    ),
+    "f3_restarted_node_proves_absence": (
+        [(fencing.compute_fenced_tick, " or replica not in intact", "")],
+        outages.recover_ticks_while_only_a_wiped_replica_answers,
+        "(F1|P2):",
+    ),
+    "f3_one_answer_fences_the_nodeset": (
+        [(fencing.compute_fenced_tick, "count_racks(unproven) < lease.replica_count", "intact")],
+        outages.recover_ticks_while_all_replicas_are_down,
+        "(F1|P2):",
+    ),
+    "f3_fence_counts_for_a_later_epoch": (
+        [(fencing.FenceAnswer.get_fence_tick, "epoch > self.last_epoch", "False")],
+        test_commit.test_fence_that_was_sent_before_a_grant_closes_no_hole,
+        None,
+    ),
+    "f3_node_forgets_its_fence": (
+        [(FenceTable.find_refusal, "entry.boot_id != self._boot_id", "False")],
+        partial(test_fencing.test_restarted_node_refuses_its_old_boot_id_and_reports_the_new_one, "intact", [(0, 4)]),
+        None,
+    ),
+    "f4_append_lands_after_the_fence": (
+        [(StorageService._build_fence_reply, "await self.committer.flush_writes()", "")],
+        outages.fence_owner_during_its_syncs,
+        "P2:",
+    ),
+    "f5_loss_is_committed_without_a_fence": (
+        [(commit._close_holes, "min(find_fenced_tick(lost_nodes), uncopied_tick)", "uncopied_tick")],
+        outages.recover_ticks_while_all_replicas_are_down,
+        "F1:",
+    ),
+    "f5_only_retired_epochs_are_fenced": (
+        [(commit._close_holes, "in record.leases]", "in record.leases if lease.role is Role.RETIRED]")],
+        outages.deliver_appends_after_their_loss_is_committed,
+        "F1:",
+    ),
+    "f6_unfenced_epoch_is_dropped": (
+        [(commit.decide_slot, "return is_fenced and", "return")],
+        outages.recover_ticks_while_all_replicas_are_down,
+        "P2:",
+    ),
+    "f6_epoch_is_dropped_before_its_data_is_committed": (
+        [(commit.decide_slot, "is_fenced and not decision.copies", "is_fenced")],
+        outages.recover_ticks_from_one_replica,
+        "P2:",
+    ),
+    "f7_single_copy_is_committed_and_repaired_afterwards": (
+        [(commit._add_extents, "count_racks(extent.replicas) >= replica_count", "True")],
+        outages.recover_ticks_from_one_replica,
+        "F7:",
+    ),
+    "f8_archiving_passes_the_final_tick": (
+        [(FinalityGate.select_final_files, "if not awaited:", "if True:")],
+        test_archive_finality.test_file_keeps_its_end_until_all_its_logs_are_final,
+        None,
+    ),
+    "f8_duplicate_is_deleted_before_it_is_archived": (
         [
             (
                 StorageService._build_fence_reply,
-                "await admitted.wait()",
-                "synced = asyncio.sleep(0, AppendResult.SYNCED)",
+                "return FenceReply",
+                "for entry, logs in zip(request.entries, results):\n"
+                "        for log in logs:\n"
+                "            kept = self.log.index.locations.get((log.slot, log.stream), [])\n"
+                "            retired = [epoch for bounds in entry.retired_epochs for epoch in range(*bounds)]\n"
+                "            kept[:] = [copy for copy in kept if copy.sequence.epoch not in retired] or kept\n"
+                "    return FenceReply",
             )
         ],
-        [faults.slow_down_all_disks, faults.cut_owner_from_one_role],
-        "P[12]:",
+        outages.deliver_old_fence_before_retired_owner_returns,
+        "P1:",
     ),
-    "restarted_replica_proves_the_end": (
-        [(recovery._fence_replica, "boot_id == replica.boot_id", "True")],
+    "late_fence_reopens_a_retired_epoch": (
+        [(FenceTable.add_fence, "self._retired_epochs.get(entry.slot, []) + ", "")],
+        outages.deliver_old_fence_before_retired_owner_returns,
+        "(F1|P2):",
+    ),
+    "new_epoch_has_no_first_tick": (
+        [
+            (
+                LogWriter.set_lease,
+                "self.lease, self.first_tick = lease, max(self.first_tick, first_tick)",
+                "self.lease, saved_ranges = lease, ()",
+            )
+        ],
+        outages.grant_new_epoch_to_writer_that_holds_lost_ticks,
+        "F1:",
+    ),
+    "new_nodeset_has_no_new_epoch": (
+        [
+            (
+                grants.assign_writers,
+                "(lease.writer, lease.nodeset, lease.replica_count) == terms",
+                "lease.writer == writer",
+            )
+        ],
         [faults.roll_back_disk],
-        "P[124]:",
+        "P2:",
     ),
-    "fence_is_answered_before_its_sync": (
-        [(StorageService._build_fence_reply, "await synced", "AppendResult.SYNCED")],
-        None,
-        "test_fence_is_answered_only_after_its_own_sync",
-    ),
-    "node_forgets_its_fence": (
-        [(Batch.admit_append, "entry.boot_id != boot_id", "False")],
-        None,
-        "test_rolled_back_node_refuses_its_old_boot_id_and_denies_nothing",
-    ),
-    "damage_is_read_as_absence": (
-        [(recovery._fence_replica, "answer.end_tick >= result.end_tick", "True")],
-        [faults.corrupt_tail_and_kill_owner],
-        "P[124]:",
+    "not_requested_is_committed_without_a_fence": (
+        [
+            (
+                commit._close_holes,
+                "find_fenced_tick(lost_nodes)",
+                "max(find_fenced_tick(lost_nodes), min([*intersect_ranges(holes, facts.requested), (MAX_TICK,)])[0])",
+            )
+        ],
+        outages.save_window_that_etcd_never_records,
+        "F1:",
     ),
     "recovery_waits_for_every_replica": (
-        [(recovery.decide_segment_end, "answer.is_authoritative", "False")],
-        [faults.lose_rack_power],
+        [(fencing.compute_fenced_tick, " or count_racks(unproven) < lease.replica_count", "")],
+        outages.recover_ticks_from_one_replica,
         "P5:",
     ),
-    "log_is_truncated_to_the_high_watermark": (
-        [(SlotLog._succeed_earlier_owner, "queue_essential(end.tail)", "[]")],
-        [faults.kill_owner],
-        "P[124]:",
-    ),
-    "acknowledgement_precedes_the_sync": (
-        [(MemoryDisk.append_durably, "await self.sync_file(name)", "asyncio.create_task(self.sync_file(name))")],
-        [faults.lose_server_power],
-        "S2:",
+    "log_is_truncated_to_the_reported_extents": (
+        [(commit._add_extents, "list_found_extents(answers, stream, covered)", "()")],
+        outages.recover_ticks_from_one_replica,
+        "(F1|P2):",
     ),
     # Linux reports a write error only once, so a second sync succeeds without the data.
     "failed_sync_is_retried": (
         [(GroupCommitter._commit_writes, "self.mark_disk_failed(error)", "return results")],
+        test_appends.test_failed_sync_is_never_retried,
         None,
-        "test_failed_sync_is_never_retried",
     ),
     "page_cache_is_trusted_after_a_restart": (
         [(LogFiles.load_files, "await self.disk.sync_file(", "(")],
+        test_appends.test_restart_syncs_an_unsynced_commit_before_reporting_it,
         None,
-        "test_restart_syncs_an_unsynced_commit_before_reporting_it",
     ),
     "client_applies_a_transaction_twice": (
         [
@@ -108,62 +211,38 @@ MUTATIONS = {
         test_races.start_run_while_stop_is_unanswered,
         "P[1-6]:",
     ),
-    "one_replica_counts_as_saved": (
-        [(SegmentWriter.record_sync, "= min(", "= max(")],
-        [faults.slow_down_disk],
-        "S2:",
-    ),
-    "unlisted_segment_counts_as_saved": (
-        [(SlotLog._commit_successions, "version = await", "writer.state = WriterState.LISTED; version = await")],
-        [faults.kill_owner, faults.delay_packets],
-        "S2:",
-    ),
-    "segment_is_listed_before_its_tail_is_synced": (
-        [(SlotLog._take_over, "await self._wait_for_replication(tail_ends)", "True")],
-        test_races.lose_power_when_takeover_is_listed,
-        "P[124]:",
-    ),
-    "grant_uses_a_stale_chain": (
-        [(LeaseReconciler._build_transaction, "{key: context.slots.get_revision(grant.slot)}", "{}")],
-        test_races.grant_during_chain_change,
-        "P[124]:",
-    ),
-    "chain_change_ignores_the_revision": (
-        [(ChainService._build_transaction, "{key: change.revision}", "{}")],
-        test_races.change_chain_during_grant,
-        "P[124]:",
-    ),
-    "run_settles_before_its_end_is_saved": (
-        [(SaveTracker._is_log_saved, "< requested[-1][1]", "< requested[-1][1] - 6_250_000")],
+    **{
+        name: (
+            [
+                (SlotTable.commit_change, "{key: self._view.get_revision(slot)}", "{}"),
+                (SlotTable.is_busy, "self._last_commits.get(slot)", "None"),
+                (SlotTable.wait_for_commits, "in slots if", "in () if"),
+            ],
+            play_script,
+            "P[24]:",
+        )
+        for name, play_script in [
+            ("grant_overwrites_a_log_commit", test_races.grant_during_log_commit),
+            ("log_commit_overwrites_a_grant", test_races.commit_log_during_grant),
+        ]
+    },
+    "run_settles_before_its_end_is_committed": (
+        [(CommitTracker._is_log_committed, "*self._table.list_uncommitted_ranges(slot, stream)", "")],
         [faults.kill_owner],
         "P1:",
-    ),
-    "spool_counts_as_saved": (
-        [(SlotLog.get_saved_tick, "not self.is_spooling(stream)", "True")],
-        [faults.isolate_owner_with_replicas],
-        "P[124]:",
-    ),
-    "old_segment_is_cut_short_for_the_spool": (
-        [
-            (
-                chain.plan_link,
-                "ends[segment.id]",
-                "SegmentEnd(min(ends[segment.id].replicated_tick, successor.start_tick))",
-            )
-        ],
-        [faults.lose_owner_and_replicas],
-        "P[124]:",
     ),
 }
 
 
 def run_until_failure(trigger, expected):
-    for seed in range(MAX_SEED_COUNT):
-        if callable(trigger):
-            run_script(trigger, seed)
-        else:
-            # Only a scenario with single faults has an age limit.
-            result = run_seed(seed, trigger, is_tolerated=expected == "P5:")
+    if expected is None:
+        trigger()
+    elif callable(trigger):
+        for seed in range(MAX_SCRIPT_SEED_COUNT):
+            (outages.run_outage if trigger.__module__ == outages.__name__ else run_script)(trigger, seed)
+    else:
+        for seed in range(MAX_SEED_COUNT):
+            result = run_seed(seed, trigger, is_tolerated=False)
             assert not result.failure, result.failure
 
 
@@ -172,9 +251,5 @@ def test_mutation_is_caught(name, monkeypatch):
     edits, trigger, expected = MUTATIONS[name]
     for edit in edits:
         monkeypatch.setattr(edit[0], "__code__", compile_mutant(*edit))
-    if trigger is None:
-        with pytest.raises(AssertionError):
-            getattr(test_fencing, expected)()
-    else:
-        with pytest.raises(AssertionError, match="AssertionError: " + expected):
-            run_until_failure(trigger, expected)
+    with pytest.raises(AssertionError, match=expected and "AssertionError: " + expected):
+        run_until_failure(trigger, expected)

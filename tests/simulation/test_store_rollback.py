@@ -29,8 +29,7 @@ def read_start_ticks(world):
 
 
 def roll_back_store(world, oracle, snapshot):
-    # The oracle's checks of single transactions assume one history. Its checks of the stored data still apply.
-    oracle._check_transaction = oracle._check_no_saved_gap = lambda *_: None
+    oracle.is_store_rolled_back = True
     world.store.restore_snapshot(snapshot)
 
 

@@ -1,43 +1,88 @@
-"""The evidence on which a slot leaves its owner."""
+"""When a writer is replaced, and when its lease is retired."""
 
-from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.eviction import MASS_FAILOVER_CHANGE_COUNT, MassFailoverDetector, compute_overload_age
-from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec, ServerSpec
-from runctl.protocol.leases import CaptureState, SlotProgress
-from runctl.protocol.membership import Heartbeat
-from runctl.protocol.storage import WriterStatus
+import pytest
 
+from runctl.controller.slots.eviction import CRASH_WINDOW_S, MAX_RETIREMENT_DELAY_S, Cause, SlotHistory, WriterStatus
+from runctl.model.leases import Role, SlotRecord
+from tests.support.leases import SLOT, build_lease
 
-def build_reports(count, unsaved_age_s, state=CaptureState.CAPTURING):
-    return [SlotProgress(slot, 1, state, unsaved_age_s, 1.0, []) for slot in range(count)]
-
-
-def test_only_a_majority_of_many_capturing_slots_shows_an_overload():
-    assert compute_overload_age(build_reports(101, 4.0) + build_reports(99, 0.1), 10) == 7
-    assert compute_overload_age(build_reports(200, 1.75), 10) == 5.25
-    assert compute_overload_age(build_reports(99, 4.0) + build_reports(101, 0.1), 10) == 0
-    assert compute_overload_age(build_reports(8, 4.0), 10) == 0
-    assert compute_overload_age(build_reports(200, 4.0, CaptureState.FRONTEND_UNREACHABLE), 10) == 0
+TIMEOUT_S = 3
+SAVING = WriterStatus(is_current=True, is_working=True, is_saving=True)
+IDLE = WriterStatus(is_current=True, is_working=True)
+SILENT = WriterStatus(is_at_fault=True)
+# Its front-end or its storage nodes fail for every server.
+BLOCKED = WriterStatus(is_current=True)
 
 
-def test_relayed_append_is_evidence_only_if_it_followed_a_lost_heartbeat():
-    server = ServerSpec(name="a", host="a", site="site", rack="rack", roles=(NodeKind.STORAGE,), slot_capacity=1)
-    membership = Membership(ClusterSpec(name="cluster", servers=(server,)))
-    membership.record_heartbeat(Heartbeat("readout-a-0", 7, sequence=5))
-    membership.clock.time += 1
-    membership.expire_silent_members()
-    # The last relay is a slower replica's.
-    for index, (heartbeat_sequence, is_expected) in enumerate([(5, False), (6, True), (5, True)]):
-        membership.record_heartbeat(Heartbeat("storage-a", 8, index, (WriterStatus(7, 3, heartbeat_sequence),)))
-        assert membership.is_writing(membership.members["readout-a-0"], 3, after_time=0.5) == is_expected
+def find_eviction(timeline, history=None):
+    """`timeline` has the owner's and the standby's status for each second. Return the first eviction of the owner."""
+    history = history or SlotHistory()
+    for now, (owner, standby) in enumerate(timeline):
+        statuses = {"owner": owner, "standby": standby}
+        history.observe_writers(statuses, now)
+        if cause := history.find_cause("owner", statuses, now, TIMEOUT_S):
+            return now, cause
+    return None
 
 
-def test_continual_changes_explain_lag_for_half_of_the_ring_at_most():
-    detector, explained_times = MassFailoverDetector(), []
-    for now in range(20):
-        for _ in range(MASS_FAILOVER_CHANGE_COUNT if 2 <= now < 12 or now == 16 else 0):
-            detector.count_change()
-        if detector.check_scan(now, ring_depth_s=10):
-            explained_times.append(now)
-    assert explained_times == [2, 3, 4, 5, 6, 16, 17]
+@pytest.mark.parametrize(
+    ("owner", "standby", "expected"),
+    [
+        (WriterStatus(has_exited=True), IDLE, (0, Cause.EXITED)),
+        (WriterStatus(is_current=True, is_working=True, must_leave=True), IDLE, (0, Cause.OPERATOR)),
+        (SILENT, SAVING, (4, Cause.SUPERSEDED)),
+        (BLOCKED, SAVING, (4, Cause.SUPERSEDED)),
+        (WriterStatus(is_at_fault=True, earliest_failure_time=2), SAVING, (6, Cause.SUPERSEDED)),
+        (SILENT, SILENT, (4, Cause.STALLED)),
+        (BLOCKED, BLOCKED, None),
+        (SAVING, SAVING, None),
+        (SAVING, SILENT, None),
+    ],
+)
+def test_eviction_rules(owner, standby, expected):
+    assert find_eviction([(owner, standby)] * 60) == expected
+
+
+def test_repeated_short_stalls_do_not_accumulate():
+    assert find_eviction(([(SILENT, SAVING)] * 3 + [(SAVING, IDLE)]) * 10) is None
+
+
+def test_standby_that_recovers_first_from_a_shared_fault_waits_for_the_whole_timeout():
+    assert find_eviction([(BLOCKED, BLOCKED)] * 10 + [(BLOCKED, SAVING)] * 10) == (13, Cause.SUPERSEDED)
+
+
+def test_moves_that_do_not_help_become_less_frequent():
+    delays = []
+    for move_count in range(4):
+        history = SlotHistory()
+        for _ in range(move_count):
+            history.record_move(Cause.STALLED, 0)
+        delays.append(find_eviction([(SILENT, SILENT)] * 60, history)[0])
+    assert delays == [4, 4, 7, 13]
+
+
+def test_slot_is_isolated_from_its_third_crash_until_the_window_ends():
+    history = SlotHistory()
+    for now in range(3):
+        assert not history.is_isolated(now)
+        history.record_move(Cause.EXITED, now)
+    assert history.is_isolated(2) and not history.is_isolated(2 + CRASH_WINDOW_S)
+
+
+@pytest.mark.parametrize(
+    ("outgoing", "owner", "now", "is_expected"),
+    [
+        (WriterStatus(has_exited=True), SILENT, 0, True),
+        (SAVING, IDLE, 0, False),
+        (SAVING, SAVING, 0, True),
+        (SILENT, SILENT, 0, False),
+        (SILENT, BLOCKED, 0, True),
+        (WriterStatus(is_current=True, has_only_copy=True), SAVING, MAX_RETIREMENT_DELAY_S - 1, False),
+        (WriterStatus(is_current=True, has_only_copy=True), SAVING, MAX_RETIREMENT_DELAY_S, True),
+    ],
+)
+def test_replaced_writer_is_retired_when_no_data_depends_on_it(outgoing, owner, now, is_expected):
+    leases, history = (build_lease(1, Role.OUTGOING), build_lease(2)), SlotHistory()
+    statuses = {leases[0].writer: outgoing, leases[1].writer: owner}
+    history.observe_writers(statuses, 0)
+    assert history.can_retire(SlotRecord(SLOT, leases=leases), leases[0], statuses, now) == is_expected

@@ -1,0 +1,86 @@
+from collections import Counter
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from runctl.controller.slots.nodesets import NodesetAllocator, NodesetSelector, StorageNode
+from runctl.model.identifiers import Address
+from runctl.model.leases import Lease, Role, Writer
+from runctl.protocol.storage import Priority
+from tests.support.leases import build_replicas
+
+ON_RESERVE = {"min_priority": Priority.DUMP}
+SILENT = {"boot_id": None, "silent_boot_id": 1}
+
+
+def build_selector(names, **fields):
+    """Each node is its own rack, unless its entry in `fields` names another."""
+    nodes = [
+        StorageNode(name, Address(name, 1), **{"rack": name, "row": None, "boot_id": 1} | fields.get(name, {}))
+        for name in names
+    ]
+    return NodesetSelector(nodes, 2)
+
+
+def select_nodes(selector, writer_domain=""):
+    return "".join(replica.node for replica in selector.select_nodeset(Counter(), writer_domain))
+
+
+def test_nodeset_spans_racks_and_rows_and_prefers_none_of_the_writer():
+    assert select_nodes(build_selector("abcd", b={"rack": "a"})) == "acd"
+    assert select_nodes(build_selector("abcd", a={"row": "north"}, b={"row": "north"})) == "acd"
+    assert select_nodes(build_selector("abc"), "a") == "bca"
+    assert [select_nodes(build_selector(names)) for names in ("ab", "a")] == ["ab", ""]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"boot_id": None},
+        {"boot_id": 2},
+        {"is_draining": True},
+        {"is_declared_lost": True},
+        {"is_slow": True},
+        ON_RESERVE,
+    ],
+)
+def test_impaired_node_is_replaced(fields):
+    assert build_selector("abcd", a=fields).can_improve(build_replicas("abc"))
+
+
+def test_short_silence_replaces_a_nodeset_only_if_no_copyset_works():
+    assert not build_selector("abcd", a=SILENT).can_improve(build_replicas("abc"))
+    assert build_selector("abcd", a=SILENT, b=SILENT).can_improve(build_replicas("abc"))
+
+
+NODE_FIELDS = st.fixed_dictionaries(
+    {"rack": st.sampled_from("vwxyz")},
+    optional={
+        "boot_id": st.none(),
+        "min_priority": st.sampled_from(Priority),
+        "is_draining": st.booleans(),
+        "is_slow": st.booleans(),
+    },
+)
+
+
+@given(st.fixed_dictionaries(dict.fromkeys("abcdef", NODE_FIELDS)), st.text("abcdef"), st.sampled_from("vwxyz"))
+def test_selected_nodeset_is_never_replaced_while_the_nodes_are_unchanged(fields, loads, writer_domain):
+    selector = build_selector(fields, **fields)
+    nodeset = selector.select_nodeset(Counter(loads), writer_domain)
+    assert len(selector.list_working_nodes(nodeset)) == len(set(nodeset)) == len(nodeset)
+    assert not selector.can_improve(nodeset)
+
+
+def test_writers_are_balanced_after_every_node_has_reached_its_dump_reserve():
+    names, leases = "abcdefgh", {}
+    for full_count in range(len(names) + 1):
+        selector = build_selector(names, **dict.fromkeys(names[:full_count], ON_RESERVE))
+        allocator = NodesetAllocator(selector, leases.values())
+        for writer in names:
+            if writer not in leases or selector.can_improve(leases[writer].nodeset):
+                leases[writer] = Lease(1, Role.OWNER, Writer(writer, 1), allocator.allocate_nodeset(writer, ""), 2)
+        if full_count in (0, len(names)):
+            counts = Counter(replica.node for lease in leases.values() for replica in lease.nodeset[:2])
+            assert counts == dict.fromkeys(names, 2)

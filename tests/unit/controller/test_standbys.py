@@ -1,0 +1,53 @@
+from hypothesis import given
+from hypothesis import strategies as st
+
+from runctl.controller.slots.placement import Candidate, SlotLoad
+from runctl.controller.slots.standbys import StandbyPlan
+
+
+def build_candidate(name, slots=(), slot_capacity=4, **options):
+    """The first letter of `name` is the rack."""
+    return Candidate(name, name, name[0], slot_capacity, demands=[SlotLoad(slot, 1) for slot in slots], **options)
+
+
+def reserve_standbys(owner, *others):
+    return StandbyPlan([owner, *others]).reserve_standbys(owner.demands, owner)
+
+
+def test_slots_of_one_owner_share_a_standby_in_another_row_or_else_another_rack():
+    owner = build_candidate("a1", [0, 1], row="north")
+    others = [build_candidate(name, row=row) for name, row in [("a2", "north"), ("b", "north"), ("c", "south")]]
+    assert reserve_standbys(owner, *others) == {0: "c", 1: "c"}
+    assert reserve_standbys(owner, *others[:2]) == {0: "b", 1: "b"}
+    assert reserve_standbys(owner, others[0]) == {}
+
+
+def test_suspected_process_is_not_reserved_and_one_on_probation_comes_last():
+    others = [build_candidate("b", is_suspected=True), build_candidate("c", is_on_probation=True)]
+    owner = build_candidate("a", [0, 1])
+    assert reserve_standbys(owner, *others, build_candidate("d", slot_capacity=1)) == {0: "d", 1: "c"}
+
+
+def test_slot_of_a_full_cluster_gets_an_unreserved_standby_in_another_rack():
+    owner, *others = [build_candidate(name, [slot], 1) for slot, name in enumerate(["a1", "a2", "b"])]
+    assert reserve_standbys(owner, *others) == {}
+    assert StandbyPlan([owner, *others]).add_unreserved_standby(owner.demands[0], owner) == "b"
+    assert StandbyPlan([owner]).add_unreserved_standby(owner.demands[0], owner) is None
+
+
+@given(st.lists(st.tuples(st.sampled_from("abc"), st.integers(0, 4), st.integers(4, 6), st.integers(4, 6)), max_size=7))
+def test_reserved_standbys_fit_after_the_loss_of_any_rack(processes):
+    candidates = [
+        build_candidate(
+            f"{rack}{index}", range(4 * index, 4 * index + count), capacity, bandwidth_bytes_per_s=bandwidth
+        )
+        for index, (rack, count, capacity, bandwidth) in enumerate(processes)
+    ]
+    plan = StandbyPlan(candidates)
+    started = [
+        (owner.rack, node) for owner in candidates for node in plan.reserve_standbys(owner.demands, owner).values()
+    ]
+    for candidate in candidates:
+        free_count = min(candidate.slot_capacity, candidate.bandwidth_bytes_per_s) - len(candidate.demands)
+        for rack in "abc":
+            assert started.count((rack, candidate.node)) <= (0 if rack == candidate.rack else free_count)

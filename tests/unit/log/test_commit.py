@@ -1,0 +1,136 @@
+"""F5 to F7 in the log reconciler's decision."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from runctl.log.commit import LogFacts, decide_slot
+from runctl.log.fencing import compute_fenced_tick
+from runctl.model.extents import list_extent_ranges
+from runctl.model.gaps import Gap, GapReason, list_gap_ranges
+from runctl.model.leases import LogState, Role, SlotRecord
+from runctl.model.ticks import MAX_TICK, merge_ranges
+from tests.support.leases import SLOT, STREAM, build_answers, build_extent, build_lease
+
+
+def build_record(*roles, **state):
+    leases = tuple(build_lease(epoch, role) for epoch, role in enumerate(roles, 1))
+    return SlotRecord(SLOT, last_epoch=len(roles), leases=leases, logs={STREAM: LogState(**state)})
+
+
+def decide_log(record, answers=None, lost_nodes=(), **facts):
+    facts = {"requested": [(0, MAX_TICK)], "timely": [(0, MAX_TICK)]} | facts
+    return decide_slot(record, {STREAM: LogFacts(**facts)}, answers or {}, lost_nodes, 2)
+
+
+def get_final_tick(decision):
+    return decision.record.logs[STREAM].final_tick
+
+
+STEADY = build_record(Role.OWNER, Role.STANDBY)
+HANDOVER = build_record(Role.RETIRED, Role.OWNER)
+EXPIRED_HOLE = {"reported_extents": [build_extent(0, 10), build_extent(20, 30)], "expired_tick": 25}
+
+
+def test_overlapping_reports_are_committed_once_without_a_fence_and_with_ascending_epochs():
+    decision = decide_log(STEADY, reported_extents=[build_extent(0, 30), build_extent(10, 20, 2, "bc")])
+    assert decision.extents[STREAM] == [build_extent(0, 10), build_extent(10, 20, 2, "bc"), build_extent(20, 30, 2)]
+    assert (get_final_tick(decision), decision.fence, decision.is_urgent) == (30, None, False)
+
+
+@pytest.mark.parametrize("facts", [{"expired_tick": 10}, {"queued_tick": 10}])
+def test_hole_that_the_ring_or_a_writer_holds_is_not_fenced(facts):
+    decision = decide_log(STEADY, **EXPIRED_HOLE | facts)
+    assert (get_final_tick(decision), decision.fence, decision.losses) == (10, None, {})
+
+
+def test_loss_is_committed_as_far_as_every_copyset_is_fenced():
+    for nodes, fence_tick, expected_tick in [("", 20, 10), ("a", 20, 10), ("ab", 15, 15)]:
+        decision = decide_log(STEADY, build_answers(nodes, STEADY, fence_tick), **EXPIRED_HOLE)
+        assert (get_final_tick(decision), decision.fence.fence_ticks) == (expected_tick, {STREAM: 20})
+    decision = decide_log(STEADY, build_answers("ab", STEADY, 20), **EXPIRED_HOLE)
+    assert (get_final_tick(decision), decision.fence) == (30, None)
+    assert decision.losses == {STREAM: [Gap(10, 20, GapReason.RING_OVERRUN)]}
+
+
+def test_fence_that_was_sent_before_a_grant_closes_no_hole():
+    decision = decide_log(STEADY, build_answers("abc", build_record(Role.OWNER), 20), **EXPIRED_HOLE)
+    assert (get_final_tick(decision), decision.losses) == (10, {})
+
+
+def test_unrequested_ticks_need_a_fence_and_keep_the_data_that_it_finds():
+    facts = EXPIRED_HOLE | {"requested": []}
+    assert get_final_tick(decide_log(STEADY, **facts)) == 10
+    decision = decide_log(STEADY, build_answers("ab", STEADY, 20, held=[(12, 15)]), **facts)
+    assert list_extent_ranges(decision.extents[STREAM]) == [(0, 10), (12, 15), (20, 30)]
+    assert (decision.record.logs[STREAM].skipped, decision.losses) == (((10, 12), (15, 20)), {})
+
+
+def test_late_window_turns_skipped_ticks_into_losses():
+    record = build_record(Role.OWNER, final_tick=30, skipped=((0, 30),))
+    decision = decide_log(record, requested=[(10, 40)], timely=[(25, 40)])
+    assert decision.losses[STREAM] == [Gap(10, 25, GapReason.ALERT_LATE), Gap(25, 30, GapReason.RING_OVERRUN)]
+    assert decision.record.logs[STREAM].skipped == ((0, 10),)
+
+
+def test_gap_that_depends_on_a_lost_node_is_storage_lost():
+    for nodes, expected in [("c", GapReason.STORAGE_LOST), ("bc", GapReason.RING_OVERRUN)]:
+        lost_nodes = set("abc") - set(nodes)
+        decision = decide_log(STEADY, build_answers(nodes, STEADY, 20), lost_nodes, **EXPIRED_HOLE)
+        assert decision.losses == {STREAM: [Gap(10, 20, expected)]}
+
+
+def test_retired_lease_stays_until_it_is_fenced_and_its_single_copy_is_replicated():
+    assert decide_log(HANDOVER).fence.retired_epochs == [(0, 2)]
+    assert decide_log(HANDOVER, build_answers("c", HANDOVER)).record.leases == HANDOVER.leases
+    answers = build_answers("a", HANDOVER, held=[(0, 20)]) | build_answers("b", HANDOVER, held=[(0, 10)])
+    decision = decide_log(HANDOVER, answers)
+    assert (decision.record.leases, get_final_tick(decision)) == (HANDOVER.leases, 10)
+    assert decision.copies == [(STREAM, build_extent(10, 20, nodes="a"))]
+    decision = decide_log(HANDOVER, answers, reported_extents=[build_extent(10, 20, nodes="ac")])
+    assert (decision.record.leases, get_final_tick(decision)) == (HANDOVER.leases[1:], 20)
+
+
+def test_trim_that_only_storage_remembers_is_adopted():
+    answers = build_answers("ab", HANDOVER, trimmed_tick=15)
+    decision = decide_log(HANDOVER, answers, committed_extents=[build_extent(0, 10)])
+    assert (decision.trimmed_ticks, decision.extents, decision.losses) == ({STREAM: 15}, {STREAM: []}, {})
+    assert get_final_tick(decision) == 15
+
+
+TICKS = st.integers(0, 12)
+RANGES = st.sets(TICKS).map(lambda ticks: merge_ranges((tick, tick + 1) for tick in ticks))
+
+
+def collect_ticks(ranges):
+    return {tick for tick_range in ranges for tick in range(*tick_range)}
+
+
+@given(
+    st.dictionaries(st.sampled_from("abc"), st.tuples(TICKS, RANGES, st.integers(1, 2))), RANGES, RANGES, TICKS, TICKS
+)
+def test_no_decision_hides_data_or_leaves_a_final_tick_unexplained(
+    nodes, reported, requested, expired_tick, queued_tick
+):
+    answers, held = {}, collect_ticks(reported)
+    for node, (fence_tick, ranges, boot_id) in nodes.items():
+        answers |= build_answers(node, HANDOVER, fence_tick, ranges, boot_id=boot_id)
+        held |= collect_ticks(ranges)
+    decision = decide_log(
+        HANDOVER,
+        answers,
+        reported_extents=[build_extent(*tick_range) for tick_range in reported],
+        requested=requested,
+        expired_tick=expired_tick,
+        queued_tick=queued_tick,
+    )
+    extents = decision.extents.get(STREAM, [])
+    data = collect_ticks(list_extent_ranges(extents))
+    gaps = set(range(get_final_tick(decision))) - data
+    fenced_tick = min(compute_fenced_tick(lease, STREAM, answers) for lease in HANDOVER.leases)
+    assert all(len(extent.replicas) >= 2 for extent in extents)
+    assert sum(extent.end_tick - extent.start_tick for extent in extents) == len(data)
+    assert held == data | collect_ticks(list_extent_ranges(extent for _, extent in decision.copies))
+    assert not gaps & held and all(tick < min(fenced_tick, expired_tick, queued_tick) for tick in gaps)
+    assert collect_ticks(list_gap_ranges(decision.losses.get(STREAM, []))) == gaps & collect_ticks(requested)
+    assert decision.record.leases == HANDOVER.leases or held == data

@@ -1,0 +1,79 @@
+from hypothesis import given
+from hypothesis import strategies as st
+
+from runctl.log.writer import LogWriter
+from runctl.model.ticks import subtract_ranges
+from runctl.protocol.storage import Priority
+from tests.support.leases import SLOT, STREAM, build_extent, build_lease, build_replicas
+from tests.support.storage_node import build_chunk
+
+
+def create_writer(*ranges):
+    writer = LogWriter(SLOT, STREAM, build_lease())
+    for tick_range in ranges:
+        writer.queue_chunks([build_chunk(*tick_range)], Priority.RUN)
+    return writer
+
+
+def acknowledge_batch(batch, nodes):
+    return [batch.writer.record_sync(batch, replica) for replica in build_replicas(nodes)]
+
+
+def test_batch_is_saved_once_by_acknowledgements_from_two_racks():
+    writer = create_writer((0, 4))
+    assert acknowledge_batch(*writer.queue, "aacb") == [None, None, build_extent(0, 4, nodes="ac"), None]
+    assert (writer.queue, writer.list_unsaved_ranges([(0, 9)])) == ({}, [(4, 9)])
+
+
+def test_new_epoch_sends_the_queue_again_from_its_first_tick_and_combines_no_acknowledgements():
+    writer = create_writer((0, 4))
+    [old_batch] = writer.queue
+    acknowledge_batch(old_batch, "a")
+    writer.set_lease(build_lease(2), 1)
+    [batch] = writer.queue
+    assert (batch.tick_range, batch.chunks[0].epoch, acknowledge_batch(batch, "b")) == ((1, 4), 2, [None])
+    assert (acknowledge_batch(old_batch, "b"), writer.queue) == ([build_extent(0, 4)], {})
+
+
+def test_ticks_that_a_peer_saved_or_storage_refused_leave_the_queue():
+    writer = create_writer((0, 8))
+    writer.skip_ticks(2)
+    assert writer.list_queued_ranges() == [(2, 8)]
+    writer.add_peer_progress([build_extent(2, 9, epoch=2)], [])
+    writer.queue_chunks([build_chunk(8, 12)], Priority.RUN)
+    assert (writer.list_queued_ranges(), writer.extents) == ([(9, 12)], [build_extent(2, 9, epoch=2)])
+
+
+def test_unavailable_ticks_are_saved_again_once():
+    writer = create_writer()
+    writer.set_lease(build_lease(2), 8)
+    for expected in ([(2, 4)], []):
+        writer.set_unavailable_ranges([(2, 4)])
+        writer.queue_chunks([build_chunk(0, 8)], Priority.RUN)
+        assert writer.list_queued_ranges() == expected
+        for batch in list(writer.queue):
+            acknowledge_batch(batch, "bc")
+
+
+@given(st.lists(st.tuples(st.sampled_from(["read", "grant", "refuse", "report", "sync"]), st.integers(0, 12))))
+def test_read_ticks_stay_queued_until_they_are_saved_or_refused(events):
+    writer, read, finished, batches = create_writer(), [], [], []
+    for kind, tick in events:
+        if kind == "read":
+            read.append((tick, tick + 4))
+            writer.queue_chunks([build_chunk(*read[-1])], Priority.RUN)
+        elif kind == "grant":
+            finished.append((0, tick))
+            writer.set_lease(build_lease(writer.lease.epoch + 1), tick)
+        elif kind == "refuse":
+            finished.append((0, tick))
+            writer.skip_ticks(tick)
+        elif kind == "report":
+            finished.append((tick, tick + 2))
+            writer.add_peer_progress([build_extent(tick, tick + 2)], [])
+        elif batches:
+            finished.append(batches[tick % len(batches)].tick_range)
+            acknowledge_batch(batches[tick % len(batches)], "ab")
+        batches += [batch for batch in writer.queue if batch not in batches]
+        assert not subtract_ranges(read, finished + writer.list_queued_ranges())
+        assert all(batch.lease == writer.lease and batch.tick_range[0] >= writer.first_tick for batch in writer.queue)
