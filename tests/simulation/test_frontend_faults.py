@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
-from tests.simulation.test_backfill import read_last_dump
+from tests.simulation.test_lookback import read_last_dump
 
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.gaps import GapReason
