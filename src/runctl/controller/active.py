@@ -80,6 +80,7 @@ def _create_slot_reconcilers(context: ActiveContext, detector: RollbackDetector)
         progress,
         WriterMonitor(table, progress, requests, membership, lambda address: address not in clock.unreachable),
         membership,
+        context.watchdog,
         lambda: context.directives,
         clock.get_present_tick,
         context.record_event,

@@ -41,7 +41,8 @@ class AlarmReconciler:
             tasks.create_task(self._deliver_notifications())
             while True:
                 await asyncio.sleep(max(POLL_INTERVAL_S, self._context.timing.progress_interval_s))
-                await self._reconcile_alarms()
+                with self._context.watchdog.monitor_pass("alarms"):
+                    await self._reconcile_alarms()
 
     async def _wait_for_first_boot(self) -> None:
         if not self._context.slots.records:

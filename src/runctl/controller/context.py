@@ -12,6 +12,7 @@ from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
+from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import DIRECTIVES, EVENTS, SPEC, TERM, build_event_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult
@@ -70,6 +71,7 @@ class ActiveContext:
         self.slots = SlotTable(mirror, self.batches)
         self.progress = ProgressTable(self.slots, membership)
         self.requests = RequestIndex(Schedule(), membership.spec)
+        self.watchdog = Watchdog(membership.clock)
         self.transitions = TransitionReports()
         # None until the first `publish_schedule` of this term.
         self.schedule: Schedule | None = None
@@ -169,6 +171,7 @@ class ActiveContext:
         return (
             self.is_store_rolled_back
             or self._has_seen_higher_term
+            or bool(self.watchdog.list_stalled_reconcilers())
             or self.mirror.get_view(TERM).get_revision() != self._term_revision
         )
 

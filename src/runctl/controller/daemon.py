@@ -252,6 +252,8 @@ class Controller(Router):
         async with asyncio.TaskGroup() as group:
             self._reconcilers = group.create_task(run_reconcilers(context, self.rollback_detector, activate))
             await self._checked.wait_until(is_replaced)
+            if stalled := context.watchdog.list_stalled_reconcilers():
+                logger.error("ending term=%d, because reconcilers=%s have stalled", term, stalled)
             self._stop_reconcilers()
         self._election.record_deposition(self._membership.clock.time)
         logger.info("term=%d has ended", term)

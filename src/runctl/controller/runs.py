@@ -66,8 +66,9 @@ class RunReconciler:
             self._decide_change(change)
             if not change.is_empty:
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
-                await context.wait_for_state_file()
-                await context.commit(self._loss_reporter.build_transaction(change, *revisions))
+                with context.watchdog.monitor_pass("runs"):
+                    await context.wait_for_state_file()
+                    await context.commit(self._loss_reporter.build_transaction(change, *revisions))
             await self._changed.wait(self._compute_timeout(change))
 
     def _publish_schedule(self) -> None:

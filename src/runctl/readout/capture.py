@@ -97,8 +97,7 @@ class SlotCapture:
     def is_preceded(self) -> bool:
         """Whether a writer that precedes this one says that it is saving."""
         return bool(self._peer_reports) and any(
-            self.peers.get(node) and report.state in WORKING_STATES
-            for node, report in self._peer_reports.items()
+            self.peers.get(node) and report.state in WORKING_STATES for node, report in self._peer_reports.items()
         )
 
     @property

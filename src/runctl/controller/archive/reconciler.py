@@ -37,6 +37,8 @@ _START_DELAY_S = 1.0
 _PASS_INTERVAL_S = 1.0
 # A hole in a log closes this long after it has left the ring, at the latest, unless storage nodes are missing.
 _HOLE_CLOSING_TIMEOUT_S = 5.0
+# The first pass examines the whole catalogue.
+_PASS_TIMEOUT_S = 600.0
 _PLANNED_LOGS_PER_S = 1200
 _LOGS_PER_STEP = 100
 # A commit takes about ten iterations of the event loop, which must not each wait for a step.
@@ -85,7 +87,10 @@ class ArchiveReconciler:
         next_planning_time = 0.0
         while True:
             await self._pool.changed.wait(_PASS_INTERVAL_S)
-            with contextlib.suppress(StoreUnavailableError):
+            with (
+                contextlib.suppress(StoreUnavailableError),
+                self._context.watchdog.monitor_pass("archive", _PASS_TIMEOUT_S),
+            ):
                 async with self._catalogue.lock:
                     await self._history.refresh_spans()
                     await self._copies.reconcile_copies()

@@ -67,7 +67,8 @@ class ReplicaReconciler:
                 self._track_unproven_replicas()
                 snapshot = self._build_snapshot()
                 plan = plan_processes(snapshot)
-                await self._commit_plan(plan)
+                with self._context.watchdog.monitor_pass("processes"):
+                    await self._commit_plan(plan)
                 self.planned_generation = snapshot.spec.generation
                 used_servers = (server for server, replicas in self._replicas_by_server.items() if replicas)
                 are_reachable = all(server in snapshot.reachable_servers for server in used_servers)

@@ -16,6 +16,7 @@ from runctl.controller.slots.planning import WriterPair, place_owners, place_sta
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.slots.writers import WriterMonitor
+from runctl.controller.watchdog import Watchdog
 from runctl.etcd.store import Outcome
 from runctl.model.directives import Directives
 from runctl.model.health import Condition, Health, format_names, format_slots
@@ -35,6 +36,7 @@ class LeaseReconciler:
         progress: ProgressTable,
         writers: WriterMonitor,
         membership: Membership,
+        watchdog: Watchdog,
         get_directives: Callable[[], Directives],
         get_present_tick: Callable[[], Tick | None],
         record_event: Callable[..., None],
@@ -45,6 +47,7 @@ class LeaseReconciler:
         self._progress = progress
         self._writers = writers
         self._membership = membership
+        self._watchdog = watchdog
         self._clock = membership.clock
         self._get_directives = get_directives
         self._get_present_tick = get_present_tick
@@ -70,8 +73,9 @@ class LeaseReconciler:
 
     async def run(self) -> None:
         while True:
-            async with self.placement_lock:
-                await self.reconcile_leases()
+            with self._watchdog.monitor_pass("leases"):
+                async with self.placement_lock:
+                    await self.reconcile_leases()
             await self._changed.wait(self._membership.timing.progress_interval_s / 2)
 
     def check_all_slots(self, *_: object) -> None:
