@@ -53,7 +53,10 @@ class AlarmReconciler:
 
     async def _reconcile_alarms(self) -> None:
         conditions = {item.key: item for item in group_conditions(self._context.list_conditions())}
-        conditions |= {item.key: item for source in self._context.alarm_sources for item in source()}
+        for condition in [item for source in self._context.alarm_sources for item in source()]:
+            # Health knows of losses that are not committed yet.
+            if not conditions.get(condition.key, condition).exceeds_condition(condition):
+                conditions[condition.key] = condition
         is_rack_down = any(key.startswith(RACK_KEY_PREFIX) for key in conditions)
         self._polls_since_rack_failure = 0 if is_rack_down else self._polls_since_rack_failure + 1
         if self._polls_since_rack_failure < RACK_RECOVERY_POLL_COUNT:

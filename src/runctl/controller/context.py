@@ -142,6 +142,10 @@ class ActiveContext:
         if schedule != self.schedule:
             self.schedule = schedule
             self.requests.set_inputs(schedule, self.spec, self.membership.clock.time)
+            if schedule.windows:
+                # A new window may have requested those ticks in time.
+                start_tick = min(window.start_tick for window in schedule.windows)
+                self.slots.request_commit(self.slots.losses.list_late_slots(start_tick))
             update = ScheduleUpdate(schedule, self.clock.get_present_tick(), self.control)
             for kind in SCHEDULE_RECEIVERS:
                 self.broadcast(kind, update)

@@ -58,6 +58,8 @@ class Membership:
         self.probations: defaultdict[str, ReadmissionBackoff] = defaultdict(ReadmissionBackoff)
         # Called when a member registers, returns, fails or restarts, or its disk changes state.
         self.change_listeners: list[Callable[[Member], None]] = []
+        # When a readout process was last heard after all had counted as down.
+        self.isolation_end_time = 0.0
         self._lag_times: dict[str, float] = {}
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
         self._members_by_connection: dict[Connection, Member] = {}
@@ -208,6 +210,9 @@ class Membership:
         member.last_heartbeat_time = self.clock.time
         self._detectors[member.node.kind].record_heartbeat(member.node.name, member.last_heartbeat_time)
         if not member.is_alive:
+            kind = member.node.kind
+            if kind is NodeKind.READOUT and not any(other.is_alive for other in self.list_members(kind)):
+                self.isolation_end_time = self.clock.time
             member.is_alive, member.return_time = True, self.clock.time
             self.alive_nodes[member.node.name] = member.node.server.name
             if member.node.kind is NodeKind.READOUT:

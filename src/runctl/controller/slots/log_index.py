@@ -7,7 +7,7 @@ from runctl.etcd.keys import parse_log_key
 from runctl.etcd.mirror import TableView
 from runctl.etcd.store import ABSENT_REVISION, Transaction
 from runctl.model.extents import Extent
-from runctl.model.gaps import Gap, clip_gaps, merge_gaps, remove_overlaps, subtract_overruns
+from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps, remove_overlaps, subtract_overruns
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges
 
@@ -55,6 +55,15 @@ class LossIndex(LogIndex[Gap]):
     ) -> list[Gap]:
         losses = self.list_values(slot, stream)
         return losses and clip_gaps(remove_overlaps(losses), start_tick, end_tick)
+
+    def list_late_slots(self, start_tick: Tick) -> set[SlotId]:
+        """Return the slots that have `alert_late` ticks from `start_tick` on."""
+        return {
+            slot
+            for (slot, _), entries in self._logs.items()
+            for loss in entries.values()
+            if loss.end_tick > start_tick and loss.reason is GapReason.ALERT_LATE
+        }
 
     def build_insertion(self, slot: SlotId, stream: Stream, losses: list[Gap]) -> Transaction:
         """Return the transaction that adds the ticks of `losses`. It has no puts if all are indexed."""

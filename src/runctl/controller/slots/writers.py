@@ -65,7 +65,11 @@ class WriterMonitor:
         must_leave = member.node.server.name in draining_servers or slot in excess_slots
         # After a partition, TCP can take as long again to deliver the first report.
         if report is None or not report.get_epoch(slot):
-            return WriterStatus(must_leave=must_leave, is_at_fault=True, earliest_failure_time=member.return_time)
+            # A controller that heard no writer gives all of them one failure timeout to return.
+            timing = membership.timing
+            deadline = membership.isolation_end_time + timing.failure_timeout_s
+            failure_time = max(member.return_time, deadline - timing.eviction_timeout_s)
+            return WriterStatus(must_leave=must_leave, is_at_fault=True, earliest_failure_time=failure_time)
         progress = report.slots.get(slot)
         state = progress.state if progress else CaptureState.CAPTURING
         # A report that was sent before the latest schedule arrived does not show that the writer misses it.
