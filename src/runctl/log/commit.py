@@ -47,6 +47,8 @@ class LogFacts(Struct, kw_only=True):
     committed_losses: list[Gap] = []
     reported_extents: list[Extent] = []
     reported_losses: list[Gap] = []
+    # The reason for lost ticks after the last reported loss.
+    default_reason: GapReason = GapReason.RING_OVERRUN
     requested: list[TickRange] = []
     # The ticks whose loss cannot be attributed to a late alert.
     timely: list[TickRange] = []
@@ -194,7 +196,8 @@ def _classify_losses(
         *(Gap(*tick_range, GapReason.STORAGE_LOST) for tick_range in destroyed),
         Gap(MIN_TICK, no_capacity_tick, GapReason.NO_CAPACITY),
         *(gap for gap in facts.reported_losses if gap.reason is not GapReason.RING_OVERRUN),
-        Gap(MIN_TICK, MAX_TICK, GapReason.RING_OVERRUN),
+        Gap(MIN_TICK, max([MIN_TICK, *(gap.end_tick for gap in facts.reported_losses)]), GapReason.RING_OVERRUN),
+        Gap(MIN_TICK, MAX_TICK, facts.default_reason),
     ]
     losses: list[Gap] = []
     for explanation in explanations:

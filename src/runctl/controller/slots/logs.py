@@ -16,11 +16,13 @@ from runctl.etcd.store import Outcome
 from runctl.log.commit import LogFacts, decide_slot
 from runctl.model.directives import Directives
 from runctl.model.extents import Extent, Replica
+from runctl.model.gaps import GapReason
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import Role, SlotRecord
 from runctl.model.schedule import compute_max_lookback_s
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, intersect_ranges, merge_ranges, to_ticks
+from runctl.protocol.leases import LOSS_REASONS
 from runctl.protocol.storage import CopyRange, Priority
 from runctl.transport.errors import TransportError
 
@@ -168,6 +170,7 @@ class LogReconciler:
             committed_losses=self._table.losses.list_losses(slot, stream),
             reported_extents=progress.extents[slot, stream],
             reported_losses=progress.losses[slot, stream],
+            default_reason=LOSS_REASONS.get(progress.get_state(slot), GapReason.RING_OVERRUN),
             requested=merge_ranges(item for request in requests for item in request.ranges),
             timely=merge_ranges(item for request in requests for item in request.timely_ranges),
             # The margin is for a read that was in flight at the report.

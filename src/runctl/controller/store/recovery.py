@@ -114,12 +114,6 @@ class StoreRecovery:
     async def _collect_run_state_caches(self) -> None:
         """This controller may have been down, or its disk may have gone back together with etcd's."""
         members = [member for kind in SCHEDULE_RECEIVERS for member in self._context.membership.list_members(kind)]
-        # The marks may have come from another controller, before any daemon has registered with this one.
-        deadline = asyncio.get_running_loop().time() + QUERY_TIMEOUT_S
-        while asyncio.get_running_loop().time() < deadline and any(
-            member.is_alive and not member.is_reachable for member in members
-        ):
-            await asyncio.sleep(RETRY_INTERVAL_S)
         # An agent's cache survives its restart.
         members.sort(
             key=lambda item: (item.is_reachable, item.marks.schedule_version, item.node.kind is NodeKind.AGENT)
