@@ -58,11 +58,6 @@ class ControllerLink(Router):
     def is_connected(self) -> bool:
         return self._active is not None and not self._active.is_closed
 
-    @property
-    def is_isolated(self) -> bool:
-        """Whether no controller, active or not, is connected."""
-        return not self._connections
-
     async def run(self) -> None:
         context = self._context
         dialers: dict[Address, asyncio.Task[None]] = {}

@@ -36,6 +36,7 @@ class Readout:
         self._schedule: Schedule | None = None
         self._alert_windows: list[Window] = []
         self._assignment: Assignment | None = None
+        self._is_report_acknowledged = False
         self.slots = CaptureSet(context, self._link, self._group, self._create_frontend)
         self._link.on_leadership = self.slots.changed.notify
         router.add(Assignment, self._set_assignment)
@@ -71,8 +72,8 @@ class Readout:
             self._alert_windows = request.windows
             self._reconcile_slots()
         failed_states = {CaptureState.STORAGE_UNREACHABLE}
-        # A front-end's failure is recorded as a loss. If this process is cut off instead, its slots have moved.
-        if self._link.is_isolated:
+        # A front-end's failure is recorded as a loss. If this process is cut off instead, the other writers must know.
+        if not self._is_report_acknowledged:
             failed_states.add(CaptureState.FRONTEND_UNREACHABLE)
         return HeldSlots([slot for slot, capture in self.slots.captures.items() if capture.state not in failed_states])
 
@@ -104,7 +105,9 @@ class Readout:
         if self._link.is_connected:
             with contextlib.suppress(TransportError):
                 await self._link.call(report, self._link.timing.progress_interval_s)
+                self._is_report_acknowledged = True
                 return
+        self._is_report_acknowledged = False
         self.slots.peers.relay_report(report)
 
 
