@@ -162,9 +162,6 @@ class SlotCapture:
             if expired and not self.is_preceded:
                 lost = subtract_ranges(expired, writer.list_queued_ranges())
                 reason = LOSS_REASONS.get(self.state, GapReason.RING_OVERRUN)
-                # Ticks that expire while a writer recovers from a fault are lost to that fault too.
-                if lost and writer.losses and writer.losses[-1].end_tick == lost[0][0]:
-                    reason = LOSS_REASONS.get(self.state, writer.losses[-1].reason)
                 writer.add_losses(Gap(*tick_range, reason) for tick_range in lost)
 
     def record_save(self, batch: Batch, present_tick: Tick) -> bool:
