@@ -19,6 +19,7 @@ OUTAGE_KEYS = ("store_unavailable", "controller_unavailable")
 CONSEQUENCE_KEYS = (
     "no_spare_capacity",
     "slots_recovering",
+    "slots_unprotected",
     "storage_copy_missing",
     "store_members_missing",
     "archive_copy_unreachable",
