@@ -40,6 +40,9 @@ def run_bench(
     fault_count: Annotated[
         int | None, typer.Option("--faults", min=1, help=f"chaos: faults per trial. Default: {DEFAULT_FAULT_COUNT}.")
     ] = None,
+    controller_cpu_percent: Annotated[
+        int | None, typer.Option(min=1, max=100, help="Failover benchmarks: each controller's share of one core.")
+    ] = None,
     overrides: OverridesOption = None,
     directory: Annotated[
         Path,
@@ -63,6 +66,7 @@ def run_bench(
         overrides=dict(map(parse_override, overrides or ())),
         duration_s=duration_s,
         fault_count=fault_count or DEFAULT_FAULT_COUNT,
+        controller_cpu_percent=controller_cpu_percent,
         parent_directory=directory,
         report_progress=print_notice,
     )

@@ -7,6 +7,7 @@ from typing import TypedDict
 import msgspec
 
 from runctl.api.errors import BadInputError, NotFoundError
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 
 FRONTEND_KIND = "frontend"
@@ -137,6 +138,10 @@ def build_fault(kind: str, targets: Sequence[str], options: FaultOptions) -> Fau
         if value is not None and not minimum <= value <= maximum:
             raise BadInputError(f"{option}={value} must be between {minimum:g} and {maximum:g}")
     return fault
+
+
+def list_process_targets(spec: ClusterSpec, *kinds: NodeKind) -> list[str]:
+    return [f"process/{node.name}" for kind in kinds for node in spec.list_nodes(kind)]
 
 
 def select_servers(spec: ClusterSpec, target: str) -> list[str]:

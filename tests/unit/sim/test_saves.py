@@ -50,12 +50,6 @@ def test_repeated_acknowledgements_and_ticks_outside_the_window_do_not_count():
     assert [(save.time, save.end_tick) for save in saves] == [(109.1, to_tick(109)), (110.2, DUMP.stop_tick)]
 
 
-def test_slot_without_acknowledgements_is_unsaved():
-    meter = SaveMeter(SPEC, CLOCK)
-    list(meter.measure_saves([build_record(110.1, 110)], [DUMP]))
-    assert meter.list_unsaved_slots(DUMP) == [1]
-
-
 def test_resume_time_ignores_acknowledgements_in_flight_and_the_recovered_tail():
     saves = measure_saves(
         build_record(105.02, 105, slot=1),

@@ -10,10 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from runctl.api.errors import ApiError, BadInputError, UnavailableError
-from runctl.api.schemas.dumps import DumpInfo
-from runctl.api.schemas.runs import RunInfo
 from runctl.api.schemas.slots import SlotInfo
-from runctl.model.health import format_slots
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Window
 from runctl.model.spec import ClusterSpec
@@ -125,24 +122,16 @@ class Experiment:
         return self.meter.measure_saves(self._traces.read_new_records(), windows)
 
     def read_remaining_saves(self) -> list[Save]:
-        """Wait until every slot has acknowledged every window, so that no fragment's age is left out."""
-        saves: list[Save] = []
-        windows = [*self._run_windows.values(), *self._dump_windows.values()]
-
-        def list_unsaved_slots() -> list[int]:
-            saves.extend(self.read_new_saves())
-            return [slot for window in windows for slot in self.meter.list_unsaved_slots(window)]
-
-        def have_ended_with_losses() -> bool:
-            """Only data is traced."""
-            captures: list[RunInfo | DumpInfo] = [*self.client.list_runs(), *self.client.list_dumps()]
-            return any(item.lost_ticks for item in captures) and not any(item.pending_ticks for item in captures)
-
-        try:
-            wait_until(lambda: not list_unsaved_slots() or have_ended_with_losses(), "every slot is saved")
-        except SimulationError as error:
-            raise SimulationError(f"{error}: slots {format_slots(set(list_unsaved_slots()))} are not") from error
-        return saves
+        """Wait until every run and dump is settled. A writer traces a save before it reports it, so none is omitted."""
+        client = self.client
+        wait_until(
+            lambda: (
+                all(client.get_run_record(number).is_settled for number in self._run_windows)
+                and all(client.get_dump_record(number).is_settled for number in self._dump_windows)
+            ),
+            "every tick is saved or recorded as lost",
+        )
+        return list(self.read_new_saves())
 
 
 @contextmanager

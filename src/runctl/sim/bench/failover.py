@@ -1,9 +1,10 @@
 """Trials in which servers or a process fail at a random time in a dump."""
 
+import contextlib
 import random
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -18,7 +19,7 @@ from runctl.sim.bench.saves import Extremes, compute_resume_time
 from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
-from runctl.sim.faults import FaultKind, select_servers
+from runctl.sim.faults import FaultKind, list_process_targets, select_servers
 from runctl.sim.properties.headroom import check_ring_headroom
 
 MAX_ELECTION_COUNT = 60
@@ -61,15 +62,37 @@ def wait_for_leaders(cluster: SimulatedCluster) -> dict[NodeKind, str | None]:
     return leaders
 
 
-def start_cpu_meter(pids: Iterable[int]) -> Callable[[], float]:
-    """Return a function that gives the mean number of cores that the processes `pids` have used since this call."""
-    processes = [psutil.Process(pid) for pid in pids]
+def start_cpu_meter(pids: Collection[int]) -> Callable[[], float]:
+    """Return a function that gives the mean number of cores that the surviving `pids` have used since this call."""
 
-    def read_cpu_time() -> float:
-        return sum(sum(process.cpu_times()[:2]) for process in processes)
+    def read_cpu_times() -> dict[int, float]:
+        cpu_times_s = {}
+        for pid in pids:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                cpu_times_s[pid] = sum(psutil.Process(pid).cpu_times()[:2])
+        return cpu_times_s
 
-    start_time, start_cpu_s = time.monotonic(), read_cpu_time()
-    return lambda: (read_cpu_time() - start_cpu_s) / (time.monotonic() - start_time)
+    def measure_cores() -> float:
+        elapsed_s = time.monotonic() - start_time
+        return sum(time_s - initial_times_s.get(pid, time_s) for pid, time_s in read_cpu_times().items()) / elapsed_s
+
+    start_time, initial_times_s = time.monotonic(), read_cpu_times()
+    return measure_cores
+
+
+def measure_cluster_cores(pids: Collection[int], dump_duration_s: float) -> float:
+    """Call this at the alert. It measures the part of the dump that follows the look-back and the fault window."""
+    time.sleep(FAULT_WINDOW_FRACTION * dump_duration_s)
+    measure_cores = start_cpu_meter(pids)
+    time.sleep((1 - FAULT_WINDOW_FRACTION) * dump_duration_s)
+    return measure_cores()
+
+
+def throttle_controllers(cluster: SimulatedCluster, cpu_percent: float) -> None:
+    """Call this at the alert. The limit lasts until the dump's last tick has left the ring."""
+    targets = list_process_targets(cluster.spec, NodeKind.CONTROLLER)
+    duration_s = cluster.spec.dump.duration_s + cluster.spec.ring_depth_s
+    cluster.inject_fault(FaultKind.SLOW_CPU, *targets, cpu_percent=cpu_percent, duration_s=duration_s)
 
 
 def move_leaders(cluster: SimulatedCluster, servers: Collection[str]) -> None:
@@ -162,16 +185,19 @@ def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) ->
     with start_experiment(settings.config, settings.parent_directory) as experiment:
         failure = plan_failure(experiment, settings.generator)
         fault_delay_s = settings.generator.uniform(0, FAULT_WINDOW_FRACTION * experiment.spec.dump.duration_s)
-        controllers = {
-            item.server: item.pid for item in experiment.cluster.list_processes() if item.kind == NodeKind.CONTROLLER
-        }
+        processes = experiment.cluster.list_processes()
+        pids = [process.pid for process in processes]
+        controllers = {process.server: process.pid for process in processes if process.kind == NodeKind.CONTROLLER}
         with StatusPollers(experiment.client.settings) as pollers:
             experiment.start_run()
             slots, leaders = experiment.get_slots(), wait_for_leaders(experiment.cluster)
+            if settings.controller_cpu_percent:
+                throttle_controllers(experiment.cluster, settings.controller_cpu_percent)
             measure_controller_cores = start_cpu_meter([controllers[leaders[NodeKind.CONTROLLER]]])
             # The dump starts when the alert arrives. The reply can take seconds longer, so the fault does not await it.
-            with ThreadPoolExecutor(1) as executor:
+            with ThreadPoolExecutor(2) as executor:
                 alert = executor.submit(experiment.start_dump)
+                cluster_cores = executor.submit(measure_cluster_cores, pids, experiment.spec.dump.duration_s)
                 time.sleep(fault_delay_s)
                 controller_cores = measure_controller_cores()
                 fault_time = inject_failure(experiment.cluster, failure)
@@ -193,6 +219,7 @@ def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) ->
             "resume_s": compute_resume_time(saves, fault_time, affected, experiment.spec.grid_ticks),
             "readable_s": readable_s,
             "controller_cores": controller_cores,
+            "cluster_cores": cluster_cores.result(),
             "affected_slots": len(affected),
             "lookback_peak_unsaved_age_s": lookback.peak_unsaved_age_s,
             "lookback_min_ring_headroom_s": lookback.min_ring_headroom_s,

@@ -1,4 +1,4 @@
-"""The guard on the failure detector's timers: stalls and packet loss that must move no slot."""
+"""Guards the failover timers: stalls, short partitions and packet loss must move no slot and duplicate little."""
 
 import math
 import time
@@ -12,8 +12,7 @@ from runctl.sim.bench.stalls import Stall, inject_stalls
 from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
 from runctl.sim.faults import ALL_SERVERS, FaultKind
 
-# A stall lasts longer than specified if the injector is scheduled late.
-LONG_STALL_THRESHOLD_S = 0.3
+MAX_DUPLICATE_FRACTION = 0.05
 MAX_REPORTED_MOVE_EVENTS = 5
 PACKET_LOSS_PERCENT = 1.0
 # Each round has one dump. Its archive files are audited and then released, which bounds the disk use.
@@ -50,7 +49,7 @@ def _describe_first_moves(experiment: Experiment, start_time: datetime, stalls: 
     descriptions = []
     for event in experiment.client.list_events(start_time, kind="slots_moved")[:MAX_REPORTED_MOVE_EVENTS]:
         preceding = [stall for stall in stalls if stall.start_time < event.time.timestamp()][-2:]
-        causes = " and ".join(f"{stall.server} for {stall.duration_s:.3f} s" for stall in preceding)
+        causes = " and ".join(f"{stall.target} for {stall.duration_s:.3f} s" for stall in preceding)
         descriptions.append(f"{(event.time - start_time).total_seconds():.1f} s: {event.message}; stalled {causes}")
     return descriptions
 
@@ -70,12 +69,14 @@ def run_noise_trial(settings: TrialSettings) -> Figures:
         experiment.stop_run()
         figures = conclude_trial(experiment, extremes.add_saves(experiment.read_remaining_saves()), pollers, slots)
         final_term = experiment.client.get_status().term
+        if (fraction := figures["duplicate_fraction"]) > MAX_DUPLICATE_FRACTION:
+            figures["violations"].append(f"duplicate_fraction={fraction:.3f} exceeds {MAX_DUPLICATE_FRACTION}")
         return figures | {
             "audit_ok": figures["audit_ok"] and not violations,
             "audit_violations": violations + figures["audit_violations"],
             "stall_count": len(stalls),
             "longest_stall_s": max((stall.duration_s for stall in stalls), default=0.0),
-            "long_stall_count": sum(stall.duration_s > LONG_STALL_THRESHOLD_S for stall in stalls),
+            "rack_partition_count": sum(stall.target.startswith("rack/") for stall in stalls),
             "first_move_events": _describe_first_moves(experiment, start_time, stalls),
             "controller_changes": final_term - initial_term if final_term and initial_term else None,
         }

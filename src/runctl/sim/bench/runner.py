@@ -47,6 +47,7 @@ WORST_SELECTORS: dict[str, Callable[[list[float]], float]] = {
     "readable_s": max,
     "duplicate_fraction": max,
     "controller_cores": max,
+    "cluster_cores": max,
     "lookback_peak_unsaved_age_s": max,
     "lookback_min_ring_headroom_s": min,
     "status_p99_s": max,
@@ -64,13 +65,15 @@ class Benchmark:
     # Recovery takes about a second, so a dump of the real 100 s would only add idle time and disk use.
     dump_duration_s: float = 5.0
     conditions: Figures = field(default_factory=dict)
+    is_failover: bool = False
 
 
 def _define_failover(
     planner: FailurePlanner, profile: str = "lab", trial_count: int = 20, dump_duration_s: float = 5.0
 ) -> Benchmark:
     conditions = {"fault_window_fraction": FAULT_WINDOW_FRACTION}
-    return Benchmark(partial(run_failover_trial, planner), profile, trial_count, dump_duration_s, conditions)
+    run_trial = partial(run_failover_trial, planner)
+    return Benchmark(run_trial, profile, trial_count, dump_duration_s, conditions, is_failover=True)
 
 
 BENCHMARKS = {
@@ -85,7 +88,8 @@ BENCHMARKS = {
         trial_count=1,
         dump_duration_s=20.0,
         conditions={
-            "stall_s": stalls.STALL_S,
+            "stall_durations_s": stalls.STALL_DURATIONS_S,
+            "rack_partition_fraction": stalls.RACK_PARTITION_FRACTION,
             "stall_gap_range_s": stalls.STALL_GAP_RANGE_S,
             "controller_stall_fraction": stalls.CONTROLLER_STALL_FRACTION,
             "packet_loss_percent": noise.PACKET_LOSS_PERCENT,
@@ -107,12 +111,15 @@ def run_benchmark(
     overrides: Figures,
     duration_s: float,
     fault_count: int,
+    controller_cpu_percent: float | None,
     parent_directory: Path,
     report_progress: Callable[[str], None],
 ) -> Figures:
     if name not in BENCHMARKS:
         raise NotFoundError.from_name("benchmark", name, BENCHMARKS)
     benchmark = BENCHMARKS[name]
+    if controller_cpu_percent and not benchmark.is_failover:
+        raise BadInputError(f"--controller-cpu-percent applies only to the failover benchmarks, not to {name}")
     trial_count = trial_count or benchmark.trial_count
     build_config = partial(_build_config, benchmark, profile or benchmark.profile, overrides)
     conditions = {
@@ -120,6 +127,7 @@ def run_benchmark(
         "trial_count": trial_count,
         "overrides": overrides,
         **({"duration_s": duration_s} if name == "noise" else {}),
+        **({"controller_cpu_percent": controller_cpu_percent} if controller_cpu_percent else {}),
         "status_client_count": pollers.CLIENT_COUNT,
         **benchmark.conditions,
         **_describe_cluster(validate_document(build_config(seed))[0]),
@@ -136,6 +144,7 @@ def run_benchmark(
             generator=generator,
             duration_s=duration_s,
             fault_count=fault_count,
+            controller_cpu_percent=controller_cpu_percent,
             report_progress=report_progress,
         )
         report_progress(f"Trial {number} of {trial_count}: booting {conditions['server_count']} servers.")

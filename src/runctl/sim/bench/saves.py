@@ -104,10 +104,6 @@ class SaveMeter:
                         is_lookback=fragment_end_tick <= window.accepted_tick,
                     )
 
-    def list_unsaved_slots(self, window: Window) -> list[int]:
-        requested, code = [(window.start_tick, window.stop_tick)], window.stream.code
-        return [slot for slot in self._spec.slots_by_id if subtract_ranges(requested, self._saved_ranges[slot, code])]
-
     def _add_record(self, record: SaveRecord) -> list[TickRange]:
         """Return the ticks that no writer had saved before."""
         log, tick_range = (record.slot, record.stream_code), (Tick(record.start_tick), Tick(record.end_tick))

@@ -1,4 +1,4 @@
-"""Stalls one random server at a time.
+"""Stalls a random server or partitions a random rack, one at a time.
 
 This runs as its own process. A thread of the benchmark would wait for the interpreter lock, which lengthens a stall.
 """
@@ -21,15 +21,18 @@ import psutil
 from runctl.model.identifiers import NodeKind
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
+from runctl.sim.faults import FaultKind
 
-STALL_S = 0.25
+STALL_DURATIONS_S = (0.25, 0.5, 1.0, 2.0)
+RACK_PARTITION_FRACTION = 0.25
 STALL_GAP_RANGE_S = (0.1, 0.4)
 CONTROLLER_STALL_FRACTION = 0.25
-STALLS_PER_LISTING = 100
+STALLS_PER_LISTING = 40
 
 
 class Stall(NamedTuple):
-    server: str
+    # A server that was stopped, or a rack that was partitioned.
+    target: str
     # Seconds since the Unix epoch, as in the event log.
     start_time: float
     duration_s: float
@@ -55,10 +58,16 @@ def _stall_until_input_ends(cluster: SimulatedCluster, generator: random.Random)
         if len(stalls) % STALLS_PER_LISTING == 0:
             processes = _group_processes_by_server(cluster)
         servers = controller_servers if generator.random() < CONTROLLER_STALL_FRACTION else cluster.spec.servers
-        server = generator.choice(servers).name
-        # psutil recognizes a PID that has been reused since the listing.
-        pids = [process.pid for process in processes[server] if process.is_running()]
-        stalls.append(Stall(server, time.time(), _stall_processes(pids)))
+        server, duration_s, start_time = generator.choice(servers), generator.choice(STALL_DURATIONS_S), time.time()
+        if generator.random() < RACK_PARTITION_FRACTION:
+            target = f"rack/{server.rack}"
+            cluster.inject_fault(FaultKind.NETWORK_PARTITION, target, duration_s=duration_s)
+            time.sleep(duration_s)
+            stalls.append(Stall(target, start_time, duration_s))
+        else:
+            # psutil recognizes a PID that has been reused since the listing.
+            pids = [process.pid for process in processes[server.name] if process.is_running()]
+            stalls.append(Stall(f"server/{server.name}", start_time, _stall_processes(pids, duration_s)))
     return stalls
 
 
@@ -70,11 +79,11 @@ def _group_processes_by_server(cluster: SimulatedCluster) -> dict[str | None, li
     return processes
 
 
-def _stall_processes(pids: list[int]) -> float:
+def _stall_processes(pids: list[int], duration_s: float) -> float:
     """The `pause` fault lists all processes of the machine before it resumes any, which would lengthen the stall."""
     start_time = time.monotonic()
     _send_signal(pids, signal.SIGSTOP)
-    time.sleep(STALL_S)
+    time.sleep(duration_s)
     _send_signal(pids, signal.SIGCONT)
     return time.monotonic() - start_time
 

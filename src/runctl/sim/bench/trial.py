@@ -30,6 +30,8 @@ class TrialSettings:
     duration_s: float
     # The length of a `chaos` trial.
     fault_count: int
+    # The share of one core that each controller gets in a failover trial. None is unlimited.
+    controller_cpu_percent: float | None
     report_progress: Callable[[str], None]
 
 
