@@ -12,7 +12,7 @@ from tests.support.progress import (
     start_capturing,
     wait_for_capture,
 )
-from tests.support.promises import check_promises, list_moved_slots, list_owned_slots
+from tests.support.promises import check_promises, count_moves, list_moved_slots, list_owned_slots, wait_for_moves
 from tests.support.waiting import wait_until
 
 
@@ -35,15 +35,16 @@ def test_silently_lost_rack_loses_nothing_and_moves_each_orphan_once(start_clust
     assert orphans
     assert any(set(slot.storage_servers) & set(servers) for slot in initial_slots)
 
-    cluster.inject_fault("power-loss", "rack/r4")
+    fault_time = cluster.inject_fault("power-loss", "rack/r4")
     wait_for_capture(cluster, 2)
+    assert all(set(slot.storage_servers).isdisjoint(servers) for slot in cluster.client.list_slots())
+    wait_for_moves(cluster, initial_slots, orphans, fault_time)
     assert all({slot.server, *slot.storage_servers}.isdisjoint(servers) for slot in cluster.client.list_slots())
     cluster.restore("rack/r4")
     cluster.wait_until_healthy()
 
     check_promises(cluster)
-    expected_epochs = [slot.epoch + (slot.slot in orphans) for slot in initial_slots]
-    assert [slot.epoch for slot in cluster.client.list_slots()] == expected_epochs
+    assert count_moves(cluster, initial_slots) == dict.fromkeys(orphans, 1)
 
 
 def test_owner_that_wakes_after_15_s_is_rejected_by_storage(cluster):

@@ -1,14 +1,15 @@
 """Failures in which a server is neither clearly up nor clearly down."""
 
+import time
+
 import pytest
 
-from runctl.sim.faults import select_servers
-from tests.support.progress import start_capturing, wait_for_capture
-from tests.support.promises import check_promises, list_moved_slots, list_owned_slots
+from runctl.model.identifiers import NodeKind
+from runctl.sim.faults import list_process_targets, select_servers
+from tests.support.headroom import HeadroomExemption
+from tests.support.progress import LONGER_THAN_RING_S, start_capturing, wait_for_capture
+from tests.support.promises import check_promises, count_moves, list_moved_slots, list_owned_slots, wait_for_moves
 from tests.support.waiting import wait_until
-
-# A slot that is left on a useless owner for this long loses data.
-LONGER_THAN_RING_S = 11
 
 
 @pytest.fixture
@@ -25,9 +26,9 @@ def test_slots_leave_a_server_that_sends_heartbeats_but_cannot_capture(dumping_c
     initial_slots = cluster.client.list_slots()
     orphans = list_owned_slots(initial_slots, ["r4-s3"])
     assert orphans
-    cluster.inject_fault("network-partition", "server/r4-s3", peers=[peer])
+    fault_time = cluster.inject_fault("network-partition", "server/r4-s3", peers=[peer])
     wait_for_capture(cluster, 1)
-    assert list_moved_slots(cluster, initial_slots) == orphans
+    wait_for_moves(cluster, initial_slots, orphans, fault_time)
     check_promises(cluster, initial_slots, movable_slots=orphans)
 
 
@@ -42,7 +43,7 @@ def test_slots_stay_on_a_server_that_captures_but_cannot_reach_the_controllers(d
     check_promises(cluster, initial_slots, movable_slots=list_owned_slots(initial_slots, ["r4-s3"]))
 
 
-def test_slots_leave_a_flapping_rack_once(dumping_cluster):
+def test_slots_stay_on_a_rack_through_short_outages_and_leave_it_once_in_long_ones(dumping_cluster):
     cluster = dumping_cluster
     initial_slots = cluster.client.list_slots()
     status = cluster.client.get_status()
@@ -54,10 +55,27 @@ def test_slots_leave_a_flapping_rack_once(dumping_cluster):
         wait_for_capture(cluster, 1)
         cluster.restore(target)
         wait_for_capture(cluster, 1)
+    assert list_moved_slots(cluster, initial_slots) == set()
+    for _ in range(2):
+        fault_time = cluster.inject_fault("network-partition", target)
+        wait_for_capture(cluster, 4)
+        wait_for_moves(cluster, initial_slots, orphans, fault_time)
+        cluster.restore(target)
+        wait_for_capture(cluster, 1)
     check_promises(cluster)
-    expected_epochs = [slot.epoch + (slot.slot in orphans) for slot in initial_slots]
-    assert [slot.epoch for slot in cluster.client.list_slots()] == expected_epochs
+    assert count_moves(cluster, initial_slots) == dict.fromkeys(orphans, 1)
     assert cluster.client.get_status().term == status.term
+
+
+def test_storage_syncs_of_7_s_for_40_s_move_no_slot_and_keep_the_end_of_the_run(cluster):
+    initial_slots = start_capturing(cluster)
+    targets = list_process_targets(cluster.spec, NodeKind.STORAGE)
+    cluster.inject_fault("slow-disk", *targets, delay_s=7)
+    time.sleep(25)
+    cluster.client.stop_run(wait=False)
+    time.sleep(15)
+    cluster.restore(*targets)
+    check_promises(cluster, initial_slots, headroom_exemption=HeadroomExemption.TESTS_QUEUE)
 
 
 def test_frozen_controller_that_wakes_changes_nothing(dumping_cluster):
@@ -82,9 +100,11 @@ def test_controller_that_cannot_reach_etcd_does_not_block_healing(dumping_cluste
     initial_slots = cluster.client.list_slots()
     isolated_server = cluster.client.get_status().active_controller
     cluster.inject_fault("network-partition", f"server/{isolated_server}", peers=["role/etcd"])
-    cluster.inject_fault("power-loss", "server/r4-s3")
+    fault_time = cluster.inject_fault("power-loss", "server/r4-s3")
     wait_for_capture(cluster, 1)
-    check_promises(cluster, initial_slots, movable_slots=list_owned_slots(initial_slots, ["r4-s3"]))
+    orphans = list_owned_slots(initial_slots, ["r4-s3"])
+    wait_for_moves(cluster, initial_slots, orphans, fault_time)
+    check_promises(cluster, initial_slots, movable_slots=orphans)
     assert cluster.client.get_status().active_controller != isolated_server
 
 

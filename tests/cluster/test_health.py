@@ -10,6 +10,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.progress import wait_for_capture
+from tests.support.run_checks import wait_for_dump
 from tests.support.storage_cluster import get_condition_keys
 from tests.support.waiting import wait_until
 
@@ -76,12 +77,12 @@ def test_dump_that_lost_everything_shows_in_alarms_events_metrics_and_verify(clu
     with pytest.raises(CommandRefusedError, match="degraded"):
         client.start_run()
     client.send_alert()
-    wait_until(lambda: [dump.state for dump in client.list_dumps()] == ["incomplete"])
+    assert wait_for_dump(cluster, 1, 30).state == "incomplete"
     cluster.restore("site/underground")
 
     alarm = find_alarm(cluster, "dump 1 lost")
     assert (alarm.state, alarm.severity) == ("active", "critical")
-    assert "incomplete" in next(event.message for event in client.list_events() if event.kind == "dump_ended")
+    assert "incomplete" in client.list_events(kind="dump_ended")[-1].message
     assert run_cli(cluster, "verify", "--dump", 1).stdout.startswith("DATA LOST")
     series = re.escape('runctl_lost_slot_seconds_total{kind="dump",reason="frontend_down"}')
     [value] = re.findall(series + r" (\S+)", client.get_bytes("/metrics", {}).decode())
@@ -108,12 +109,13 @@ def test_drained_server_raises_no_alarm_and_a_shelved_server_does_not_hide_its_r
 def test_lost_quorum_comes_before_the_slots_that_cannot_move(cluster):
     client = cluster.client
     targets = [f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.ETCD)[1:]]
-    owner = f"process/{client.list_slots()[0].process}"
-    cluster.inject_fault("pause", *targets, owner)
+    slot = client.list_slots()[0]
+    targets += [f"process/readout-{server}-0" for server in (slot.server, slot.standby_server)]
+    cluster.inject_fault("pause", *targets)
     try:
         wait_until(lambda: "slots_unowned" in get_condition_keys(cluster))
         wait_until(lambda: not client.get_status().is_store_available)
         reasons = client.get_status().reasons
         assert "cannot reach a quorum" in reasons[0] and "apply the configuration" not in " ".join(reasons)
     finally:
-        cluster.restore(*targets, owner)
+        cluster.restore(*targets)

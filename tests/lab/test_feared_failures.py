@@ -12,7 +12,7 @@ from runctl.model.ticks import to_ticks
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.faults import select_servers
 from tests.support.progress import get_present_tick
-from tests.support.promises import check_cluster_headroom
+from tests.support.promises import check_cluster_headroom, count_moves
 from tests.support.waiting import wait_until
 
 SLOT_COUNT = 600
@@ -65,8 +65,7 @@ def check_capture(cluster, initial_slots, orphans):
     assert run.stop_tick >= dump.stop_tick >= alert.accepted_tick + to_ticks(dump_spec.duration_s)
     assert (run.lost_ticks, run.pending_ticks) == (0, 0)
     assert all(slot.saved_ticks[Stream.REDUCED] >= run.stop_tick for slot in slots.values())
-    move_counts = {slot: info.epoch - initial_slots[slot].epoch for slot, info in slots.items()}
-    assert {slot: count for slot, count in move_counts.items() if count} == dict.fromkeys(orphans, 1)
+    assert count_moves(cluster, initial_slots.values()) == dict.fromkeys(orphans, 1)
     audit = audit_cluster(cluster)
     assert (audit.violations, audit.lost_ticks, audit.pending_ticks) == ([], 0, 0)
     check_cluster_headroom(cluster)

@@ -2,6 +2,7 @@
 
 import os
 
+from runctl.model.timing import derive_timing
 from runctl.sim.cluster import SimulatedCluster
 from tests.support.cli import run_cli_json
 
@@ -17,5 +18,5 @@ def test_demo_on_two_cores_loses_nothing_and_rejects_stale_writes(tmp_path):
         assert (report["lost_ticks"], report["audit_ok"], report["dump_state"]) == ("0", True, "complete")
         assert report["ok"]
         assert cluster.client.get_status().stale_write_count >= report["rejected_stale_writes"] > 0
-        assert 0.25 < report["peak_unsaved_age_s"] < 10
+        assert derive_timing(cluster.spec).standby_delay_s < report["peak_unsaved_age_s"] < 10
         assert report["console_url"] in cluster.client.settings.list_console_urls()

@@ -8,8 +8,6 @@ from runctl.sim.properties.headroom import check_ring_headroom, compute_min_head
 class HeadroomExemption(Enum):
     # The test shows that the writers' queues absorb a delay.
     TESTS_QUEUE = auto()
-    # The fault outlasts the ring only because it cannot heal without etcd or a controller.
-    WAITS_FOR_CONTROL_PLANE = auto()
 
 
 def assert_ring_headroom(saves, exemption=None):

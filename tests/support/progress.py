@@ -9,6 +9,9 @@ from runctl.sim.frontend.clock import open_clock
 from tests.support.promises import RESUME_BOUND_S
 from tests.support.waiting import wait_until
 
+# A slot that no writer saves for this long loses data.
+LONGER_THAN_RING_S = 11
+
 
 def get_present_tick(cluster):
     return open_clock(cluster.frontends_directory).get_present_tick()
@@ -44,6 +47,13 @@ def start_capturing(cluster):
     cluster.client.start_run()
     wait_for_capture(cluster)
     return cluster.client.list_slots()
+
+
+def start_dumping(cluster):
+    """Like `start_capturing`, followed by an alert."""
+    slots = start_capturing(cluster)
+    cluster.client.send_alert()
+    return slots
 
 
 def wait_until_saved(cluster, tick, timeout_s=30):

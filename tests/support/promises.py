@@ -1,5 +1,7 @@
 """One check of all the promises, for the end of any test on a cluster from the fixtures."""
 
+import time
+
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.promises import (
     RESUME_BOUND_S,
@@ -10,13 +12,14 @@ from runctl.sim.promises import (
 )
 from runctl.sim.properties.headroom import list_lossless_saves
 from tests.support.headroom import assert_ring_headroom
+from tests.support.waiting import wait_until
 
 
 def check_promises(cluster, initial_slots=None, *, movable_slots=(), loss_reasons=(), headroom_exemption=None):
     """Let the dumps end, stop the runs, assert P1 to P6, and return the audit's report.
 
     `initial_slots` is an earlier result of `list_slots`: since then, only `movable_slots` may have changed owner.
-    Ticks may be lost only for one of `loss_reasons`. A `headroom_exemption` permits negative ring headroom.
+    Ticks may be lost only for one of `loss_reasons`. A `headroom_exemption` lets saves take longer than the ring.
     """
     finish_captures(cluster)
     if initial_slots is not None:
@@ -30,7 +33,7 @@ def check_promises(cluster, initial_slots=None, *, movable_slots=(), loss_reason
     assert audit.pending_ticks == 0
     assert {reason for reason, tick_count in audit.lost_ticks_by_reason.items() if tick_count} <= set(loss_reasons)
     saves = list_lossless_saves(collect_evidence(cluster, losses))
-    assert [save for save in saves if save.unsaved_age_s >= RESUME_BOUND_S] == []
+    assert headroom_exemption or [save for save in saves if save.unsaved_age_s >= RESUME_BOUND_S] == []
     assert_ring_headroom(saves, headroom_exemption)
     return audit
 
@@ -40,9 +43,22 @@ def check_cluster_headroom(cluster):
     assert_ring_headroom(list_lossless_saves(collect_evidence(cluster, list_losses(cluster))))
 
 
-def list_moved_slots(cluster, initial_slots):
+def count_moves(cluster, initial_slots):
+    """Return the number of moves since `initial_slots`, for each slot that has moved."""
     move_counts = {slot.slot: slot.move_count for slot in cluster.client.list_slots()}
-    return {slot.slot for slot in initial_slots if move_counts.get(slot.slot, slot.move_count) != slot.move_count}
+    changes = {slot.slot: move_counts.get(slot.slot, slot.move_count) - slot.move_count for slot in initial_slots}
+    return {slot: count for slot, count in changes.items() if count}
+
+
+def list_moved_slots(cluster, initial_slots):
+    return set(count_moves(cluster, initial_slots))
+
+
+def wait_for_moves(cluster, initial_slots, orphans, fault_time):
+    """Require that exactly `orphans` have moved, once each, within the 10 s of P5 from `fault_time`."""
+    timeout_s = fault_time + RESUME_BOUND_S - time.monotonic()
+    wait_until(lambda: list_moved_slots(cluster, initial_slots) >= orphans, timeout_s)
+    assert count_moves(cluster, initial_slots) == dict.fromkeys(orphans, 1)
 
 
 def list_owned_slots(slots, servers):

@@ -25,7 +25,7 @@ def test_concurrent_attempts_on_all_api_servers_move_a_slot_once(cluster):
             futures = [executor.submit(client.move_slots, [before.slot], request_id=request_id) for client in clients]
             moves = [move for future in futures for move in future.result().moves]
             after = cluster.client.describe_slot(before.slot)
-            assert after.epoch == before.epoch + 1
+            assert after.move_count == before.move_count + 1 and after.epoch > before.epoch
             expected_move = (before.server, after.server, after.epoch)
             assert [(move.source_server, move.target_server, move.epoch) for move in moves] == [expected_move] * 6
 

@@ -73,7 +73,8 @@ def test_refused_files_and_slot_moves_do_not_disturb_a_run(cluster, tmp_path):
     first, repeated = (run_cli_json(cluster, "move", 0, "--to", target, "--request-id", "r1") for _ in range(2))
     assert first == repeated
     moved = run_cli_json(cluster, "describe", "slot", 0)
-    assert (moved["server"], moved["epoch"]) == (target, slots[0].epoch + 1)
+    assert (moved["server"], moved["move_count"]) == (target, slots[0].move_count + 1)
+    assert moved["epoch"] > slots[0].epoch
     client.move_slots(client.describe_server(target).owned_slots)
     assert target in [move["target_server"] for move in run_cli_json(cluster, "rebalance")["moves"]]
 

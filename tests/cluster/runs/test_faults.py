@@ -13,7 +13,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds, to_ticks
 from runctl.sim.profiles import build_profile
 from tests.support.cli import run_cli, run_cli_json
-from tests.support.progress import get_present_tick, sleep_until_tick
+from tests.support.progress import get_present_tick, read_acknowledged_ticks, sleep_until_tick
 from tests.support.promises import check_promises
 from tests.support.run_checks import wait_for_dump, wait_for_run
 from tests.support.waiting import wait_until
@@ -164,13 +164,14 @@ def test_without_spare_capacity_runs_are_refused_and_the_gaps_are_exact(start_cl
     wait_until(lambda: all(slot.state == "capturing" for slot in client.list_slots()))
     wait_until(lambda: client.get_status().health == "at_risk")
     sleep_until_tick(cluster, client.start_run().start_tick + to_ticks(1))
-    orphans = {slot.slot: slot.saved_tick for slot in client.list_slots() if slot.server == "r4-s3"}
+    orphans = [slot.slot for slot in client.list_slots() if slot.server == "r4-s3"]
     cluster.inject_fault("power-loss", "server/r4-s3")
     fault_tick = get_present_tick(cluster)
     wait_until(lambda: client.get_status().health == "degraded", 10)
+    degraded_tick = get_present_tick(cluster)
     with pytest.raises(CommandRefusedError, match="degraded"):
         client.next_run()
-    sleep_until_tick(cluster, fault_tick + to_ticks(7))
+    sleep_until_tick(cluster, degraded_tick + to_ticks(7))
     stopped = client.stop_run(run_number=1)
     assert (stopped.state, len(stopped.warnings)) == ("stopped", 1)
     assert "slot_capacity" in run_cli(cluster, "run", "start", expected_code=1).stderr
@@ -180,7 +181,10 @@ def test_without_spare_capacity_runs_are_refused_and_the_gaps_are_exact(start_cl
         (slot, run.stop_tick, "no_capacity") for slot in orphans
     ]
     assert len(gaps) == 2
-    assert all(orphans[gap.slot] <= gap.start_tick <= fault_tick + to_ticks(0.5) for gap in gaps)
+    # The standbys save beyond their `slot_capacity` until the owner is evicted.
+    acknowledged_ticks = read_acknowledged_ticks(cluster)
+    for gap in gaps:
+        assert fault_tick < acknowledged_ticks[gap.slot] <= gap.start_tick <= degraded_tick + to_ticks(0.5)
     # The audit finds where the stored bytes end, so equal totals mean that each gap starts exactly there.
     audit = check_promises(cluster, loss_reasons=["no_capacity"])
     assert audit.lost_ticks == run.lost_ticks == sum(gap.end_tick - gap.start_tick for gap in gaps)
