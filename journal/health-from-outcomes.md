@@ -20,6 +20,8 @@ index, and knows nothing of segments or writers.
 | Whose lag counts? | The owner's | It is 0 when the owner has missed a window, or its front-end's clock has stopped. |
 | | The controller's, from saved ticks and detector time | With the only front-end's clock stopped, health changed 10 times in 2.5 s in the simulation. |
 | | The worse of both, and an unsaved tick ages on the monotonic clock | Chosen. |
+| And without a detector time? | Nothing is due | Wrong: after a blackout, about 1% of seeds said `at_risk` with every slot stalled for over 3 s. |
+| | A report proves nothing | Chosen. |
 | What is a stall? | Unsaved age over 2 s | Rejected on paper: a 5 s look-back that is read at twice real time reaches 2.5 s while all is well. |
 | | The oldest unsaved tick has not moved for 2 s | Chosen. It also catches a stalled dump beside a run that is saved. |
 | When is headroom falling? | Every sample is below the last | Rejected on paper: with 1 s syncs, each save raises headroom. |

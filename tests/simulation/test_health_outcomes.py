@@ -11,6 +11,7 @@ from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.protocol.queries import GetHealth, GetSlots
+from tests.simulation.faults import lose_all_power
 from tests.simulation.health_checks import (
     list_health_changes,
     read_alarms,
@@ -18,7 +19,8 @@ from tests.simulation.health_checks import (
     run_health_script,
     sample_health,
 )
-from tests.simulation.world import GRID_TICKS
+from tests.simulation.scenario import hold_fault
+from tests.simulation.world import FRONTEND, GRID_TICKS
 
 
 async def cut_fibre(world, _operator):
@@ -86,6 +88,17 @@ def test_unreadable_slot_is_degraded_and_its_alarm_names_the_cause(kind, options
         world.inject_frontend_fault(kind, **options)
         assert list_health_changes(await sample_health(world, operator, 12), after_s=2.5) == ["degraded"]
         assert any(expected_cause in alarm.condition.cause for alarm in read_alarms(world).values())
+
+    run_health_script(play_script)
+
+
+def test_slots_are_degraded_after_a_blackout_until_the_detector_time_is_known():
+    async def play_script(world, operator):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        world.fabric.cut_counts.update((FRONTEND.host, server.host) for server in world.spec.servers)
+        await hold_fault(world, lose_all_power, 4)
+        assert list_health_changes(await sample_health(world, operator, 4)) == ["degraded"]
 
     run_health_script(play_script)
 

@@ -16,7 +16,7 @@ from runctl.model.identifiers import FRONTEND_STREAMS, SlotId, Stream
 from runctl.model.outcomes import STALL_TIMEOUT_S, OutcomeTracker, SlotObservation
 from runctl.model.schedule import Schedule, compute_requested_ranges, list_timely_ranges
 from runctl.model.spec import ClusterSpec, SlotSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, intersect_ranges, to_seconds, to_ticks
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, intersect_ranges, to_seconds, to_ticks
 from runctl.protocol.leases import CaptureState, SlotProgress
 
 
@@ -81,7 +81,10 @@ class SlotObserver:
         context = self._context
         if context.schedule and context.schedule is not self._requests.schedule:
             self._requests = RequestIndex(context.schedule, context.spec)
-        now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick() or MIN_TICK
+        now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick()
+        # Without the detector time, a slot that saves nothing looks like one that has nothing to save.
+        if present_tick is None:
+            return
         for report in reports:
             slot = context.spec.slots_by_id.get(report.slot)
             # Until its takeover ends, an owner reports the start of the open segment as its saved tick.
@@ -93,6 +96,8 @@ class SlotObserver:
     def _build_observation(
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
     ) -> SlotObservation:
+        # A saved tick has passed, even if the clock has gone back since.
+        present_tick = max([present_tick, *[stream.saved_tick for stream in report.streams]])
         unsaved_tick, due_tick = self._find_oldest_unsaved_tick(slot, report)
         due_time = now - to_seconds(present_tick - due_tick) if due_tick <= present_tick else math.inf
         previous = self._positions.get(slot.slot, LogPosition(MAX_TICK, math.inf, math.inf))
