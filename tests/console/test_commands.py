@@ -6,6 +6,8 @@ import pytest
 from playwright.sync_api import expect
 
 from runctl.api.schemas.tokens import Role
+from runctl.etcd.process_tables import RESTART
+from runctl.model.processes import RestartRecord
 from tests.support.browser import click_button, confirm_command, find_button, select_page, submit_dialog
 from tests.support.waiting import wait_until
 
@@ -141,6 +143,14 @@ def test_crew_manages_the_queue_and_the_partition(api, page):
 
     assert [(run.run_type, run.duration_s, run.is_raw) for run in api.client.list_runs()] == [("pedestal", 120, True)]
     assert api.client.list_partitions()[0].queue == []
+
+
+def test_rolling_restart_is_shown_and_cancelled(api, page):
+    restart = RestartRecord(operator="admin", start_time=1e9, rack_count=3, remaining_racks=("r2", "r3"))
+    api.put_records(RESTART, {RESTART.build_key(): restart})
+    expect(select_page(page, "Cluster")).to_contain_text("Remaining racksr2, r3")
+    confirm_command(page, "Cancel restart")
+    assert api.client.get_rolling_restart().state == "cancelled"
 
 
 def test_draft_survives_escape_and_a_reload(api, page):

@@ -81,6 +81,8 @@ def test_timeline_has_the_ranges_of_the_gaps(api, page):
     click_link(page.locator("#summary"), "Gaps")
     expect(page.locator("#gaps tbody tr", has_text="frontend down")).to_have_count(2)
     expect(select_page(page, "Uptime").get_by_role("row", name="m1")).to_contain_text("frontend down: 120 slot-s")
+    click_button(page, "Since the first run")
+    expect(page.locator("#uptime")).to_contain_text(f"From {api.client.list_runs()[0].start_time:%Y-%m-%d %H:%M:%S}")
 
 
 def test_plots_cover_a_shift_and_can_be_read_sample_by_sample(api, page):
@@ -109,3 +111,15 @@ def test_times_are_utc_on_a_detector_that_counts_tai(api, page):
     page.reload()
     click_link(page, "Run 1")
     expect(page.locator("#details")).to_contain_text(format_time(run.start_tick / to_ticks(1) - 37))
+
+
+def test_crew_enables_notifications_and_sound(page):
+    page.evaluate("""() => {
+        window.toneCount = 0;
+        OscillatorNode.prototype.start = OscillatorNode.prototype.stop = () => toneCount++;
+    }""")
+    page.context.grant_permissions(["notifications"])
+    click_button(page, "Enable notifications")
+    expect(page.locator("#header")).not_to_contain_text("notifications")
+    click_button(page, "Test sound")
+    assert page.evaluate("toneCount") > 0

@@ -16,7 +16,7 @@ import { buildDetailsAddress } from "../core/router.js";
 import { html, useState } from "../core/view.js";
 import { Badge, UserText } from "./basic.js";
 
-const LABELS = { pid: "PID", id: "ID", sha256: "SHA-256", time: "Time (UTC)" };
+const LABELS = { pid: "PID", id: "ID", sha256: "SHA-256", time: "Time (UTC)", tick: "Time (UTC)" };
 
 export const renderLink = (page, name, text = name) => html`<a href=${buildDetailsAddress(page, name)}>${text}</a>`;
 export const formatTick = (tick) => formatDateTime(convertTickToTime(tick));
@@ -30,7 +30,7 @@ const RENDERERS = [
   [/^dump_numbers?$/, (number) => renderLink("dumps", number)],
   [/^(config_)?generation$/, (number) => renderLink("cluster", number)],
   [/^(state|health|severity)$/, (state) => html`<${Badge} text=${state} />`],
-  [/_tick$/, (tick) => html`<span title="Tick ${tick}">${formatTick(tick)}</span>`],
+  [/(^|_)tick$/, (tick) => html`<span title="Tick ${tick}">${formatTick(tick)}</span>`],
   [/lost_ticks$/, (count) => html`<span class=${Number(count) ? "error" : ""}>${formatSlotTime(count)}</span>`],
   [/_ticks$/, formatSlotTime],
   [/(^|_)time$|_until$/, formatDateTime],
@@ -59,8 +59,8 @@ export function renderValue(name, value) {
     return joinParts(value.map((element) => renderValue(name, element)));
   }
   if (typeof value === "object") {
-    const renderEntry = ([key, element]) => [`${formatIdentifier(key)}: `, renderValue(name, element)];
-    return joinParts(Object.entries(value).map(renderEntry));
+    const renderEntry = ([key, element]) => html`<p>${formatIdentifier(key)}: ${renderValue(name, element)}</p>`;
+    return Object.keys(value).length ? Object.entries(value).map(renderEntry) : MISSING_VALUE;
   }
   return render ? render(value) : html`<${UserText}>${value}<//>`;
 }

@@ -73,13 +73,13 @@ function Partition({ partition }) {
   const [lock, details] = [findLock(partition.name), findPartition(partition.name)];
   const run = findRecord("/runs", partition.run_number);
   const queue = details?.queue ?? [];
-  const lockText = lock.holder ? `Control lock held by ${lock.holder}` : lock.holder === null && "Control lock is free";
+  const lockText = lock.holder ? `Lock held by ${lock.holder}` : lock.holder === null && "Control lock is free";
   return html`
     <article>
       <div class="row unwrapped">
         <h3>${partition.name}</h3>
         <${Badge} text=${partition.state} />
-        <${Badge} text=${partition.health} />
+        ${status.value.partitions.length > 1 && html`<${Badge} text=${partition.health} />`}
         <span class="muted one-line trailing" title=${lock.reason}>${lockText}</span>
       </div>
       <${RunButtons} partition=${partition} run=${run} details=${details} />

@@ -47,12 +47,13 @@ function buildEventEntry(event) {
 
 function buildGapEntry(gap) {
   const [severity, reason] = [getGapSeverity(gap), formatIdentifier(gap.reason)];
+  const outcome = severity === "critical" ? "lost" : reason === "pending" ? "not confirmed as saved" : "not recorded";
   return {
     key: getGapKey(gap),
     startMs: convertTickToTime(gap.start_tick),
     endMs: gap.is_open ? Infinity : convertTickToTime(gap.end_tick),
     severity,
-    text: `data ${severity === "critical" ? "lost" : "not saved"} (${reason}) in slots ${gap.slots}`,
+    text: `data ${outcome} (${reason}) in slots ${gap.slots}`,
   };
 }
 
