@@ -13,7 +13,7 @@ export const requests = signal([]);
  * `phase` is sending, unknown, abandoning, abandoned, failed or done. Every attempt has the same request ID, so the
  * command applies at most once.
  */
-export class CommandRequest {
+class CommandRequest {
   #abortController = null;
   state = signal({ phase: "unknown", messages: ["the page was reloaded"] });
 

@@ -8,7 +8,7 @@ const MAX_CONCURRENT_READS = 3;
 const PARTIAL_HEADER = "Runctl-Partial";
 const LOOPBACK_HOSTS = ["127.0.0.1", "localhost"];
 
-export class ApiError extends Error {
+class ApiError extends Error {
   /** `kind` is the API's error kind, such as "refused" or "outcome_unknown". */
   constructor(kind, message) {
     super(message);
@@ -85,7 +85,7 @@ class Endpoint {
   }
 }
 
-export class ApiClient {
+class ApiClient {
   token = "";
   onUnauthenticated = () => {};
   endpoints = [];

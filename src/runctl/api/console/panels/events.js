@@ -9,7 +9,7 @@ import { formatCause, formatIdentifier } from "../core/format.js";
 import { html } from "../core/view.js";
 
 /** Only the messages of runs and dumps are rewritten. Others can contain a user's text. */
-export function describeEvent({ kind, message }) {
+function describeEvent({ kind, message }) {
   if (kind === "alarm_cleared") return `Recovered: ${message.split(": ")[0]} has cleared`;
   if (!/^(run|dump)_/.test(kind)) return message;
   return message
