@@ -16,7 +16,6 @@ from runctl.model.outcomes import STALL_TIMEOUT_S, OutcomeTracker, SlotObservati
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import (
     MAX_TICK,
-    MIN_TICK,
     Tick,
     intersect_ranges,
     subtract_ranges,
@@ -50,7 +49,10 @@ class SlotObserver:
 
     def _observe_reports(self, reports: list[SlotProgress]) -> None:
         context = self._context
-        now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick() or MIN_TICK
+        now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick()
+        # Without the detector time, a slot that saves nothing looks like one that has nothing to save.
+        if present_tick is None:
+            return
         for report in reports:
             if slot := context.spec.slots_by_id.get(report.slot):
                 observation = self._build_observation(slot, report, now, present_tick)
@@ -59,13 +61,16 @@ class SlotObserver:
     def _build_observation(
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
     ) -> SlotObservation:
+        saved_ticks = [self._context.progress.get_saved_tick(slot.slot, stream) for stream in slot.streams]
+        # A saved tick has passed, even if the clock has gone back since.
+        present_tick = max(present_tick, *saved_ticks)
         unsaved_tick, due_tick = self._find_oldest_unsaved_tick(slot)
         due_time = now - to_seconds(present_tick - due_tick) if due_tick <= present_tick else math.inf
         previous = self._positions.get(slot.slot, LogPosition(MAX_TICK, math.inf, math.inf))
         # A tick keeps ageing even if every detector clock stops.
         if unsaved_tick == previous.unsaved_tick:
             due_time = min(due_time, previous.due_time)
-        saved_tick_sum = sum([self._context.progress.get_saved_tick(slot.slot, stream) for stream in slot.streams])
+        saved_tick_sum = sum(saved_ticks)
         self._positions[slot.slot] = LogPosition(unsaved_tick, due_time, saved_tick_sum)
         has_progressed = unsaved_tick > previous.unsaved_tick
         # Without a known request, the owner may still be saving an alert that has not reached etcd.
