@@ -37,6 +37,9 @@ Only the last was built. The others were rejected by reasoning.
 - The first version reported repeated ticks from the controller's memory of its own step back. A new controller would
   not have known of the step, and one that had only corrected its start-up error would have been `degraded` for no
   reason. The condition now compares saved ticks with the clock.
+- The first version believed the first clock of a cold start. In 2 of 1,600 seeds, a power loss of all servers fell inside
+  a 3 s error of +30 s, and losses were recorded up to 28 s into the future. A first clock that is ahead of the wall clock
+  now yields no loss until it has lasted. The price is up to 30 s more loss after a cold start with wrong wall clocks.
 - `utc_offset_s` is a number, not `tai` or `utc`, so that no table of leap seconds can become stale.
 
 ## Cost

@@ -89,6 +89,22 @@ def test_processes_that_restart_while_the_only_frontend_is_a_day_ahead_keep_the_
     scenario.run_script(play_script)
 
 
+@pytest.mark.parametrize("offset_s", [DAY_S, 30, -30])
+def test_cold_start_while_the_only_frontend_is_wrong_loses_nothing(monkeypatch, offset_s):
+    async def play_script(world, operator, _):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        world.inject_frontend_fault("frontend-clock", offset_s=offset_s, duration_s=3)
+        for change_node in (world.kill_node, world.start_node):
+            for name in world.nodes:
+                change_node(name)
+        await asyncio.sleep(12)
+        await settle_runs(world, operator)
+        assert not await fetch_losses(operator)
+
+    run_lossy_script(play_script, monkeypatch)
+
+
 @pytest.mark.parametrize("offset_s", [30, -30])
 def test_dump_covers_its_alert_while_one_of_two_clocks_is_wrong(monkeypatch, second_frontend, offset_s):
     async def play_script(world, operator, _):

@@ -66,7 +66,7 @@ class FrontendClient:
             return self._oldest_tick
         depth_ticks, grid_ticks = self._get_geometry()
         time = self._clock.state.get_time(get_monotonic_time())
-        newest_tick = time.earliest_tick - self._checker.latency_ticks if time else MIN_TICK
+        newest_tick = time.earliest_tick - self._checker.latency_ticks if time and time.is_confirmed else MIN_TICK
         return max(MIN_TICK, floor_to_grid(newest_tick - depth_ticks, grid_ticks))
 
     async def read_rings(self, reads: list[RingRead], monitored_slots: Iterable[SlotSpec] = ()) -> RingData | None:

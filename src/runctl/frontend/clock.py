@@ -51,9 +51,9 @@ class ProcessClock:
 
     async def _fetch_reference(self, call_controller: ControllerCall) -> None:
         if self.state.needs_reference(request_time := get_monotonic_time()):
+            self._read_wall_clock()
             with contextlib.suppress(TransportError):
                 reference = await call_controller(GetClusterTime(), POLL_TIMEOUT_S)
-                self._read_wall_clock()
                 self.state.add_reference(reference, request_time, get_monotonic_time())
 
     def _read_wall_clock(self) -> None:

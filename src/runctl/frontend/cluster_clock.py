@@ -4,6 +4,8 @@ Invariant: once set, the clock's offset from the monotonic clock changes by at m
 needs most of the answering front-ends, and either a second source that confirms them or LASTING_S of their agreement.
 So no front-end, wall clock or controller can move the clock alone in less than LASTING_S.
 
+A cold start has no agreed time, so a first clock that is ahead of the wall clock is unconfirmed until it has lasted.
+
 Times are seconds on the monotonic clock. An offset is the detector time minus the monotonic time, in ticks.
 """
 
@@ -11,7 +13,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 from runctl.model.identifiers import Address
-from runctl.model.ticks import Tick, to_ticks
+from runctl.model.ticks import Tick, to_seconds, to_ticks
 from runctl.protocol.clock import ClusterTime
 
 # Two clocks agree if they differ by at most this much beyond the round trip.
@@ -70,6 +72,7 @@ class ClusterClock:
         # The number of configured front-ends. It is 0 in a process that reads only some, and so takes no vote.
         self.frontend_count = 0
         self.latest_step: ClockStep | None = None
+        self.is_confirmed = False
         self._bounds: OffsetBounds | None = None
         self._start_time = 0.0
         self._samples: dict[Address, Sample] = {}
@@ -85,13 +88,17 @@ class ClusterClock:
     def get_passed_tick(self, now: float) -> Tick | None:
         """Return a tick that the detector time has certainly passed, or None while the clock may be about to step."""
         time = self.get_time(now)
-        return Tick(time.earliest_tick - TOLERANCE_TICKS) if time and not self._is_outvoted else None
+        if time is None or not time.is_confirmed or self._is_outvoted:
+            return None
+        return Tick(time.earliest_tick - TOLERANCE_TICKS)
 
     def get_time(self, now: float) -> ClusterTime | None:
         if self._bounds is None:
             return None
         low, high, _ = self._bounds.extrapolate_to(now)
-        return ClusterTime(Tick(to_ticks(now) + low), Tick(to_ticks(now) + high), now - self._start_time)
+        return ClusterTime(
+            Tick(to_ticks(now) + low), Tick(to_ticks(now) + high), now - self._start_time, self.is_confirmed
+        )
 
     def list_errors(self) -> dict[Address, int]:
         """Return the ticks by which each front-end that disagrees is ahead. They are negative if it is behind."""
@@ -103,7 +110,7 @@ class ClusterClock:
 
     def needs_reference(self, now: float) -> bool:
         time = self.get_time(now)
-        if time is None or (not self._has_reference and time.age_s < LASTING_S):
+        if time is None or not time.is_confirmed or (not self._has_reference and time.age_s < LASTING_S):
             return True
         return time.latest_tick - time.earliest_tick > TOLERANCE_TICKS or bool(self.list_errors())
 
@@ -133,8 +140,17 @@ class ClusterClock:
         ):
             self._step_clock(bounds, reference.age_s, now)
         self._has_reference = True
+        self.is_confirmed |= reference.is_confirmed and self._agrees_with(bounds)
 
     def update_offset(self, now: float) -> None:
+        self._count_votes(now)
+        if self._bounds and not self.is_confirmed:
+            # Waiting for longer than the lead could lose more than a wrong clock would.
+            lead_ticks = self._bounds.measure_lead(self._wall_bounds) - WALL_CLOCK_TOLERANCE_TICKS
+            is_undisputed = not self.list_errors() or self._agrees_with(self._find_candidate().bounds)
+            self.is_confirmed = is_undisputed and now - self._start_time >= min(LASTING_S, to_seconds(lead_ticks))
+
+    def _count_votes(self, now: float) -> None:
         self._samples = {key: item for key, item in self._samples.items() if now - item.latest.time < MAX_SAMPLE_AGE_S}
         agreeing = [sample.latest for sample in self._samples.values() if self._agrees_with(sample.latest)]
         if agreeing:
@@ -191,4 +207,4 @@ class ClusterClock:
     def _step_clock(self, bounds: OffsetBounds, age_s: float, now: float) -> None:
         if self._bounds:
             self.latest_step = ClockStep(now, bounds.low - self._bounds.low)
-        self._bounds, self._start_time = bounds, now - age_s
+        self._bounds, self._start_time, self.is_confirmed = bounds, now - age_s, False

@@ -92,8 +92,9 @@ class ReplyChecker:
         cluster_tick = self._clock.get_present_tick(now)
         self._check_latency(reply, geometry, now)
         self.fault = self._check_ring_position(reply, cluster_tick, geometry, request_time, now)
-        oldest_tick = self._check_oldest_tick(reply, cluster_tick or MIN_TICK, geometry, now)
-        max_gap_tick = floor_to_grid(cluster_tick or MIN_TICK, geometry.grid_ticks)
+        confirmed_tick = cluster_tick if cluster_tick and self._clock.is_confirmed else MIN_TICK
+        oldest_tick = self._check_oldest_tick(reply, confirmed_tick, geometry, now)
+        max_gap_tick = floor_to_grid(confirmed_tick, geometry.grid_ticks)
         results: list[list[Chunk] | None] = []
         for read, chunks in zip(reads, reply.results, strict=True):
             chunks = self._check_result(read, chunks, reply, geometry, now)

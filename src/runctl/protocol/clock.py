@@ -10,6 +10,8 @@ class ClusterTime(Message):
     latest_tick: Tick
     # How long the sender's clock has run without a step.
     age_s: float
+    # Whether losses may be derived from it.
+    is_confirmed: bool
 
 
 class GetClusterTime(Request[ClusterTime]):

@@ -33,7 +33,7 @@ class ClockDriver:
 
     def add_reference(self, error_s, age_s):
         tick = self.compute_tick(error_s)
-        self.clock.add_reference(ClusterTime(tick, tick, age_s), self.now - 0.001, self.now)
+        self.clock.add_reference(ClusterTime(tick, tick, age_s, True), self.now - 0.001, self.now)
         return self.measure_error()
 
     def measure_error(self):
@@ -91,6 +91,17 @@ def test_clock_follows_the_ordinary_drift_of_an_oscillator():
 @pytest.mark.parametrize("errors_s", [(30, 0), (0, -30), (DAY_S, 0, -DAY_S)])
 def test_first_vote_takes_the_median_and_the_wall_clock_breaks_a_tie(errors_s):
     assert ClockDriver(len(errors_s)).poll_frontends(0.5, *errors_s, wall_error_s=5) == 0
+
+
+@pytest.mark.parametrize(("wall_error_s", "expected_delay_s"), [(0, 0), (3600, 0), (-5, 4), (-3600, 30)])
+def test_first_clock_that_is_ahead_of_the_wall_clock_is_confirmed_by_lasting(wall_error_s, expected_delay_s):
+    driver = ClockDriver(1)
+    for _ in range(2 * expected_delay_s + 1):
+        assert driver.clock.get_passed_tick(driver.now) is None
+        driver.poll_frontends(0.5, 0, wall_error_s=wall_error_s)
+    assert driver.clock.get_passed_tick(driver.now)
+    driver.poll_frontends(1, 0, wall_error_s=-3600)
+    assert driver.clock.get_passed_tick(driver.now)
 
 
 def test_wrong_wall_clock_overrules_no_frontend():

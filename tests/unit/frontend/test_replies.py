@@ -35,7 +35,7 @@ def build_gap(start_s, end_s, reason=GapReason.FRONTEND_DOWN):
 def create_checker():
     """The true detector time equals the monotonic time."""
     clock = ClusterClock()
-    clock.add_reference(ClusterTime(to_ticks(NOW), to_ticks(NOW), 100), NOW, NOW)
+    clock.add_reference(ClusterTime(to_ticks(NOW), to_ticks(NOW), 100, True), NOW, NOW)
     return ReplyChecker(SLOT.frontend, clock)
 
 
