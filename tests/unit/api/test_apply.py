@@ -8,7 +8,7 @@ from runctl.api.errors import BadInputError, CommandRefusedError
 from runctl.etcd.keys import SLOTS
 from runctl.etcd.store import Transaction
 from runctl.model.identifiers import Stream
-from runctl.model.segments import Chain, Segment, SegmentId, SlotRecord
+from runctl.model.leases import LogState, SlotRecord
 from runctl.protocol.maintenance import DrainState, DrainStatus, GetDrainStatus
 from tests.support.api_server import CONFIG_TEXT
 
@@ -83,8 +83,7 @@ def test_removed_slot_returns_only_with_its_old_streams(api):
         frontend = {"address": "frontend.invalid:7300", "slots": "99", "streams": streams}
         return api.apply_edit(lambda config: config["modules"][0]["frontends"].append(frontend))
 
-    chains = {item: Chain(Segment(SegmentId(99, item, 1, 0), (), 0)) for item in (Stream.REDUCED, Stream.BACKFILL)}
-    record = SlotRecord(99, 2, None, chains=chains)
+    record = SlotRecord(99, last_epoch=2, logs={Stream.REDUCED: LogState()})
     api.store.apply_transaction(Transaction({}, {SLOTS.build_key(99): SLOTS.encode(record)}))
     with pytest.raises(CommandRefusedError, match="streams of slot 99"):
         add_slot(["reduced", "raw"])

@@ -102,11 +102,10 @@ def test_timed_rollover_waits_while_degraded_or_paused(scenario):
 
 
 @pytest.mark.parametrize(("is_raw", "slot", "stream"), [(True, 2, Stream.RAW), (False, 3, Stream.REDUCED)])
-def test_stream_that_serves_dumps_is_captured_from_before_the_run(scenario, is_raw, slot, stream):
+def test_stream_that_serves_dumps_is_captured_from_the_start_of_the_run(scenario, is_raw, slot, stream):
     scenario.start_run(100.001, "b", is_raw=is_raw)
     schedule = derive_schedule(scenario.control)
-    ((start_tick, _),) = compute_requested_ranges(schedule, SPEC.slots[slot], stream)
-    assert start_tick <= scenario.send_alert(100.001).start_tick
+    assert compute_requested_ranges(schedule, SPEC.slots[slot], stream) == [(to_ticks(100.02), MAX_TICK)]
     assert compute_requested_ranges(schedule, SPEC.slots[2], Stream.REDUCED) == [(to_ticks(100.02), MAX_TICK)]
 
 
