@@ -108,6 +108,8 @@ def _resolve_config(config: ConfigFile) -> ClusterSpec:
         for rack in site.racks
         for server in rack.servers
     ]
+    for server_fields in fields["servers"]:
+        server_fields["disks"].sort(key=lambda disk: disk["path"])
     slots: list[dict[str, Any]] = []
     for module in config.modules:
         for frontend in module.frontends:

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from runctl.config.errors import KeyPath, Problem
-from runctl.config.schema import MAX_PORT, ConfigFile, RackSection, ServerSection
+from runctl.config.schema import MAX_PORT, ConfigFile, PlacementSection, RackSection, ServerSection
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
 from runctl.model.names import MAX_SLOT_COUNT, describe_unknown_name, parse_slots
@@ -12,6 +12,7 @@ from runctl.model.spec import (
     ETCD_PEER_PORT_OFFSET,
     ETCD_SUPERVISOR_PORT_OFFSET,
     ClusterSpec,
+    build_disk_name,
     compute_quorum,
     iterate_server_nodes,
 )
@@ -44,6 +45,7 @@ def check_structure(config: ConfigFile) -> Iterator[Problem]:
         yield Problem(("sites",), f"the file exceeds the limit of {MAX_SERVER_COUNT} servers")
     if sum(process.replicas for process in config.processes) > MAX_REPLICA_TOTAL:
         yield Problem(("processes",), f"the file exceeds the limit of {MAX_REPLICA_TOTAL} replicas")
+    yield from _check_disks(config)
     yield from _check_slots(config)
     yield from _check_partitions(config)
 
@@ -54,6 +56,19 @@ def _check_unique(noun: str, names: Iterable[tuple[KeyPath, str]]) -> Iterator[P
         if name in seen:
             yield Problem((*path, "name"), f"{noun} {name!r} is listed twice")
         seen.add(name)
+
+
+def _check_disks(config: ConfigFile) -> Iterator[Problem]:
+    for path, server in _iterate_servers(config):
+        if server.disks and NodeKind.STORAGE.value not in server.roles:
+            yield Problem((*path, "disks"), f"only storage uses disks; add the role storage to server {server.name!r}")
+        paths_by_name: dict[str, str] = {}
+        for index, disk in enumerate(server.disks):
+            name = build_disk_name(server.name, disk.path)
+            if other := paths_by_name.get(name):
+                cause = "is listed twice" if other == disk.path else f"and disk {other!r} would both be named {name!r}"
+                yield Problem((*path, "disks", index, "path"), f"disk {disk.path!r} {cause}")
+            paths_by_name[name] = disk.path
 
 
 def _check_slots(config: ConfigFile) -> Iterator[Problem]:
@@ -98,6 +113,7 @@ def check_cluster(config: ConfigFile, spec: ClusterSpec) -> Iterator[Problem]:
     yield from _check_ports(spec, server_paths)
     yield from _check_roles(spec, server_paths)
     yield from _check_processes(spec)
+    yield from _check_placements(config, spec)
     try:
         derive_timing(spec)
     except ValueError as error:
@@ -118,6 +134,10 @@ def _check_ports(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterato
             yield Problem(path, f"server {server.name!r} needs port {max(addresses).port}, above {MAX_PORT}")
         if taken := next((address for address in addresses if address in users), None):
             yield Problem(path, f"{taken} is already used by {users[taken]}; change host or base_port")
+        for address in [address for address, count in Counter(addresses).items() if count > 1]:
+            names = [node.name for node in iterate_server_nodes(server) if node.address == address]
+            cause = f"port {address.port} is used twice ({', '.join(names)}); give the newer disk another `port`"
+            yield Problem((*server_paths[server.name], "disks"), cause)
         users.update(dict.fromkeys(addresses, f"server {server.name!r}"))
 
 
@@ -158,11 +178,6 @@ def _check_roles(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterato
 
 
 def _check_processes(spec: ClusterSpec) -> Iterator[Problem]:
-    known_names = {
-        "site": {server.site for server in spec.servers},
-        "rack": {server.rack for server in spec.servers},
-        "server": set(spec.servers_by_name),
-    }
     partition_names = {partition.name for partition in spec.partitions}
     # A replica is named PROCESS-INDEX.
     reserved_names = {stem for stem, _, index in (n.rpartition("-") for n in spec.nodes_by_name) if index.isdigit()}
@@ -172,6 +187,29 @@ def _check_processes(spec: ClusterSpec) -> Iterator[Problem]:
             yield Problem((*path, "name"), f"the name {process.name!r} belongs to a built-in daemon")
         if process.partition is not None and process.partition not in partition_names:
             yield Problem((*path, "partition"), describe_unknown_name("partition", process.partition, partition_names))
+
+
+def _check_placements(config: ConfigFile, spec: ClusterSpec) -> Iterator[Problem]:
+    known_names = {
+        "site": {server.site for server in spec.servers},
+        "rack": {server.rack for server in spec.servers},
+        "server": set(spec.servers_by_name),
+    }
+
+    def check_names(path: KeyPath, placement: PlacementSection) -> Iterator[Problem]:
         for key, names in known_names.items():
-            if (name := getattr(process.placement, key)) is not None and name not in names:
-                yield Problem((*path, "placement", key), describe_unknown_name(key, name, names))
+            if (name := getattr(placement, key)) is not None and name not in names:
+                yield Problem((*path, key), describe_unknown_name(key, name, names))
+
+    for index, process in enumerate(config.processes):
+        yield from check_names(("processes", index, "placement"), process.placement)
+    readout_servers = {server.name for server in spec.servers if server.slot_capacity}
+    for module_index, module in enumerate(config.modules):
+        for index, frontend in enumerate(module.frontends):
+            if frontend.placement:
+                path = ("modules", module_index, "frontends", index, "placement")
+                yield from (problems := list(check_names(path, frontend.placement)))
+                if not problems and readout_servers.isdisjoint(spec.cabled_servers[parse_slots(frontend.slots)[0]]):
+                    yield Problem(
+                        path, f"no server with a slot_capacity matches, so none could read {frontend.address}"
+                    )

@@ -2,6 +2,8 @@
 
 import ipaddress
 import re
+import unicodedata
+from pathlib import PurePosixPath
 from typing import Annotated, Any, Literal, Self
 
 from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, WithJsonSchema, model_validator
@@ -10,6 +12,9 @@ from runctl.model.identifiers import Address, StreamName
 from runctl.model.names import parse_slots, validate_name
 
 MAX_PORT = 65535
+MAX_DISK_COUNT = 128
+# The path becomes part of a node name, which is a file name.
+MAX_DISK_PATH_BYTES = 150
 
 
 def _validate_host(host: str) -> str:
@@ -18,6 +23,16 @@ def _validate_host(host: str) -> str:
     if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,252}", host):
         raise ValueError(f"invalid host {host[:100]!r}: expected an IP address or an ASCII host name")
     return host.lower()
+
+
+def _validate_disk_path(text: str) -> str:
+    path = PurePosixPath(text)
+    has_controls = any(unicodedata.category(character) == "Cc" for character in text)
+    if not text or text != text.strip() or text.startswith("~") or has_controls or ".." in path.parts:
+        raise ValueError(f"invalid path {text[:100]!r}: expected a directory such as /mnt/nvme0, without '~' or '..'")
+    if len(text.encode()) > MAX_DISK_PATH_BYTES:
+        raise ValueError(f"the path exceeds the limit of {MAX_DISK_PATH_BYTES} bytes")
+    return str(path)
 
 
 def parse_address(text: str) -> Address:
@@ -52,6 +67,7 @@ def _validate_command(arguments: list[str]) -> list[str]:
 
 
 Name = Annotated[str, AfterValidator(validate_name)]
+Host = Annotated[str, AfterValidator(_validate_host)]
 Port = Annotated[int, Field(ge=1, le=MAX_PORT)]
 Seconds = Annotated[float, Field(gt=0, le=86400)]
 Quantity = Annotated[float, Field(ge=0, le=1e15)]
@@ -66,11 +82,20 @@ class Section(BaseModel):
     model_config = ConfigDict(extra="forbid", allow_inf_nan=False, defer_build=True)
 
 
+class DiskSection(Section):
+    """An existing directory on a disk of its own. It gets one storage process, whose port follows from `path`."""
+
+    path: Annotated[str, AfterValidator(_validate_disk_path)]
+    capacity_bytes: ByteCount | None = None
+    port: Port | None = None
+
+
 class ServerSection(Section):
     """One machine. Its daemons listen on consecutive ports from `base_port`."""
 
     name: Name
-    host: Annotated[str, AfterValidator(_validate_host)]
+    host: Host
+    data_host: Host | None = None
     base_port: Port = 7400
     roles: Annotated[list[RoleName], AfterValidator(_reject_duplicates)] = []
     slot_capacity: int = Field(0, ge=0, le=10_000)
@@ -79,6 +104,7 @@ class ServerSection(Section):
     cpus: Quantity | None = None
     memory_bytes: ByteCount | None = None
     disk_capacity_bytes: ByteCount | None = None
+    disks: list[DiskSection] = Field([], max_length=MAX_DISK_COUNT)
     labels: dict[str, str] = {}
 
 
@@ -95,6 +121,15 @@ class SiteSection(Section):
     racks: list[RackSection]
 
 
+class PlacementSection(Section):
+    """Selects the servers that match every given key."""
+
+    site: Name | None = None
+    rack: Name | None = None
+    server: Name | None = None
+    labels: dict[str, str] = {}
+
+
 class FrontendSection(Section):
     """Slots of the front-end at `address`. Rates are per slot, and several entries may share an address."""
 
@@ -103,6 +138,7 @@ class FrontendSection(Section):
     streams: Annotated[list[StreamName], Field(min_length=1), AfterValidator(_reject_duplicates)] = ["reduced", "raw"]
     reduced_bytes_per_s: Quantity = 0.0
     raw_bytes_per_s: Quantity = 0.0
+    placement: PlacementSection | None = None
 
 
 class ModuleSection(Section):
@@ -115,15 +151,6 @@ class PartitionSection(Section):
 
     name: Name
     modules: list[Name]
-
-
-class PlacementSection(Section):
-    """A replica runs only on a server that matches every given key."""
-
-    site: Name | None = None
-    rack: Name | None = None
-    server: Name | None = None
-    labels: dict[str, str] = {}
 
 
 class ResourcesSection(Section):

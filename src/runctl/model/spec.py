@@ -1,5 +1,6 @@
 """The declared state in resolved form: what `runctl.config` makes of a validated file."""
 
+import re
 from collections.abc import Iterator
 from datetime import datetime
 from functools import cached_property
@@ -22,6 +23,24 @@ PORT_OFFSETS = {
 ETCD_PEER_PORT_OFFSET = 4
 ETCD_SUPERVISOR_PORT_OFFSET = 7
 DEFAULT_FLUSH_INTERVAL_S = 0.1
+# The ports of the storage nodes of `disks` follow those of the readout processes. Their count is prime.
+DISK_PORT_OFFSET = 300
+DISK_PORT_COUNT = 293
+# The agent's data directory, which is the disk of a server that lists none.
+DEFAULT_DISK_PATH = "."
+# The daemons that listen on `data_host`.
+DATA_KINDS = (NodeKind.STORAGE, NodeKind.ARCHIVER)
+
+
+class DiskSpec(Struct, frozen=True):
+    # Absolute, or relative to the agent's data directory.
+    path: str = DEFAULT_DISK_PATH
+    capacity_bytes: int | None = None
+    port: int | None = None
+
+    def __str__(self) -> str:
+        options = [f"{key}={value}" for key in ("capacity_bytes", "port") if (value := getattr(self, key))]
+        return " ".join([self.path, *options])
 
 
 class ServerSpec(Struct, frozen=True, kw_only=True):
@@ -30,6 +49,7 @@ class ServerSpec(Struct, frozen=True, kw_only=True):
     rack: str
     row: str | None = None
     host: str
+    data_host: str | None = None
     base_port: int = 7400
     # Any of controller, api, etcd, storage and archiver. Readout follows from `slot_capacity`.
     roles: tuple[NodeKind, ...] = ()
@@ -38,9 +58,29 @@ class ServerSpec(Struct, frozen=True, kw_only=True):
     bandwidth_bytes_per_s: float | None = None
     cpus: float | None = None
     memory_bytes: int | None = None
-    # The most that the storage node or archiver may use. None means the whole file system.
+    # The most that a storage node or the archiver may use. None means the whole file system.
     disk_capacity_bytes: int | None = None
+    disks: tuple[DiskSpec, ...] = ()
     labels: dict[str, str] = {}
+
+    @property
+    def hosts(self) -> set[str]:
+        return {self.host, self.data_host or self.host}
+
+
+class PlacementSpec(Struct, frozen=True, kw_only=True):
+    site: str | None = None
+    rack: str | None = None
+    server: str | None = None
+    labels: dict[str, str] = {}
+
+    def matches_server(self, server: ServerSpec) -> bool:
+        return (
+            self.site in (None, server.site)
+            and self.rack in (None, server.rack)
+            and self.server in (None, server.name)
+            and self.labels.items() <= server.labels.items()
+        )
 
 
 class NodeSpec(Struct, frozen=True):
@@ -50,6 +90,11 @@ class NodeSpec(Struct, frozen=True):
     kind: NodeKind
     server: ServerSpec
     address: Address
+    disk: DiskSpec = DiskSpec()
+
+    @property
+    def disk_capacity_bytes(self) -> int | None:
+        return self.disk.capacity_bytes or self.server.disk_capacity_bytes
 
 
 class SlotSpec(Struct, frozen=True, kw_only=True):
@@ -59,6 +104,8 @@ class SlotSpec(Struct, frozen=True, kw_only=True):
     streams: tuple[Stream, ...] = FRONTEND_STREAMS
     reduced_bytes_per_s: float = 0.0
     raw_bytes_per_s: float = 0.0
+    # The servers that are cabled to the front-end. None means all.
+    placement: PlacementSpec | None = None
 
     @property
     def dump_bytes_per_s(self) -> float:
@@ -76,13 +123,6 @@ class SlotSpec(Struct, frozen=True, kw_only=True):
 class PartitionSpec(Struct, frozen=True):
     name: str
     modules: tuple[str, ...]
-
-
-class PlacementSpec(Struct, frozen=True, kw_only=True):
-    site: str | None = None
-    rack: str | None = None
-    server: str | None = None
-    labels: dict[str, str] = {}
 
 
 class CheckSpec(Struct, frozen=True, kw_only=True):
@@ -162,6 +202,16 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         return {kind: [node for node in self.nodes_by_name.values() if node.kind is kind] for kind in NodeKind}
 
     @cached_property
+    def cabled_servers(self) -> dict[SlotId, frozenset[str]]:
+        """The names of the servers that can read each slot that has a `placement`."""
+        placements = {repr(slot.placement): slot.placement for slot in self.slots if slot.placement}
+        names = {
+            key: frozenset(server.name for server in self.servers if placement.matches_server(server))
+            for key, placement in placements.items()
+        }
+        return {slot.slot: names[repr(slot.placement)] for slot in self.slots if slot.placement}
+
+    @cached_property
     def dump_reserve_bytes(self) -> int:
         """Each storage node's share of two dumps at the declared rates."""
         dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
@@ -173,6 +223,12 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     def convert_tick_to_time(self, tick: int) -> datetime:
         return convert_tick_to_time(tick, self.utc_offset_s)
 
+    def is_cabled(self, slot: SlotId, server_name: str) -> bool:
+        return slot not in self.cabled_servers or server_name in self.cabled_servers[slot]
+
+    def list_cabled_frontends(self, server_name: str) -> list[Address]:
+        return list(dict.fromkeys(slot.frontend for slot in self.slots if self.is_cabled(slot.slot, server_name)))
+
     def list_api_endpoints(self) -> list[str]:
         return [format_url(node.address) for node in self.list_nodes(NodeKind.API)]
 
@@ -183,11 +239,36 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
 def iterate_server_nodes(server: ServerSpec) -> Iterator[NodeSpec]:
     """Yield the built-in daemons of `server`, its agent first."""
     for kind in (NodeKind.AGENT, *server.roles):
-        address = Address(server.host, server.base_port + PORT_OFFSETS[kind])
-        yield NodeSpec(f"{kind}-{server.name}", kind, server, address)
+        host = (kind in DATA_KINDS and server.data_host) or server.host
+        for disk in (kind is NodeKind.STORAGE and server.disks) or (DiskSpec(),):
+            offset = PORT_OFFSETS[kind] if disk.path == DEFAULT_DISK_PATH else _compute_port_offset(disk.path)
+            address = Address(host, disk.port or server.base_port + offset)
+            yield NodeSpec(f"{kind}-{build_disk_name(server.name, disk.path)}", kind, server, address, disk)
     for index in range(server.readout_process_count if server.slot_capacity else 0):
         address = Address(server.host, server.base_port + PORT_OFFSETS[NodeKind.READOUT] + index)
         yield NodeSpec(f"readout-{server.name}-{index}", NodeKind.READOUT, server, address)
+
+
+def list_server_nodes(server: ServerSpec, kind: NodeKind) -> list[NodeSpec]:
+    return [node for node in iterate_server_nodes(server) if node.kind is kind]
+
+
+def build_disk_name(server_name: str, path: str) -> str:
+    """Return, for example, "r1-s1@mnt-nvme0". Like the port, it does not depend on the server's other disks."""
+    suffix = re.sub(r"[^\w.]+", "-", path).strip("-")
+    return server_name if path == DEFAULT_DISK_PATH else f"{server_name}@{suffix}"
+
+
+def parse_storage_node(node_name: str) -> tuple[str, str]:
+    """Return the names of the server and of the disk, also for a node that has left the configuration."""
+    disk_name = node_name.removeprefix(f"{NodeKind.STORAGE}-")
+    return disk_name.partition("@")[0], disk_name
+
+
+def _compute_port_offset(path: str) -> int:
+    """Paths that differ in one letter, or in a number by less than DISK_PORT_COUNT, get distinct ports."""
+    letters, digits = re.sub("[0-9]", "", path), re.sub("[^0-9]", "", path)
+    return DISK_PORT_OFFSET + (int.from_bytes(letters.encode()) + int(digits or 0)) % DISK_PORT_COUNT
 
 
 def compute_quorum(member_count: int) -> int:

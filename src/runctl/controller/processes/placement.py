@@ -51,15 +51,6 @@ def build_template(process: ProcessSpec) -> ProcessSpec:
     return replace(process, replicas=1, placement=PlacementSpec(), required=False, order=0)
 
 
-def matches_placement(server: ServerSpec, placement: PlacementSpec) -> bool:
-    return (
-        placement.site in (None, server.site)
-        and placement.rack in (None, server.rack)
-        and placement.server in (None, server.name)
-        and placement.labels.items() <= server.labels.items()
-    )
-
-
 def list_pinned_replicas(
     spec: ClusterSpec, replicas: Collection[ReplicaRecord], removed_servers: Container[str]
 ) -> Iterator[tuple[ProcessSpec, list[str]]]:
@@ -67,7 +58,7 @@ def list_pinned_replicas(
     for process in spec.processes:
         names = [item.name for item in replicas if item.process.name == process.name and item.index < process.replicas]
         other_servers = (server for server in spec.servers if server.name not in removed_servers)
-        if names and not any(matches_placement(server, process.placement) for server in other_servers):
+        if names and not any(process.placement.matches_server(server) for server in other_servers):
             yield process, sorted(names)
 
 
@@ -139,7 +130,7 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
         for server in snapshot.spec.servers
         if server.name in snapshot.reachable_servers
         and server.name not in snapshot.draining_servers
-        and matches_placement(server, process.placement)
+        and process.placement.matches_server(server)
     }
     free_servers = loads.iterate_servers(eligible.values(), template)
     for index, cause in causes.items():
@@ -168,7 +159,7 @@ def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: Proc
             outdated[index] = "its server is draining"
         elif replica.process != template:
             outdated[index] = "its declaration changed"
-        elif not matches_placement(snapshot.spec.servers_by_name[replica.server], process.placement):
+        elif not process.placement.matches_server(snapshot.spec.servers_by_name[replica.server]):
             outdated[index] = "its placement changed"
     plan.is_converged &= not (selected or outdated)
     if outdated and not snapshot.is_dump_in_progress:
