@@ -168,6 +168,12 @@ class Oracle:
             log, extent = parse_log_key(EXTENTS, entry.key), EXTENTS.decode(entry.value)
             missing = subtract_ranges(list_extent_ranges([extent]), self._list_committed_data(log))
             assert not missing, f"P4: the committed ticks {missing} of {log} were removed"
+            if intersect_gaps(self._list_values(LOSSES, log), list_extent_ranges([extent])):
+                survivors = {replica.node for replica in extent.replicas} - {
+                    *self._lost_nodes,
+                    *self._world.damaged_nodes,
+                }
+                assert not survivors, f"F1: {extent} of {log} became a loss, but {survivors} hold it"
         elif entry.key.startswith(LOSSES.prefix):
             log, loss = parse_log_key(LOSSES, entry.key), LOSSES.decode(entry.value)
             kept = [gap for gap in self._list_values(LOSSES, log) if loss.reason in (gap.reason, GapReason.ALERT_LATE)]

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
-from tests.simulation.test_lookback import read_last_dump
 
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.gaps import GapReason
@@ -16,6 +15,7 @@ from runctl.runs import dumps
 from tests.simulation import scenario
 from tests.simulation.health_checks import restart_active_controller, run_health_script
 from tests.simulation.scenario import settle_runs, wait_until_capturing
+from tests.simulation.test_lookback import read_last_dump
 from tests.simulation.test_loss_reasons import run_lossy_script
 from tests.simulation.world import FRONTEND, build_spec
 

@@ -10,10 +10,10 @@ from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SPEC, TRIMS
 from runctl.etcd.store import Transaction
 from runctl.log.reader import LogReader
 from runctl.model.extents import clip_extents, list_extent_ranges
-from runctl.model.gaps import Gap, GapReason, list_gap_ranges
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import Role
-from runctl.model.ticks import clip_ranges, subtract_ranges, to_ticks
+from runctl.model.ticks import clip_ranges, to_ticks
 from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
@@ -259,15 +259,8 @@ async def avoid_slow_disk(world, operator, _extent):
     ],
 )
 def test_storage_scenario(play_script):
-    async def play_scenario(world, oracle, *_):
-        def check_remaining_ticks(log, saved_ranges, check=oracle._check_no_saved_gap):
-            """Unlike the seeded faults, these scripts trim logs and destroy every copy of some ticks."""
-            lost = [gap for gap in read_values(world, LOSSES, log) if gap.reason is GapReason.STORAGE_LOST]
-            trimmed = [(0, tick) for tick in read_values(world, TRIMS, log)]
-            check(log, subtract_ranges(saved_ranges, trimmed + list_gap_ranges(lost)))
-
+    async def play_scenario(world, *_):
         assert world.spec.replica_count == 2
-        oracle._check_no_saved_gap = check_remaining_ticks
         operator = Operator(world)
         await world.boot()
         await scenario.wait_until_capturing(world, operator)

@@ -39,6 +39,19 @@ class OrderedTask(asyncio.Task):
         return self.index
 
 
+class Handle:
+    """It is cheaper than asyncio's, and an exception in its callback ends the loop."""
+
+    __slots__ = ("args", "callback", "context")
+
+    def __init__(self, callback, args, context):
+        self.callback, self.args = callback, args
+        self.context = contextvars.copy_context() if context is None else context
+
+    def cancel(self):
+        self.callback = self.args = None
+
+
 class VirtualLoop(asyncio.BaseEventLoop):
     def __init__(self):
         super().__init__()
@@ -55,28 +68,39 @@ class VirtualLoop(asyncio.BaseEventLoop):
         self._all_tasks.append(OrderedTask(len(self._all_tasks), coro, loop=self, **options))
         return self._all_tasks[-1]
 
-    def call_at(self, when, callback, *args, context=None):
-        timer = asyncio.TimerHandle(when, callback, args, self, context)
-        heapq.heappush(self._timers, (when, next(self._timer_indexes), timer))
-        return timer
+    def create_future(self):
+        return asyncio.Future(loop=self)
 
-    def _write_to_self(self):
-        """There are no threads to wake the loop for."""
+    def call_soon(self, callback, *args, context=None):
+        self._ready.append(handle := Handle(callback, args, context))
+        return handle
+
+    def call_later(self, delay, callback, *args, context=None):
+        heapq.heappush(
+            self._timers, (self.now + delay, next(self._timer_indexes), handle := Handle(callback, args, context))
+        )
+        return handle
+
+    def call_at(self, when, callback, *args, context=None):
+        heapq.heappush(self._timers, (when, next(self._timer_indexes), handle := Handle(callback, args, context)))
+        return handle
 
     def _run_once(self):
         ready = self._ready
-        if not ready:
-            when, _, timer = heapq.heappop(self._timers)
-            self.now = max(self.now, when)
-            ready.append(timer)
+        while not ready:
+            when, _, handle = heapq.heappop(self._timers)
+            if handle.callback:
+                self.now = max(self.now, when)
+                ready.append(handle)
         for _ in range(MAX_CALLBACKS_PER_INSTANT):
             if not ready:
                 return
             handle = ready.popleft()
-            if not handle._cancelled:
-                process = handle._context.get(CURRENT_PROCESS)
-                if process and process.is_paused:
-                    process.deferred_handles.append(handle)
-                else:
-                    handle._run()
-        raise AssertionError(f"livelock: {MAX_CALLBACKS_PER_INSTANT} callbacks ran at one instant, lastly {handle}")
+            process = handle.context.get(CURRENT_PROCESS)
+            if process and process.is_paused:
+                process.deferred_handles.append(handle)
+            elif handle.callback:
+                handle.context.run(handle.callback, *handle.args)
+        raise AssertionError(
+            f"livelock: {MAX_CALLBACKS_PER_INSTANT} callbacks ran at one instant, lastly {handle.callback}"
+        )

@@ -29,7 +29,14 @@ from runctl.model.ticks import (
     to_seconds,
 )
 from runctl.model.timing import STALL_TIMEOUT_S
-from runctl.protocol.leases import WORKING_STATES, AssignedSlot, CaptureState, SlotProgress, StreamProgress
+from runctl.protocol.leases import (
+    LOSS_REASONS,
+    WORKING_STATES,
+    AssignedSlot,
+    CaptureState,
+    SlotProgress,
+    StreamProgress,
+)
 from runctl.protocol.storage import Priority
 
 # Beyond either limit on the unsaved data of one log, the rest waits in the ring.
@@ -39,10 +46,6 @@ MAX_READ_TICKS = TICKS_PER_SECOND
 # Below this fraction of the ring as headroom, a standby shares the backlog of an owner that is still saving.
 LOW_HEADROOM_FRACTION = 0.3
 RATE_AVERAGING_S = 1.0
-LOSS_REASONS = {
-    CaptureState.FRONTEND_UNREACHABLE: GapReason.FRONTEND_DOWN,
-    CaptureState.STORAGE_FULL: GapReason.STORAGE_FULL,
-}
 
 
 class SlotCapture:

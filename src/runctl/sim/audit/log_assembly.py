@@ -33,6 +33,7 @@ class AssembledLog:
         self._record = state.slot_records.get(log[0], SlotRecord(log[0]))
         self._trimmed_tick = state.trimmed_ticks.get(log, MIN_TICK)
         self.final_tick = self._record.logs.get(log[1], LogState()).final_tick
+        self._is_copyset_lost = len(state.lost_nodes) >= state.spec.replica_count
         self.violations: list[Violation] = []
         self.indexed_losses = convert_gaps(state.losses.get(log, []))
         self._declared_lost = list_content_ranges(
@@ -154,8 +155,8 @@ class AssembledLog:
     def _check_fenced_epochs(self) -> None:
         """An epoch leaves the record only when it can save no more, and all that it has saved is committed (F4, F6)."""
         leases = self._record.leases
-        # A lease without a writer stands for all earlier epochs, and a lost node answers no fence.
-        if self._state.lost_nodes or any(lease.writer is None for lease in leases):
+        # A lease without a writer stands for all earlier epochs, and a lost copyset answers no fence.
+        if self._is_copyset_lost or any(lease.writer is None for lease in leases):
             return
         for save in intersect_content(self.saves, self.uncommitted):
             if save.epoch <= self._record.last_epoch and all(lease.epoch != save.epoch for lease in leases):
@@ -164,7 +165,7 @@ class AssembledLog:
 
     def _check_declared_losses(self) -> None:
         # Once a whole copyset is lost, F1 does not require a search for unreferenced duplicates.
-        if len(self._state.lost_nodes) >= self._state.spec.replica_count:
+        if self._is_copyset_lost:
             return
         lost = clip_ranges(self._declared_lost, self._trimmed_tick, MAX_TICK)
         for node, content in self._inventory.stored[self.log].items():
