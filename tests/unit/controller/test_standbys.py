@@ -28,6 +28,12 @@ def test_suspected_process_is_not_reserved_and_one_on_probation_comes_last():
     assert reserve_standbys(owner, *others, build_candidate("d", slot_capacity=1)) == {0: "d", 1: "c"}
 
 
+def test_owner_on_an_etcd_server_gets_a_standby_on_another_only_as_a_last_resort():
+    owner = build_candidate("a", [0, 1], has_etcd_member=True)
+    others = [build_candidate("b", has_etcd_member=True), build_candidate("c", slot_capacity=1)]
+    assert reserve_standbys(owner, *others) == {0: "c", 1: "b"}
+
+
 def test_slot_of_a_full_cluster_gets_an_unreserved_standby_in_another_rack():
     owner, *others = [build_candidate(name, [slot], 1) for slot, name in enumerate(["a1", "a2", "b"])]
     assert reserve_standbys(owner, *others) == {}

@@ -64,6 +64,7 @@ class CapacitySnapshot:
                 [self.build_load(slot) for slot in list_role_slots(table, member, Role.OWNER) if slot in self._slots],
                 is_suspected,
                 server.row,
+                NodeKind.ETCD in server.roles,
             )
             if member.is_reachable and process.slot_capacity and server.name not in draining_servers:
                 self.candidates[node.name] = process

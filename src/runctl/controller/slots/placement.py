@@ -33,6 +33,7 @@ class Candidate:
     # It is probably failing now, unlike a process on probation, which has failed and returned.
     is_suspected: bool = False
     row: str | None = None
+    has_etcd_member: bool = False
 
     def compute_load(self, extra_weight: float = 0.0) -> float:
         return (sum([demand.weight for demand in self.demands]) + extra_weight) / self.slot_capacity

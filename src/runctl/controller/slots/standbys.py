@@ -63,5 +63,11 @@ class StandbyPlan:
         partners, counts = self._partners[owner.node], self._standby_counts
         return sorted(
             (candidate for candidate in self._candidates if not candidate.is_suspected),
-            key=lambda other: (other.is_on_probation, other.node not in partners, counts[other.node]),
+            key=lambda other: (
+                # The loss of two such servers can cost the quorum, and then neither writer could be replaced.
+                owner.has_etcd_member and other.has_etcd_member,
+                other.is_on_probation,
+                other.node not in partners,
+                counts[other.node],
+            ),
         )
