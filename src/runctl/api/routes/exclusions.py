@@ -41,12 +41,12 @@ async def exclude_slots(context: Context, principal: Operator, request: ExcludeR
 
 @router.post("/slots/include")
 async def include_slots(context: Context, principal: Operator, request: IncludeRequest) -> ExclusionList:
-    """End the exclusion of slots."""
+    """End the exclusion of slots. It needs a controller, which tells the writers."""
 
     def apply_inclusion(change: ControlChange, slots: frozenset[SlotId]) -> None:
         exclusions.include_slots(change, slots, request.reason)
 
-    return await _change_exclusions(context, principal, "include", request, apply_inclusion)
+    return await _change_exclusions(context, principal, "include", request, apply_inclusion, needs_health=True)
 
 
 def _describe_exclusions(control: ControlRecord) -> list[ExclusionInfo]:
@@ -70,6 +70,7 @@ async def _change_exclusions(
     kind: str,
     request: IncludeRequest,
     transition: Callable[[ControlChange, frozenset[SlotId]], None],
+    needs_health: bool = False,
 ) -> ExclusionList:
     partitions = list_slot_partitions(context.spec, _resolve_slots(context.spec, request))
 
@@ -78,5 +79,12 @@ async def _change_exclusions(
         return ExclusionList(exclusions=_describe_exclusions(change.control))
 
     return await commit_control_command(
-        context, principal, kind, request, ExclusionList, apply_transition, partitions=partitions
+        context,
+        principal,
+        kind,
+        request,
+        ExclusionList,
+        apply_transition,
+        partitions=partitions,
+        needs_health=needs_health,
     )

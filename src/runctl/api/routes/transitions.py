@@ -174,9 +174,9 @@ async def pause_run(context: Context, principal: Operator, request: RunRequest, 
 
 @router.post("/runs/resume")
 async def resume_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
-    """Resume the paused run, or cancel a deferred pause."""
+    """Resume the paused run, or cancel a deferred pause. It needs a controller, which tells the writers."""
     name = (await _resolve_run_partition(context, request)).name
-    return await _change_current_run(context, principal, request, name, transitions.resume_run, wait)
+    return await _change_current_run(context, principal, request, name, transitions.resume_run, wait, needs_health=True)
 
 
 def _build_settings(request: StartRunRequest | QueueRunRequest, principal: Principal) -> RunSettings:
@@ -244,6 +244,7 @@ async def _change_current_run(
     name: str,
     transition: Callable[[ControlChange, str, int | None], RunNumber],
     wait: bool,
+    needs_health: bool = False,
 ) -> RunResult:
     """Return the run as the command left it, or its final record after a finished stop, with current tick counts."""
     outcome = await _change_run(
@@ -253,6 +254,7 @@ async def _change_current_run(
         request,
         name,
         lambda change, _: transition(change, name, request.run_number),
+        needs_health,
     )
     is_finished = wait and await _wait_for_run(context, outcome)
     run = await read_numbered_record(context, RUNS, outcome.run.number)
