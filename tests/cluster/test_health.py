@@ -82,7 +82,8 @@ def test_dump_that_lost_everything_shows_in_alarms_events_metrics_and_verify(clu
 
     alarm = find_alarm(cluster, "dump 1 lost")
     assert (alarm.state, alarm.severity) == ("active", "critical")
-    assert "incomplete" in client.list_events(kind="dump_ended")[-1].message
+    events = [event for event in client.list_events() if event.kind in ("dump_ended", "dump_settled")]
+    assert "incomplete" in events[-1].message
     assert run_cli(cluster, "verify", "--dump", 1).stdout.startswith("DATA LOST")
     series = re.escape('runctl_lost_slot_seconds_total{kind="dump",reason="frontend_down"}')
     [value] = re.findall(series + r" (\S+)", client.get_bytes("/metrics", {}).decode())

@@ -158,12 +158,16 @@ def check_followers(record):
         if not blocks or not is_contiguous or any(block["corrupt_ticks"] for block in blocks):
             yield f"the follower of slot={slot} stream={stream} received no data, a discontinuity or a corrupt fragment"
             continue
-        followed = {tuple(row) for block in blocks for row in block["fragments"]}
+        rows = [row for block in blocks for row in block["fragments"]]
+        if any(later[2] < earlier[2] for earlier, later in pairwise(rows)):
+            yield f"the follower of slot={slot} stream={stream} received a decreasing epoch"
+        # Two writers can save one tick, and until it is committed either's epoch may be shown for it.
+        followed = {(*row[:2], *row[3:]) for row in rows}
         for label, log in iterate_logs(record):
             if (log["slot"], log["stream"]) == (slot, stream):
                 requested = log["spans"] + list_losses(log)
                 expected = {row for row in followed if any(start <= row[0] < end for start, end, _ in requested)}
-                if differences := sorted(expected ^ {tuple(row) for row in log["fragments"]}):
+                if differences := sorted(expected ^ {(*row[:2], *row[3:]) for row in log["fragments"]}):
                     yield f"{label}: the follower and the export differ in {differences[:2]}"
 
 

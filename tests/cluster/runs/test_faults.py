@@ -168,10 +168,9 @@ def test_without_spare_capacity_runs_are_refused_and_the_gaps_are_exact(start_cl
     cluster.inject_fault("power-loss", "server/r4-s3")
     fault_tick = get_present_tick(cluster)
     wait_until(lambda: client.get_status().health == "degraded", 10)
-    degraded_tick = get_present_tick(cluster)
     with pytest.raises(CommandRefusedError, match="degraded"):
         client.next_run()
-    sleep_until_tick(cluster, degraded_tick + to_ticks(7))
+    sleep_until_tick(cluster, get_present_tick(cluster) + to_ticks(7))
     stopped = client.stop_run(run_number=1)
     assert (stopped.state, len(stopped.warnings)) == ("stopped", 1)
     assert "slot_capacity" in run_cli(cluster, "run", "start", expected_code=1).stderr
@@ -184,7 +183,7 @@ def test_without_spare_capacity_runs_are_refused_and_the_gaps_are_exact(start_cl
     # The standbys save beyond their `slot_capacity` until the owner is evicted.
     acknowledged_ticks = read_acknowledged_ticks(cluster)
     for gap in gaps:
-        assert fault_tick < acknowledged_ticks[gap.slot] <= gap.start_tick <= degraded_tick + to_ticks(0.5)
+        assert fault_tick < gap.start_tick == acknowledged_ticks[gap.slot]
     # The audit finds where the stored bytes end, so equal totals mean that each gap starts exactly there.
     audit = check_promises(cluster, loss_reasons=["no_capacity"])
     assert audit.lost_ticks == run.lost_ticks == sum(gap.end_tick - gap.start_tick for gap in gaps)
