@@ -9,6 +9,10 @@ Flattening the transaction would merge the receipt's compare with the caller's, 
 once. Requiring 3.5.33 would exclude Debian's 3.5.16 and 3.5.30. So each commit that puts a value also puts one empty key at the top
 level. A commit that only deletes has no such put. The database can exceed the quota by the commits that etcd has not yet counted.
 
+That exposed a second fault. A commit that is answered with "no space" may have been applied, and its resends are refused until
+the alarm is cleared. With a test's receipt retention of 1 s, the receipt expired meanwhile, and the applied commit was reported as
+refused: in 7 of 15 trials on 3.5.30. A space alarm now restarts the retention period, and 30 of 30 trials passed.
+
 ## Joining
 
 A starting member removed itself and discarded its data before etcd could say that its version was too old, and then looped.

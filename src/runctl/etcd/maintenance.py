@@ -19,6 +19,10 @@ DEFRAGMENT_TIMEOUT_S = 120.0
 FULL_FRACTION = 0.9
 
 
+def _has_space_alarm(status: StatusResponse) -> bool:
+    return any("NOSPACE" in error for error in status.errors)
+
+
 class Maintenance:
     def __init__(self, store: EtcdStore, server: ServerSpec, settings: MemberSettings) -> None:
         self._store = store
@@ -29,6 +33,10 @@ class Maintenance:
         self._full_retry_time = 0.0
 
     async def run_once(self, member_count: int) -> None:
+        if any(map(_has_space_alarm, self._store.monitor.get_statuses().values())):
+            # A commit that is answered with "no space" may have been applied, and its resends are refused until the
+            # alarm is cleared. Its receipt must outlast that, so the retention period starts again.
+            self._receipt_scan_time, self._receipt_scan_revision = asyncio.get_running_loop().time(), 0
         await self._defragment_database(member_count)
         await self._clear_space_alarm()
         if self._store.get_leader_server() == self._server.name:
@@ -40,8 +48,7 @@ class Maintenance:
 
     def _is_full(self, status: StatusResponse) -> bool:
         """Only a write updates `db_size_in_use`, so a member that refuses writes hides what compaction has freed."""
-        has_alarm = any("NOSPACE" in error for error in status.errors)
-        return has_alarm and status.db_size > self._settings.quota_bytes * FULL_FRACTION
+        return _has_space_alarm(status) and status.db_size > self._settings.quota_bytes * FULL_FRACTION
 
     async def _defragment_database(self, member_count: int) -> None:
         """A member serves nothing while it defragments, so members do it in name order, and never as the leader."""
