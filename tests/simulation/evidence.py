@@ -1,5 +1,6 @@
 """Collects the evidence for `runctl.sim.properties` from the saves, the schedule and the losses."""
 
+from collections import defaultdict
 from itertools import pairwise
 
 from runctl.etcd.keys import LOSSES, parse_log_key
@@ -9,7 +10,9 @@ from runctl.model.schedule import compute_requested_ranges
 from runctl.model.ticks import MAX_TICK, MIN_TICK, clip_ranges, intersect_ranges
 from runctl.runs.coverage import derive_schedule, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from runctl.sim.properties.alerts import iterate_alert_violations
 from runctl.sim.properties.evidence import CaptureEvidence, RangeEvent
+from runctl.sim.properties.health import iterate_health_violations, list_outages
 
 
 def resolve_log(slot, stream):
@@ -19,15 +22,20 @@ def resolve_log(slot, stream):
 class EvidenceRecorder:
     def __init__(self, world):
         self._world = world
+        # What the clients sent and were told.
+        self.claims, self.alerts, self.exclusions = [], [], {}
+        # For each slot and stream, the fragments that the oracle has read back.
+        self.stored_ranges = {}
         self._saves = []
-        # Each is the tick of a commit and the encoded control record.
-        self._control_commits = []
+        # Each is the tick of a commit and its schedule.
+        self._schedules = []
         apply_transaction = world.store.apply_transaction
 
         def observe_transaction(transaction):
             result = apply_transaction(transaction)
             if result.outcome is Outcome.APPLIED and CONTROL.prefix in transaction.puts:
-                self._control_commits.append((world.get_present_tick(), transaction.puts[CONTROL.prefix]))
+                schedule = derive_schedule(CONTROL.decode(transaction.puts[CONTROL.prefix]))
+                self._schedules.append((world.get_present_tick(), schedule))
             return result
 
         world.store.apply_transaction = observe_transaction
@@ -43,18 +51,34 @@ class EvidenceRecorder:
         for log, save in self._saves:
             evidence.acknowledgements[log].append(save)
         for key, gap in self._world.read_table(LOSSES).items():
-            evidence.losses[resolve_log(*parse_log_key(LOSSES, key))].append(gap)
+            evidence.losses[parse_log_key(LOSSES, key)].append(gap)
         for log, request in self._iterate_requests():
             evidence.requests[log].append(request)
         return evidence
 
+    def check_replies(self, evidence, counts):
+        """Assert that the clients were told the truth, and add to `counts` how much was checked."""
+        outages = list_outages(evidence, self._collect_scheduled_exclusions())
+        counts.update(outages=len(outages), health_claims=len(self.claims), acknowledged_alerts=len(self.alerts))
+        violation = next(iterate_health_violations(outages, self.claims), None)
+        assert not violation, f"P5: {violation}"
+        violation = next(iterate_alert_violations(evidence, self.alerts, self.stored_ranges, self.exclusions), None)
+        assert not violation, f"P6: {violation}"
+
+    def _collect_scheduled_exclusions(self):
+        ranges = defaultdict(list)
+        for (commit_tick, schedule), (next_commit_tick, _) in pairwise([*self._schedules, (MAX_TICK, None)]):
+            for exclusion in schedule.exclusions:
+                for slot in exclusion.slots if exclusion.stop_tick == MAX_TICK else ():
+                    ranges[slot].append((commit_tick, next_commit_tick))
+        return ranges
+
     def _iterate_requests(self):
         """A tick of a run or dump is requested from the first commit that schedules it."""
         world = self._world
-        schedules = [(tick, derive_schedule(CONTROL.decode(value))) for tick, value in self._control_commits]
         records = [*world.read_table(RUNS).values(), *world.read_table(DUMPS).values()]
         logs = [log for record in records for log in iterate_logs(record)]
-        for (commit_tick, schedule), (next_commit_tick, _) in pairwise([*schedules, (MAX_TICK, None)]):
+        for (commit_tick, schedule), (next_commit_tick, _) in pairwise([*self._schedules, (MAX_TICK, None)]):
             for slot, stream, coverage in logs:
                 scheduled = compute_requested_ranges(schedule, world.spec.slots_by_id[slot], stream)
                 for part in intersect_ranges(coverage.requested, clip_ranges(scheduled, MIN_TICK, next_commit_tick)):

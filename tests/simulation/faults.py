@@ -1,10 +1,13 @@
 """Seeded faults. Each is a generator that applies the fault, yields while it lasts, and then repairs it."""
 
+import asyncio
 import itertools
 import logging
 
 from runctl.etcd.keys import SLOTS, TERM
 from runctl.model.identifiers import NodeKind
+from runctl.sim.bench.chaos.schedule import FRONTEND_CLOCK_OPTIONS
+from runctl.sim.faults import FaultKind
 from tests.simulation.commands import OPERATOR_HOST, update_directives
 from tests.simulation.store import STORE_HOST
 from tests.simulation.world import FRONTEND
@@ -70,6 +73,39 @@ def pause_process(world, *kinds):
     process.is_paused = True
     yield
     process.resume()
+
+
+def slow_down_cpu(world):
+    """As with `sim fault slow-cpu`, the process runs for only a share of every 100 ms."""
+    process, running_s = world.processes[choose_node(world)], world.random.choice([0.002, 0.01, 0.03])
+
+    async def throttle_process():
+        while True:
+            process.is_paused = True
+            await asyncio.sleep(0.1 - running_s)
+            process.resume()
+            await asyncio.sleep(running_s)
+
+    throttle = world.loop.create_task(throttle_process())
+    yield
+    throttle.cancel()
+    process.resume()
+
+
+def hold_frontend_fault(world, kind, **options):
+    logger.info("the fault's options are %s", options)
+    period = world.inject_frontend_fault(kind, **options)
+    yield
+    world.end_frontend_fault(period)
+
+
+def disturb_frontend_clock(world):
+    return hold_frontend_fault(world, FaultKind.FRONTEND_CLOCK, **world.random.choice(FRONTEND_CLOCK_OPTIONS))
+
+
+def cut_frontend_links(world):
+    slots = world.random.sample(list(world.spec.slots_by_id), world.random.randint(1, 2))
+    return hold_frontend_fault(world, FaultKind.FRONTEND_LINK_DOWN, slots=slots)
 
 
 def pause_controller_and_kill_owner(world):
@@ -259,6 +295,7 @@ TOLERATED_FAULTS = [
     kill_process,
     kill_owner,
     pause_process,
+    slow_down_cpu,
     lose_server_power,
     lose_rack_power,
     isolate_server,
@@ -287,9 +324,22 @@ ALL_FAULTS = [
     pause_controller_and_kill_owner,
     truncate_log_and_kill_storage,
     wipe_disk_and_declare_lost,
+    disturb_frontend_clock,
+    cut_frontend_links,
 ]
 # Each concentrates overlapping faults on one mechanism.
 MIXTURES = {
+    "alerts": [lose_store_quorum, isolate_server, cut_one_link, drop_store_replies, delay_packets, kill_owner],
+    "health": [
+        disturb_frontend_clock,
+        cut_frontend_links,
+        slow_down_cpu,
+        slow_down_all_disks,
+        lose_owner_and_replicas,
+        pause_controller_and_kill_owner,
+        lose_store_quorum,
+        delay_packets,
+    ],
     "leadership": [
         pause_controller_and_kill_owner,
         cut_controller_from_store,

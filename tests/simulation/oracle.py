@@ -229,6 +229,7 @@ class Oracle:
                 await self._check_stored_log(operator, layout.backfill)
                 own_count, stored = len(stored), await self._check_overlaid_log(operator, layouts, layout)
                 self.counts["backfilled_fragments"] += len(stored) - own_count
+            self.recorder.stored_ranges[layout.slot, layout.stream] = stored
             self._check_late_alerts(layout)
             indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]
             for record in records:

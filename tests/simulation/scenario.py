@@ -22,6 +22,8 @@ from runctl.protocol.queries import GetSlots
 from runctl.runs.tables import CONTROL
 from runctl.sim.properties.headroom import list_lossless_saves
 from runctl.transport.errors import TransportError
+from tests.simulation.alert_path import start_service
+from tests.simulation.clients import RecordingClients
 from tests.simulation.commands import Operator
 from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS
 from tests.simulation.oracle import Oracle
@@ -99,17 +101,19 @@ async def wait_until_repaired(world, oracle):
 
 
 async def play_scenario(world, oracle, faults, is_tolerated):
-    operator = Operator(world)
+    operator, clients = Operator(world), RecordingClients(world, oracle.recorder)
     await world.boot()
     await wait_until_capturing(world, operator)
     await operator.start_run()
-    injection = (
+    injection = asyncio.ensure_future(
         inject_single_faults(world, operator, faults) if is_tolerated else inject_overlapping_faults(world, faults)
     )
-    await asyncio.gather(injection, *(operator.send_commands(world.loop.time() + 5) for _ in range(2)))
+    commands = [operator.send_commands(world.loop.time() + 5) for _ in range(2)]
+    await asyncio.gather(injection, clients.send_commands(injection), *commands)
     # Delayed requests take up to this long to arrive.
     await asyncio.sleep(1.0)
     await wait_until_capturing(world, operator)
+    await asyncio.wait_for(clients.finish_commands(), SETTLE_TIMEOUT_S)
     await settle_runs(world, operator)
     # Owners may have saved past the last window. The controller learns that from their next periodic report.
     await asyncio.sleep(0.5)
@@ -123,8 +127,10 @@ async def play_scenario(world, oracle, faults, is_tolerated):
 
 async def play_and_check_properties(world, oracle, faults, is_tolerated, headroom_exemption):
     """These checks also apply to the tests that replace `play_scenario`."""
+    start_service(world, RecordingClients(world, oracle.recorder).poll_health())
     await play_scenario(world, oracle, faults, is_tolerated)
     evidence = oracle.recorder.collect_evidence()
+    oracle.recorder.check_replies(evidence, oracle.counts)
     if is_tolerated:
         assert_ring_headroom(list_lossless_saves(evidence), headroom_exemption)
 
@@ -171,7 +177,8 @@ def run_script(play_script, seed=1, headroom_exemption=None):
 
     def install_script():
         patch(f"{__name__}.inject_single_faults", lambda world, operator, _: play_script(world, operator)).start()
-        patch.object(Operator, "send_commands", AsyncMock()).start()
+        for client_class in (Operator, RecordingClients):
+            patch.object(client_class, "send_commands", AsyncMock()).start()
 
     result = run_seed(seed, is_tolerated=True, mutate=install_script, headroom_exemption=headroom_exemption)
     assert not result.failure, result.failure

@@ -3,7 +3,7 @@
 import gc
 import threading
 import time
-from typing import Self
+from typing import NamedTuple, Self
 
 from msgspec.structs import replace
 
@@ -11,9 +11,17 @@ from runctl.api.errors import ApiError
 from runctl.client.base import DEFAULT_TIMEOUT_S
 from runctl.client.client import Client
 from runctl.client.settings import ClientSettings
+from runctl.model.health import Health
 
 CLIENT_COUNT = 50
 POLL_INTERVAL_S = 0.5
+
+
+class HealthReply(NamedTuple):
+    partition: str
+    health: Health
+    request_time: float
+    reply_time: float
 
 
 class StatusPollers:
@@ -22,6 +30,7 @@ class StatusPollers:
     def __init__(self, settings: ClientSettings, client_count: int = CLIENT_COUNT) -> None:
         self.latencies_s: list[float] = []
         self.errors: list[ApiError] = []
+        self.health_replies: list[HealthReply] = []
         self._settings = settings
         self._stopped = threading.Event()
         self._first_polls = threading.Semaphore(0)
@@ -54,9 +63,12 @@ class StatusPollers:
             while not self._stopped.wait(next_time - time.monotonic()):
                 start_time = time.monotonic()
                 try:
-                    client.get_status()
+                    partitions = client.get_status().partitions
                 except ApiError as error:
                     self.errors.append(error)
+                else:
+                    times = start_time, time.monotonic()
+                    self.health_replies.extend([HealthReply(entry.name, entry.health, *times) for entry in partitions])
                 self.latencies_s.append(time.monotonic() - start_time)
                 if next_time == first_time:
                     self._first_polls.release()

@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from runctl.model.control import RunState
+from runctl.model.ticks import TickRange
 
 
 class Command(StrEnum):
@@ -56,6 +57,8 @@ class Operation(Struct, frozen=True, kw_only=True):
     result: Result
     run: RunObservation | None = None
     dump: DumpObservation | None = None
+    # An alert that etcd has not recorded yet is acknowledged with a window, but with no `dump`.
+    alert_window: TickRange | None = None
 
 
 class History(Struct, kw_only=True):

@@ -141,9 +141,12 @@ def _send_request(client: Client, attempt: Operation, timeout_s: float) -> Opera
         return replace(applied, run=_observe_run(runs[0]) if runs else None)
     if attempt.command is Command.ALERT:
         alert = client.post("/alerts", AlertResult, AlertRequest(id=attempt.request_id), timeout_s=timeout_s)
-        if alert.number is None or alert.start_tick is None or alert.stop_tick is None:
+        if alert.start_tick is None or alert.stop_tick is None:
             return attempt
-        return replace(applied, dump=DumpObservation(alert.number, alert.start_tick, alert.stop_tick))
+        window = alert.start_tick, alert.stop_tick
+        if alert.number is None:
+            return replace(attempt, alert_window=window)
+        return replace(applied, dump=DumpObservation(alert.number, *window), alert_window=window)
     if attempt.command in (Command.CONFIGURE, Command.SCRAP):
         client.post(f"/partitions/{attempt.command}?wait=false", PartitionInfo, body, timeout_s=timeout_s)
         return applied

@@ -13,13 +13,20 @@ from runctl.sim.bench.experiment import wait_until
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import FaultKind
+from runctl.sim.frontend.clock import open_clock
+from runctl.sim.properties.alerts import AcknowledgedAlert
 
 
-def perform_action(cluster: SimulatedCluster, action: Action) -> str:
-    """Return when `action` has ended. The result is empty, or says why it had no effect or an unknown one."""
+def perform_action(cluster: SimulatedCluster, action: Action, alerts: list[AcknowledgedAlert]) -> str:
+    """Return when `action` has ended. The result is empty, or says why it had no effect or an unknown one.
+
+    An alert that is acknowledged is appended to `alerts`.
+    """
     try:
         if isinstance(action.kind, FaultKind):
             _inject_fault(cluster, action)
+        elif action.kind is OperatorCommand.ALERT:
+            alerts.append(_send_alert(cluster))
         else:
             _send_command(cluster.client, action)
     # NotFoundError: a declared process has exited since it was observed.
@@ -47,11 +54,19 @@ def _inject_fault(cluster: SimulatedCluster, action: Action) -> None:
                 cluster.inject_fault(FaultKind.KILL, f"process/{node.name}")
 
 
+def _send_alert(cluster: SimulatedCluster) -> AcknowledgedAlert:
+    clock = open_clock(cluster.frontends_directory)
+    request_tick = clock.get_present_tick()
+    result = cluster.client.send_alert()
+    if result.start_tick is None or result.stop_tick is None:
+        raise SimulationError(f"alert {result.alert_id} has disposition={result.disposition} and no window")
+    window = result.start_tick, result.stop_tick
+    return AcknowledgedAlert(result.alert_id, request_tick, request_tick, clock.get_present_tick(), window)
+
+
 def _send_command(client: Client, action: Action) -> None:
     name = action.target.partition("/")[2]
     match action.kind:
-        case OperatorCommand.ALERT:
-            client.send_alert()
         case OperatorCommand.MOVE:
             client.move_slots(parse_slots(name))
         case OperatorCommand.REBALANCE:

@@ -12,6 +12,7 @@ from runctl.api.schemas.runs import GapInfo
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import to_seconds
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.maintenance import DiskState
 from runctl.protocol.processes import ProcessState
@@ -21,7 +22,7 @@ from runctl.sim.audit.report import AuditError, ViolationKind
 from runctl.sim.bench.chaos.schedule import Action
 from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts
 from runctl.sim.cluster import SimulatedCluster
-from runctl.sim.faults import HALTING_KINDS
+from runctl.sim.faults import HALTING_KINDS, FaultKind
 
 # An observation that starts sooner after the end of an action may not show its effect yet.
 DETECTION_DELAY_S = 0.7
@@ -42,13 +43,19 @@ class Execution:
     is_repaired: bool = False
 
     def explains_loss(self, gap: GapInfo, spec: ClusterSpec, to_monotonic_time: Callable[[int], float]) -> bool:
-        """A halted front-end loses its ring, and produces nothing until it has booted."""
+        """A halted front-end loses its ring, and produces nothing until it has booted. A link loses whole fragments."""
+        action = self.action
+        if action.kind in HALTING_KINDS:
+            before_s, after_s = spec.ring_depth_s, MAX_FRONTEND_BOOT_S
+        elif action.kind is FaultKind.FRONTEND_LINK_DOWN and gap.slot in action.options["slots"]:
+            before_s = after_s = to_seconds(spec.grid_ticks)
+        else:
+            return False
         return (
             gap.reason is GapReason.FRONTEND_DOWN
-            and self.action.kind in HALTING_KINDS
-            and self.action.target == f"module/{spec.slots_by_id[gap.slot].module}"
-            and to_monotonic_time(gap.start_tick) > self.start_time - spec.ring_depth_s
-            and to_monotonic_time(gap.end_tick) < self.end_time + MAX_FRONTEND_BOOT_S
+            and action.target == f"module/{spec.slots_by_id[gap.slot].module}"
+            and to_monotonic_time(gap.start_tick) > self.start_time - before_s
+            and to_monotonic_time(gap.end_tick) < self.end_time + after_s
         )
 
     def __str__(self) -> str:

@@ -13,8 +13,10 @@ from runctl.sim.faults import (
     DISK_CALL_KINDS,
     DISK_CONTENT_KINDS,
     FRONTEND_KIND,
+    FRONTEND_KINDS,
     HALTING_KINDS,
     NETWORK_KINDS,
+    Corruption,
     Direction,
     FaultKind,
     FaultOptions,
@@ -46,6 +48,11 @@ LONG_FAULT_RING_DEPTHS = 1.2
 FRONTEND_HEADROOM_FRACTION = 0.4
 LEADER_TARGET_FRACTION = 0.3
 MAX_DRAW_COUNT = 10
+# A clock that jumps within the ring or beyond it, stops, drifts or races.
+FRONTEND_CLOCK_OPTIONS = (
+    *(FaultOptions(offset_s=offset_s) for offset_s in (-86400, -30, -2, 2, 30, 86400)),
+    *(FaultOptions(rate=rate) for rate in (0, 0.5, 1.01, 3)),
+)
 _DISK_NODE_KINDS = (NodeKind.STORAGE, NodeKind.STORAGE, NodeKind.ETCD, NodeKind.ARCHIVER, NodeKind.AGENT)
 _PROCESS_NODE_KINDS = (*_DISK_NODE_KINDS, NodeKind.READOUT, NodeKind.READOUT, NodeKind.CONTROLLER, NodeKind.API)
 _PEER_ROLES = (FRONTEND_KIND, NodeKind.STORAGE, NodeKind.CONTROLLER, NodeKind.ETCD)
@@ -157,13 +164,14 @@ class Scheduler:
         duration_s = generator.uniform(*generator.choice(DURATION_RANGES_S))
         if generator.random() < LONG_FAULT_FRACTION or kind is OperatorCommand.ROLLING_RESTART:
             duration_s = LONG_FAULT_RING_DEPTHS * spec.ring_depth_s
-        if impact.affects_frontend:
+        # A link that is down loses its data at once, however short the outage is.
+        if impact.affects_frontend and kind is not FaultKind.FRONTEND_LINK_DOWN:
             duration_s = min(duration_s, FRONTEND_HEADROOM_FRACTION * (spec.ring_depth_s - spec.dump.pretrigger_s))
         if _is_instantaneous(kind, target):
             duration_s = 0.0
-        return Action(kind, target, impact, round(duration_s, 2), self._draw_options(kind))
+        return Action(kind, target, impact, round(duration_s, 2), self._draw_options(kind, target))
 
-    def _draw_options(self, kind: ActionKind) -> FaultOptions:
+    def _draw_options(self, kind: ActionKind, target: str) -> FaultOptions:
         choose = self._generator.choice
         match kind:
             case FaultKind.NETWORK_PARTITION if self._generator.random() < 1 / 3:
@@ -178,6 +186,16 @@ class Scheduler:
                 return {"delay_s": choose([0.05, 0.25, 1.0])}
             case FaultKind.FULL_DISK:
                 return {"free_bytes": choose([0, 100_000])}
+            case FaultKind.FRONTEND_CLOCK:
+                return choose(FRONTEND_CLOCK_OPTIONS)
+            case FaultKind.FRONTEND_LINK_DOWN:
+                slots = [slot.slot for slot in self._spec.slots if target == f"module/{slot.module}"]
+                return {"slots": sorted(set(self._generator.choices(slots, k=3)))}
+            case FaultKind.FRONTEND_CORRUPT:
+                # A fragment with a wrong payload checksum is stored as it is, and so fails the audit.
+                return {"corruption": choose([Corruption.CHUNK_CHECKSUM, Corruption.REPLY_TYPE])}
+            case FaultKind.SLOW_CPU:
+                return {"cpu_percent": choose([2, 10, 30])}
             case _:
                 return {}
 
@@ -189,7 +207,7 @@ def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
             return ("process",) * 5 + ("server", "server", "rack", "rack", "module", "declared")
         case _ if kind in (FaultKind.POWER_LOSS, FaultKind.CLOCK_STEP, *NETWORK_KINDS):
             return ("server", "rack") * 4 + ("site", "module")
-        case FaultKind.FRONTEND_DOWN:
+        case _ if kind in FRONTEND_KINDS:
             return ("module",)
         case FaultKind.ROLLBACK_DISK:
             return ("snapshot",)

@@ -9,10 +9,12 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import islice
 
 from runctl.api.schemas.runs import GapInfo
 from runctl.model.gaps import GapReason
 from runctl.sim.audit.cluster import audit_cluster
+from runctl.sim.bench.chaos import replies
 from runctl.sim.bench.chaos.actions import perform_action
 from runctl.sim.bench.chaos.monitor import Execution, RecoveryMonitor
 from runctl.sim.bench.chaos.resources import ResourceSampler, iterate_trends, summarize_trends
@@ -22,9 +24,9 @@ from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.trial import Figures, TrialSettings, describe_trial
 from runctl.sim.diagnostics import save_logs
-from runctl.sim.faults import FRONTEND_REPLY_KINDS, NETWORK_KINDS, FaultKind
+from runctl.sim.faults import NETWORK_KINDS, FaultKind
 from runctl.sim.linearizability.checker import check_history
-from runctl.sim.linearizability.history import Command
+from runctl.sim.linearizability.history import Command, History
 from runctl.sim.linearizability.workload import RacingClients
 from runctl.sim.promises import (
     RESUME_BOUND_S,
@@ -33,7 +35,10 @@ from runctl.sim.promises import (
     iterate_capture_violations,
     list_losses,
 )
+from runctl.sim.properties.alerts import AcknowledgedAlert, iterate_alert_violations
+from runctl.sim.properties.evidence import CaptureEvidence
 from runctl.sim.properties.headroom import check_ring_headroom, compute_min_headroom
+from runctl.sim.properties.health import iterate_health_violations, list_outages
 
 MEAN_ACTION_INTERVAL_S = 0.6
 # These are drawn twice as often as the other kinds.
@@ -57,7 +62,7 @@ COMMAND_WEIGHTS = {
 # For the disk space check: the data captured per fault, dumps included, as seconds of a run.
 RUN_DURATION_PER_FAULT_S = 8.0
 MAX_THREAD_COUNT = 64
-MAX_LISTED_LOSS_COUNT = 10
+MAX_LISTED_VIOLATION_COUNT = 10
 
 
 class ChaosTrial:
@@ -67,12 +72,12 @@ class ChaosTrial:
         self._settings = settings
         kinds: list[ActionKind] = [*FaultKind, *FREQUENT_KINDS, *OperatorCommand]
         kinds = [kind for kind in kinds if cluster.has_private_network or kind not in NETWORK_KINDS]
-        kinds = [kind for kind in kinds if kind not in (*FRONTEND_REPLY_KINDS, FaultKind.SLOW_CPU)]
         self._scheduler = Scheduler(cluster.spec, settings.generator, kinds)
         self._monitor = RecoveryMonitor(cluster)
         self._sampler = ResourceSampler(cluster)
         self._executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
         self._futures: list[Future[None]] = []
+        self._alerts: list[AcknowledgedAlert] = []
         self._stopped = threading.Event()
         self._max_load_average = 0.0
         self._max_sync_latency_s = 0.0
@@ -99,7 +104,7 @@ class ChaosTrial:
         violations = [*check_history(history), *iterate_capture_violations(cluster)]
         wait_until(self._monitor.check_repairs, "every damaged copy is repaired")
         audit, losses = audit_cluster(cluster), list_losses(cluster)
-        violations += self._list_unexpected_losses(losses)[:MAX_LISTED_LOSS_COUNT]
+        violations += self._list_unexpected_losses(losses)[:MAX_LISTED_VIOLATION_COUNT]
         excused_ticks = audit.lost_ticks_by_reason.get(GapReason.FRONTEND_DOWN, 0)
         if audit.pending_ticks:
             violations.append(f"the audit found pending_ticks={audit.pending_ticks}")
@@ -109,13 +114,15 @@ class ChaosTrial:
         violations += check_ring_headroom(extremes.min_ring_headroom_s)
         if extremes.peak_unsaved_age_s >= RESUME_BOUND_S:
             violations.append(f"peak_unsaved_age_s={extremes.peak_unsaved_age_s:.1f} exceeds {RESUME_BOUND_S}")
+        reply_figures = self._check_replies(evidence, pollers, history)
         trends = list(iterate_trends(self._sampler.samples))
         violations += [
             f"{trend.process.name} grew from {trend.initial} to {trend.final}" for trend in trends if not trend.is_flat
         ]
         return describe_trial(self._experiment, extremes, pollers, audit) | {
             **schedule_figures,
-            "violations": violations,
+            **reply_figures,
+            "violations": violations + reply_figures["violations"],
             "lost_ticks": str(audit.lost_ticks - excused_ticks),
             "frontend_down_ticks": str(excused_ticks),
             "verified_ticks": str(audit.verified_ticks),
@@ -123,6 +130,25 @@ class ChaosTrial:
             "dump_count": len(cluster.client.list_dumps()),
             "client_operation_count": len(history.operations),
             "resources": summarize_trends(trends),
+        }
+
+    def _check_replies(self, evidence: CaptureEvidence, pollers: StatusPollers, history: History) -> Figures:
+        cluster, clock = self._cluster, self._experiment.clock
+        exclusions = replies.collect_exclusions(self._monitor.executions, clock)
+        outages = list_outages(evidence, exclusions)
+        claims = list(replies.iterate_health_claims(self._experiment, pollers.health_replies, history.operations))
+        alerts = [*self._alerts, *replies.iterate_racing_alerts(history.operations, clock)]
+        stored_ranges = replies.fetch_stored_ranges(cluster.client, cluster.spec)
+        return {
+            "violations": [
+                *islice(iterate_health_violations(outages, claims), MAX_LISTED_VIOLATION_COUNT),
+                *islice(
+                    iterate_alert_violations(evidence, alerts, stored_ranges, exclusions), MAX_LISTED_VIOLATION_COUNT
+                ),
+            ],
+            "slot_outage_count": len(outages),
+            "health_claim_count": len(claims),
+            "acknowledged_alert_count": len(alerts),
         }
 
     def _run_schedule(self) -> None:
@@ -177,7 +203,7 @@ class ChaosTrial:
         return action is not None
 
     def _execute_action(self, execution: Execution) -> None:
-        execution.refusal = perform_action(self._cluster, execution.action)
+        execution.refusal = perform_action(self._cluster, execution.action, self._alerts)
         execution.end_time = time.monotonic()
         if execution.action.kind is FaultKind.SNAPSHOT_DISK:
             self._scheduler.snapshot_targets.append(execution.action.target)
