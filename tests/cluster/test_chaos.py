@@ -9,6 +9,7 @@ def test_short_chaos_run_breaks_no_promise(tmp_path):
     assert trial["overlapping_fault_count"] > 0
     assert trial["audited_bytes"] > 0
     assert trial["client_operation_count"] > 0
+    assert trial["health_claim_count"] > 0 and trial["acknowledged_alert_count"] > 0
     assert 0 < trial["peak_unsaved_age_s"] < 10
     assert trial["resources"].keys() >= {"agent", "api", "archiver", "controller", "etcd", "readout", "storage"}
     assert list(tmp_path.iterdir()) == []

@@ -101,6 +101,18 @@ def check_losses(record):
                 yield f"{label} lost [{start_tick}, {end_tick}) with reason={reason} outside any outage"
 
 
+def check_ring_headroom(record):
+    """Headroom runs out only during a fault that exceeds the design. The status gives 0 for a negative one."""
+    outages = [
+        (fault["request_time"], fault["recovery_time"]) for fault in record["faults"] if not fault["is_tolerated"]
+    ]
+    for call in list_calls(record, "/status"):
+        headroom_s = call["response"]["min_ring_headroom_s"]
+        is_in_outage = any(start <= call["end_time"] and call["start_time"] <= end for start, end in outages)
+        if headroom_s is not None and headroom_s <= 0 and not is_in_outage:
+            yield f"min_ring_headroom_s={headroom_s} at present_tick={call['response']['present_tick']}"
+
+
 def check_saved_ticks(record):
     """What was reported as saved before a fault is not lost afterwards."""
     losses = [(label, log, gap) for label, log in iterate_logs(record) for gap in list_losses(log)]

@@ -1,6 +1,6 @@
 """Applies every check to a record."""
 
-from tests.promise_check import data_checks, run_checks
+from tests.promise_check import data_checks, reply_checks, run_checks
 from tests.promise_check.record import iterate_logs, list_calls, list_losses
 
 MAX_LISTED_VIOLATION_COUNT = 5
@@ -9,6 +9,7 @@ CHECKS = {
         data_checks.check_payloads,
         data_checks.check_gap_reports,
         data_checks.check_losses,
+        data_checks.check_ring_headroom,
         data_checks.check_saved_ticks,
         data_checks.check_archive_copies,
         data_checks.check_interim_reports,
@@ -17,9 +18,10 @@ CHECKS = {
     "P2": [data_checks.check_epochs],
     "P3": [run_checks.check_linearizability, run_checks.check_retries, run_checks.check_registry],
     "P4": [data_checks.check_tiling],
-    "P5": [data_checks.check_resume_times, data_checks.check_capacity_shortages],
+    "P5": [data_checks.check_resume_times, data_checks.check_capacity_shortages, reply_checks.check_health],
     "P6": [
         run_checks.check_alerts,
+        reply_checks.check_alert_windows,
         run_checks.check_deferred_stops,
         run_checks.check_run_boundaries,
         data_checks.check_intended_gaps,
@@ -48,6 +50,7 @@ def measure_coverage(record):
         "run_command_count": len(run_checks.group_run_commands(record)),
         "run_count": len(record["runs"]),
         "dump_count": len(record["dumps"]),
+        "slot_outage_count": len(reply_checks.list_outages(record)),
         "fragment_count": sum(log["fragment_count"] for log in logs),
         "payload_bytes": sum(log["payload_bytes"] for log in logs),
         "loss_reasons": sorted({reason for log in logs for _, _, reason in list_losses(log)}),

@@ -17,6 +17,7 @@ from tests.promise_check.data_checks import check_archive_copies
 from tests.promise_check.data_formats import summarize_file
 from tests.promise_check.record import PRETRIGGER_S, REPLICA_COUNT, TICKS_PER_SECOND
 from tests.promise_check.recorder import RETRY_TIMEOUT_S, HttpClient, Recorder, ScenarioError
+from tests.promise_check.reply_checks import DETECTION_LIMIT_S
 from tests.promise_check.workload import Workload, request_running_state
 
 # Longer than the ring and the limit of P5, so that the end of a fault cannot hide a missing failover.
@@ -119,6 +120,30 @@ class Scenario:
         ((server, _),) = Counter(copy["server"] for file in files for copy in file["copies"]).most_common(1)
         with self._inject_fault("wipe-disk", f"process/archiver-{server}"):
             pass
+
+    def throttle_owner_and_controller(self):
+        controller = f"controller-{self._client.get_json('/status')['active_controller']}"
+        targets = f"process/{self._choose_slot()['process']}", f"process/{controller}"
+        with self._inject_fault("slow-cpu", *targets, duration_s=LONG_FAULT_S):
+            self._send_alert("slow-cpu")
+
+    def advance_frontend_clock(self):
+        """One module's clock is 30 s ahead when an alert arrives."""
+        target, options = f"module/{self._choose_slot()['module']}", ["--offset-s", "30"]
+        with self._inject_fault("frontend-clock", target, options=options):
+            time.sleep(SHORT_FAULT_S / 2)
+            self._send_alert("frontend-clock")
+
+    def cut_frontend_link(self):
+        """The front-end answers with gaps for one slot, so no server or connection fails."""
+        self._stop_races()
+        slot = self._choose_slot()
+        target, options = f"module/{slot['module']}", ["--slots", str(slot["slot"])]
+        with self._inject_fault("frontend-link-down", target, options=options, is_tolerated=False):
+            time.sleep(DETECTION_LIMIT_S)
+            self._client.send_run_command("next")
+            self._send_alert("frontend-link-down")
+            time.sleep(1)
 
     def exhaust_capacity(self):
         self._stop_races()
@@ -273,7 +298,7 @@ class Scenario:
         self._record["checkpoints"].append({"slots": slots, "gaps": gaps})
         request_time = time.monotonic()
         self._run_command("sim", "fault", kind, *targets, *options)
-        name = " ".join([kind, targets[0] if len(targets) == 1 else f"{len(targets)} servers", *options])
+        name = " ".join([kind, targets[0] if len(targets) == 1 else f"{len(targets)} targets", *options])
         self._record_fault(name, request_time=request_time, is_tolerated=is_tolerated)
         end_time = time.monotonic() + duration_s
         yield
@@ -310,6 +335,9 @@ ALL_STEPS = (
     Scenario.kill_owner_and_leaders,
     Scenario.wipe_archiver_disk,
     Scenario.kill_owner_while_all_disks_are_slow,
+    Scenario.throttle_owner_and_controller,
+    Scenario.advance_frontend_clock,
+    Scenario.cut_frontend_link,
     Scenario.exhaust_capacity,
     Scenario.cut_all_power,
 )

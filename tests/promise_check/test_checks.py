@@ -52,8 +52,9 @@ def build_record(path="errors", value=()):
     block = {"start_tick": 10 * SECOND, "end_tick": 11 * SECOND, "fragments": [FRAGMENT], "corrupt_ticks": []}
     next_block = {**block, "start_tick": 11 * SECOND, "end_tick": 12 * SECOND, "fragments": []}
     pending_gap = {"slot": 0, "stream": "raw", "start_tick": 17 * SECOND, "end_tick": 18 * SECOND, "reason": "pending"}
+    status = {"health": "healthy", "present_tick": 15 * SECOND, "min_ring_headroom_s": 9, "stale_write_count": 0}
     calls = {
-        "status": build_call(0.5, "/status", {"present_tick": SECOND, "stale_write_count": 0}),
+        "status": build_call(14.5, "/status", status),
         "start": build_call(10, "/runs/start", build_run(1, "running"), request_id="a"),
         "racing_start": build_call(9.9, "/runs/start", {"message": "run 1 is running"}, 409, request_id="b"),
         "retry": build_call(11, "/runs/start", build_run(1, "running"), request_id="a"),
@@ -139,6 +140,11 @@ DEFECTS = [
     ("alerts", "dumps.0.start_tick", str(17 * SECOND + 1)),
     ("alerts", "calls.alert.body.trigger_time", "1970-01-01T00:00:21.999999+00:00"),
     ("alerts", "dumps.0.is_drill", True),
+    ("ring_headroom", "calls.status.response.min_ring_headroom_s", 0),
+    ("health", f"{LOG}.gaps", [[11 * SECOND, 16 * SECOND, "frontend_down"]]),
+    ("health", f"{LOG}.gaps", [[16 * SECOND, 21 * SECOND, "ring_overrun"]]),
+    ("alert_windows", "dumps.0.files.0.logs.1.spans.0.1", 29 * SECOND),
+    ("alert_windows", "calls.alert.end_time", 21),
     ("deferred_stops", "runs.1.stop_tick", str(25 * SECOND)),
 ]
 

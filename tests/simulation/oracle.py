@@ -127,7 +127,7 @@ class Oracle:
         """Return whether the ring holds a fragment in `gap`. A link fault drops each fragment that it overlaps."""
         world = self._world
         dropped = list_dropped_ranges(world.frontend_fault_periods[world.spec.slots_by_id[slot].frontend], slot)
-        ticks = range(max(gap.start_tick, world.get_oldest_tick()), gap.end_tick, GRID_TICKS)
+        ticks = range(max(gap.start_tick, world.find_overwritten_tick(slot)), gap.end_tick, GRID_TICKS)
         return any(not clip_ranges(dropped, tick, tick + GRID_TICKS) for tick in ticks)
 
     def _measure_age(self, slot, chunk):

@@ -1,16 +1,19 @@
-"""Each known way to lose data is put into the real code, and a test must catch it."""
+"""Each known way to lose data, or to hide a loss, is put into the real code, and a test must catch it."""
 
 import inspect
 import textwrap
 
 import pytest
 
+from runctl.controller.alerts import AlertRecorder
 from runctl.controller.runs import SaveTracker
 from runctl.controller.slots.chains import ChainService
 from runctl.controller.slots.leases import LeaseReconciler
 from runctl.log import chain, recovery
 from runctl.log.slot_log import SlotLog
 from runctl.log.writer import SegmentWriter
+from runctl.model.outcomes import OutcomeTracker
+from runctl.runs import dumps, transitions
 from runctl.storage.admission import Batch
 from runctl.storage.group_commit import GroupCommitter
 from runctl.storage.log_files import LogFiles
@@ -35,6 +38,26 @@ def compile_mutant(function, original, replacement):
 # Each entry has the edits, a trigger, and a pattern for the expected violation. The trigger is a list of random faults,
 # or a script if fewer than one seed in ten would expose the edits. Without a trigger, the entry names a storage test.
 MUTATIONS = {
+    "health_ignores_outcomes": (
+        [(OutcomeTracker.assess_slots, "if slot in slots}", "if False}")],
+        [faults.lose_owner_and_replicas, faults.lose_store_quorum],
+        "P5: health was",
+    ),
+    "run_starts_in_a_degraded_partition": (
+        [(transitions.describe_degradation, "if causes else", "if False else")],
+        [faults.cut_frontend_links],
+        "P5: a run started",
+    ),
+    "second_alert_does_not_extend_the_dump": (
+        [(dumps._extend_dump, "windows = list(dump.windows)", "return dump")],
+        [faults.kill_owner],
+        "P6: alert",
+    ),
+    "alert_that_only_agents_hold_is_never_recorded": (
+        [(AlertRecorder._handle_report, "if alert not in self._dump_numbers", "if False")],
+        [faults.lose_store_quorum],
+        "P6: alert",
+    ),
     "recovery_does_not_fence": (
         [(Batch.admit_fences, "in entries:", "in []:")],
         [faults.cut_owner_from_one_role, faults.delay_packets],

@@ -19,7 +19,7 @@ from runctl.node.context import NodeContext
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.readout.daemon import Readout
 from runctl.sim.faults import build_fault
-from runctl.sim.frontend.faults import build_fault_period, build_faulty_reply
+from runctl.sim.frontend.faults import build_fault_period, build_faulty_reply, compute_faulty_tick
 from runctl.storage.daemon import StorageDaemon
 from runctl.transport.connection import Router
 from tests.simulation.network import Fabric, SimulatedNetwork
@@ -91,6 +91,19 @@ class World:
 
     def get_oldest_tick(self):
         return floor_to_grid(self.get_present_tick(), GRID_TICKS) - to_ticks(self.spec.ring_depth_s)
+
+    def find_overwritten_tick(self, slot):
+        """A clock that is ahead by less than the ring's depth overwrites ticks early."""
+        periods, present_tick = (
+            self.frontend_fault_periods[self.spec.slots_by_id[slot].frontend],
+            self.get_present_tick(),
+        )
+        oldest_ticks = [self.get_oldest_tick()]
+        for boundary_tick in [tick for period in periods for tick in (period.start_tick, period.end_tick)]:
+            true_tick = min(boundary_tick - 1, present_tick)
+            oldest_tick = compute_faulty_tick(periods, true_tick) - to_ticks(self.spec.ring_depth_s)
+            oldest_ticks += [floor_to_grid(oldest_tick, GRID_TICKS)] if oldest_tick <= true_tick else []
+        return max(oldest_ticks)
 
     def read_table(self, table):
         entries = sorted(self.store.entries.items())

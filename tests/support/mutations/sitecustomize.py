@@ -19,5 +19,37 @@ def remove_fences():
     Batch.admit_fences = lambda batch, entries: AppendResult.SYNCED
 
 
+def hide_slot_conditions():
+    """No condition of a slot lowers health or refuses a run."""
+    from runctl.node.controller_client import ControllerClient
+    from runctl.protocol.queries import HealthReport
+
+    call = ControllerClient.call
+
+    async def call_and_filter_conditions(*arguments):
+        reply = await call(*arguments)
+        if isinstance(reply, HealthReport):
+            reply.conditions[:] = [condition for condition in reply.conditions if not condition.slots]
+        return reply
+
+    ControllerClient.call = call_and_filter_conditions
+
+
+def shorten_lookback():
+    """Every alert's window starts 2 s late, in its reply and in its record alike."""
+    from msgspec.structs import replace
+
+    from runctl.model.ticks import TICKS_PER_SECOND
+    from runctl.runs import dumps
+
+    build_alert = dumps.build_alert
+
+    def build_short_alert(*arguments):
+        alert = build_alert(*arguments)
+        return replace(alert, start_tick=alert.start_tick + 2 * TICKS_PER_SECOND)
+
+    dumps.build_alert = build_short_alert
+
+
 if mutation_name := os.environ.get("RUNCTL_TEST_MUTATION"):
     globals()[mutation_name]()

@@ -77,11 +77,15 @@ def test_schedule_is_reproducible_and_has_every_kind(profile):
         (FaultKind.FRONTEND_DOWN, 23, "frontend_down", 100, 102, False),
         (FaultKind.FRONTEND_DOWN, 0, "frontend_down", 85, 102, False),
         (FaultKind.FRONTEND_DOWN, 0, "frontend_down", 100, 120, False),
+        (FaultKind.FRONTEND_LINK_DOWN, 0, "frontend_down", 100, 102, True),
+        (FaultKind.FRONTEND_LINK_DOWN, 0, "frontend_down", 99, 102, False),
+        (FaultKind.FRONTEND_LINK_DOWN, 1, "frontend_down", 100, 102, False),
+        (FaultKind.FRONTEND_CLOCK, 0, "frontend_down", 100, 102, False),
         (FaultKind.PAUSE, 0, "frontend_down", 100, 102, False),
     ],
 )
-def test_only_a_halted_frontend_explains_a_loss(kind, slot, reason, start_s, end_s, expected):
-    execution = Execution(Action(kind, "module/m1"), start_time=100, end_time=102)
+def test_only_a_halted_frontend_or_a_dead_link_explains_a_loss(kind, slot, reason, start_s, end_s, expected):
+    execution = Execution(Action(kind, "module/m1", options={"slots": [0]}), start_time=100, end_time=102)
     ticks = {"start_tick": to_ticks(start_s), "end_tick": to_ticks(end_s)}
     gap = GapInfo(slot=slot, stream="raw", reason=reason, is_open=False, **ticks)
     assert execution.explains_loss(gap, SPECS["small"], to_seconds) == expected
