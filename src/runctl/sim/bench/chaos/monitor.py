@@ -23,6 +23,7 @@ from runctl.sim.bench.chaos.schedule import Action
 from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.faults import HALTING_KINDS, FaultKind
+from runctl.sim.host.frontend_faults import LINK_CHANGE_DELAY_S
 
 # An observation that starts sooner after the end of an action may not show its effect yet.
 DETECTION_DELAY_S = 0.7
@@ -48,7 +49,7 @@ class Execution:
         if action.kind in HALTING_KINDS:
             before_s, after_s = spec.ring_depth_s, MAX_FRONTEND_BOOT_S
         elif action.kind is FaultKind.FRONTEND_LINK_DOWN and gap.slot in action.options["slots"]:
-            before_s = after_s = to_seconds(spec.grid_ticks)
+            before_s, after_s = to_seconds(spec.grid_ticks), to_seconds(spec.grid_ticks) + LINK_CHANGE_DELAY_S
         else:
             return False
         return (
