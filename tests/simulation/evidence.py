@@ -6,9 +6,8 @@ from itertools import pairwise
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.etcd.store import Outcome
 from runctl.model.identifiers import Stream
-from runctl.model.schedule import compute_requested_ranges
-from runctl.model.ticks import MAX_TICK, MIN_TICK, clip_ranges, intersect_ranges
-from runctl.runs.coverage import derive_schedule, iterate_logs
+from runctl.model.ticks import MAX_TICK, intersect_ranges
+from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.sim.properties.alerts import iterate_alert_violations
 from runctl.sim.properties.evidence import CaptureEvidence, RangeEvent
@@ -27,15 +26,14 @@ class EvidenceRecorder:
         # For each slot and stream, the fragments that the oracle has read back.
         self.stored_ranges = {}
         self._saves = []
-        # Each is the tick of a commit and its schedule.
-        self._schedules = []
+        # Each is the tick of a commit and its control record.
+        self._commits = []
         apply_transaction = world.store.apply_transaction
 
         def observe_transaction(transaction):
             result = apply_transaction(transaction)
             if result.outcome is Outcome.APPLIED and CONTROL.prefix in transaction.puts:
-                schedule = derive_schedule(CONTROL.decode(transaction.puts[CONTROL.prefix]))
-                self._schedules.append((world.get_present_tick(), schedule))
+                self._commits.append((world.get_present_tick(), CONTROL.decode(transaction.puts[CONTROL.prefix])))
             return result
 
         world.store.apply_transaction = observe_transaction
@@ -67,19 +65,21 @@ class EvidenceRecorder:
 
     def _collect_scheduled_exclusions(self):
         ranges = defaultdict(list)
-        for (commit_tick, schedule), (next_commit_tick, _) in pairwise([*self._schedules, (MAX_TICK, None)]):
-            for exclusion in schedule.exclusions:
+        for (commit_tick, control), (next_commit_tick, _) in pairwise([*self._commits, (MAX_TICK, None)]):
+            for exclusion in control.exclusions:
                 for slot in exclusion.slots if exclusion.stop_tick == MAX_TICK else ():
                     ranges[slot].append((commit_tick, next_commit_tick))
         return ranges
 
     def _iterate_requests(self):
-        """A tick of a run or dump is requested from the first commit that schedules it."""
-        world = self._world
-        records = [*world.read_table(RUNS).values(), *world.read_table(DUMPS).values()]
-        logs = [log for record in records for log in iterate_logs(record)]
-        for (commit_tick, schedule), (next_commit_tick, _) in pairwise([*self._schedules, (MAX_TICK, None)]):
-            for slot, stream, coverage in logs:
-                scheduled = compute_requested_ranges(schedule, world.spec.slots_by_id[slot], stream)
-                for part in intersect_ranges(coverage.requested, clip_ranges(scheduled, MIN_TICK, next_commit_tick)):
-                    yield (slot, stream), RangeEvent(*part, commit_tick)
+        """A tick is requested from the first commit in which a run or dump has it, if it has it in the end."""
+        records = [*self._world.read_table(RUNS).values(), *self._world.read_table(DUMPS).values()]
+        final_records = {(type(record), record.number): record for record in records}
+        for commit_tick, control in self._commits:
+            for record in control.list_records():
+                final_record = final_records.get((type(record), record.number), record)
+                for slot, stream, coverage in iterate_logs(record):
+                    for part in intersect_ranges(
+                        coverage.requested, compute_coverage(final_record, slot)[stream].requested
+                    ):
+                        yield (slot, stream), RangeEvent(*part, commit_tick)
