@@ -78,7 +78,7 @@ def test_delayed_alert_has_an_overrun_where_another_alert_was_late(is_same_dump,
 def test_raw_run_has_an_overrun_where_an_owner_knew_only_of_an_alert(monkeypatch):
     async def play_script(world, operator, _oracle):
         with monkeypatch.context() as patch:
-            patch.setattr(ActiveContext, "publish_schedule", lambda *_: None)
+            patch.setattr(ActiveContext, "broadcast", lambda *_: None)
             await operator.start_run(is_raw=True)
             await asyncio.sleep(7)
             alert = operator.build_alert(0.0)
