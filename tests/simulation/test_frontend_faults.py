@@ -151,12 +151,15 @@ def test_stopped_clock_has_the_effects_of_a_frontend_that_is_down(monkeypatch):
 
 
 def test_lasting_offset_of_all_frontends_is_adopted_with_an_alarm(monkeypatch):
-    async def play_script(world, operator, _):
+    async def play_script(world, operator, oracle):
         await operator.start_run()
         await asyncio.sleep(1)
         get_previous_tick = world.get_present_tick
         world.get_present_tick = lambda: get_previous_tick() + to_ticks(37)
-        await asyncio.sleep(35)
+        await asyncio.sleep(3)
+        # Outages are measured in ticks, so the step would count toward the 3 s that detection may take.
+        oracle.recorder.claims.clear()
+        await asyncio.sleep(32)
         assert "the cluster clock stepped by +37.0 s" in read_alarm_causes(world)
         assert await fetch_slot_states(operator) == ["capturing"] * 3
         assert [gap.reason for gap in await fetch_losses(operator)] == [GapReason.FRONTEND_DOWN]
