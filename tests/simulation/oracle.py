@@ -135,7 +135,7 @@ class Oracle:
         """Return whether the ring holds a fragment in `gap`. A link fault drops each fragment that it overlaps."""
         world = self._world
         dropped = list_dropped_ranges(world.frontend_fault_periods[world.spec.slots_by_id[slot].frontend], slot)
-        ticks = range(max(gap.start_tick, world.get_oldest_tick()), gap.end_tick, GRID_TICKS)
+        ticks = range(max(gap.start_tick, world.find_overwritten_tick(slot)), gap.end_tick, GRID_TICKS)
         return any(not clip_ranges(dropped, tick, tick + GRID_TICKS) for tick in ticks)
 
     def _check_transaction(self, transaction, old_entries):
@@ -233,6 +233,7 @@ class Oracle:
         for layout in layouts.layouts:
             await self._check_all_replicas(operator, layout)
             stored = await self._check_stored_log(operator, layouts, layout)
+            self.recorder.stored_ranges[layout.slot, layout.stream] = stored
             self._check_late_alerts(layout)
             indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]
             for record in records:

@@ -1,4 +1,4 @@
-"""Each known way to lose data is put into the real code, and a test must catch it."""
+"""Each known way to lose data, or to hide a loss, is put into the real code, and a test must catch it."""
 
 import inspect
 import textwrap
@@ -6,12 +6,15 @@ from functools import partial
 
 import pytest
 
+from runctl.controller.alerts import AlertRecorder
 from runctl.controller.archive.finality import FinalityGate
 from runctl.controller.slots import grants
 from runctl.controller.slots.settlement import CommitTracker
 from runctl.controller.slots.table import SlotTable
 from runctl.log import commit, fencing
 from runctl.log.writer import LogWriter
+from runctl.model.outcomes import OutcomeTracker
+from runctl.runs import dumps, transitions
 from runctl.storage.fences import FenceTable
 from runctl.storage.group_commit import GroupCommitter
 from runctl.storage.log_files import LogFiles
@@ -40,6 +43,26 @@ def compile_mutant(function, original, replacement):
 # Each entry has the edits, a trigger, and a pattern for the expected violation. The trigger is a list of random faults,
 # or a script if fewer than one seed in ten would expose the edits. Without a pattern, the trigger is a unit test.
 MUTATIONS = {
+    "health_ignores_outcomes": (
+        [(OutcomeTracker.assess_slots, "if slot in slots}", "if False}")],
+        [faults.lose_owner_and_replicas, faults.lose_store_quorum],
+        "P5: health was",
+    ),
+    "run_starts_in_a_degraded_partition": (
+        [(transitions.describe_degradation, "if causes else", "if False else")],
+        [faults.cut_frontend_links],
+        "P5: a run started",
+    ),
+    "second_alert_does_not_extend_the_dump": (
+        [(dumps._extend_dump, "windows = list(dump.windows)", "return dump")],
+        [faults.kill_owner],
+        "P6: alert",
+    ),
+    "alert_that_only_agents_hold_is_never_recorded": (
+        [(AlertRecorder._handle_report, "if alert not in self._dump_numbers", "if False")],
+        [faults.lose_store_quorum],
+        "P6: alert",
+    ),
     "f1_acknowledgement_precedes_the_sync": (
         [(MemoryDisk.append_durably, "await self.sync_file(name)", "asyncio.create_task(self.sync_file(name))")],
         [faults.lose_server_power],
