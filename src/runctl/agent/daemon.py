@@ -21,7 +21,7 @@ from runctl.agent.startup import StartupError, check_cluster_identity, find_port
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import ClusterSpec, iterate_server_nodes
+from runctl.model.spec import DATA_KINDS, ClusterSpec, NodeSpec, iterate_server_nodes
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
@@ -55,6 +55,11 @@ def choose_cache_write_delay(spec: ClusterSpec, server_name: str) -> float:
     if any(node.server.name == server_name for node in spec.list_nodes(NodeKind.CONTROLLER)):
         return 0.0
     return random.uniform(MIN_CACHE_WRITE_DELAY_S, max(1.0, len(spec.servers) / CACHE_WRITES_PER_S))
+
+
+def build_daemon_identity(node: NodeSpec) -> ProcessIdentity:
+    has_own_address = node.kind in DATA_KINDS and (node.server.data_host or node.disk.port)
+    return ProcessIdentity(node.name, node.kind, address=node.address if has_own_address else None)
 
 
 class Agent:
@@ -229,4 +234,4 @@ class Agent:
     def _list_declared_daemons(self) -> list[ProcessIdentity]:
         server = self._cache.spec.servers_by_name.get(self._settings.server_name)
         nodes = iterate_server_nodes(server) if server else ()
-        return [ProcessIdentity(node.name, node.kind) for node in nodes if node.kind is not NodeKind.AGENT]
+        return [build_daemon_identity(node) for node in nodes if node.kind is not NodeKind.AGENT]

@@ -13,6 +13,7 @@ from runctl.agent.executables import ExecutionError, explain_execution_errors
 from runctl.agent.monitor_protocol import Launch
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
+from runctl.node.directories import ROOT_DIRECTORY
 from runctl.node.main import run_node, set_process_title
 from runctl.node.spec_codec import unpack_spec
 
@@ -28,6 +29,7 @@ class AgentSettings:
     bootstrap_spec: ClusterSpec
     server_directory: Path
     credentials_directory: Path
+    root_directory: Path = ROOT_DIRECTORY
 
     def get_working_directory(self, replica_name: str) -> Path:
         return self.server_directory / "processes" / replica_name
@@ -48,7 +50,8 @@ def run_process(settings: AgentSettings, launch: Launch) -> None:
         # The cached indexes are kept, because all processes that are forked with them share their memory.
         indexes, spec = vars(spec), replace(spec, generation=launch.spec_generation)
         vars(spec).update(indexes)
-    run_node(spec.nodes_by_name[launch.identity.name], spec, settings.server_directory, settings.credentials_directory)
+    node = spec.nodes_by_name[launch.identity.name]
+    run_node(node, spec, settings.server_directory, settings.credentials_directory, settings.root_directory)
 
 
 def _run_command(replica_name: str, command: tuple[str, ...]) -> None:

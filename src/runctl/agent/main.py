@@ -18,6 +18,7 @@ from runctl.agent.output import BACKUP_COUNT, MAX_FILE_BYTES, get_output_path
 from runctl.agent.startup import AGENT_LOCK_NAME, StartupError
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
+from runctl.node.directories import ROOT_DIRECTORY
 from runctl.node.main import DAEMON_MODULES, LOG_FORMAT, build_context, set_process_title
 
 # The other kinds run on few servers and have heavy imports, which each loads after the fork.
@@ -32,7 +33,13 @@ def preload_modules(*sdk_programs: str) -> None:
         importlib.import_module(module_name)
 
 
-def run_agent(server_name: str, spec: ClusterSpec, server_directory: Path, credentials_directory: Path) -> bool:
+def run_agent(
+    server_name: str,
+    spec: ClusterSpec,
+    server_directory: Path,
+    credentials_directory: Path,
+    root_directory: Path = ROOT_DIRECTORY,
+) -> bool:
     """Run the agent in this process, which must have no other thread, or raise StartupError.
 
     Return False after SIGTERM or SIGINT, which stop the server's processes. Return True if the agent must be
@@ -41,7 +48,9 @@ def run_agent(server_name: str, spec: ClusterSpec, server_directory: Path, crede
     if server_name not in spec.servers_by_name:
         raise StartupError(f"the configuration of cluster {spec.name!r} has no server {server_name!r}")
     node = next(iterate_server_nodes(spec.servers_by_name[server_name]))
-    settings = AgentSettings(server_name, spec, server_directory.resolve(), credentials_directory.absolute())
+    settings = AgentSettings(
+        server_name, spec, server_directory.resolve(), credentials_directory.absolute(), root_directory
+    )
     preload_modules()
     with contextlib.closing(ForkServer(settings)) as fork_server, socket.socket(socket.AF_UNIX) as directory_lock:
         set_process_title(node.kind, node.name)

@@ -17,7 +17,7 @@ import msgspec
 from msgspec import Struct
 
 from runctl.model.control import ProcessTarget
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import Address, NodeKind
 from runctl.model.processes import DesiredRunState, ReplicaRecord
 
 PEER_CREDENTIALS = struct.Struct("iII")
@@ -29,6 +29,8 @@ class ProcessIdentity(Struct, frozen=True):
     kind: NodeKind
     # None for a built-in daemon.
     replica: ReplicaRecord | None = None
+    # Set if the daemon's address can change without its agent's, so that such a change restarts it.
+    address: Address | None = None
 
     @property
     def termination_timeout_s(self) -> float:

@@ -99,8 +99,11 @@ class MetricSet:
             ("backlog_bytes", "backlog_bytes", "Data that waits to be archived (storage) or released (archiver)."),
             ("sync_latency_seconds", "sync_latency_s", "The recent duration of a sync."),
         ):
-            rows = ((disk.server, disk.kind, getattr(disk, field)) for disk in reporting_disks)
-            self._add_gauge(f"disk_{name}", description, ["server", "kind"], rows)
+            # Prometheus treats an empty label as an absent one.
+            rows = (
+                (disk.server, disk.kind, disk.name.partition("@")[2], getattr(disk, field)) for disk in reporting_disks
+            )
+            self._add_gauge(f"disk_{name}", description, ["server", "kind", "disk"], rows)
 
     def add_slots(self, slots: Sequence[SlotStatus]) -> None:
         counts = Counter((slot.module, slot.state) for slot in slots)

@@ -5,9 +5,11 @@ from typing import Annotated
 
 import typer
 import yaml
+from msgspec.structs import asdict
 
+from runctl.capacity.sizing import compute_sizing, iterate_sizing_warnings
 from runctl.cli.options import GLOBAL_OPTIONS, ConfigFileOption, RequestIdOption, create_client
-from runctl.cli.output import escape_controls, print_json, print_result, print_table
+from runctl.cli.output import escape_controls, format_bytes, print_json, print_result, print_table
 from runctl.config import build_json_schema, load_config_file, read_config_text
 from runctl.config.document import RoundTripLoader
 
@@ -48,10 +50,24 @@ def list_config_versions() -> None:
 
 
 def check_config(path: ConfigFileOption) -> None:
-    """Validate a configuration file without a cluster."""
+    """Validate a configuration file without a cluster, and say how many cores, disks and links it needs."""
     spec = load_config_file(path)
     result = {"name": spec.name, "server_count": len(spec.servers), "slot_count": len(spec.slots)}
-    print_result(result, f"{path} is valid: {len(spec.servers)} servers and {len(spec.slots)} slots.")
+    sizing = compute_sizing(spec)
+    warnings = list(iterate_sizing_warnings(spec, sizing))
+    lines = [f"{path} is valid: {len(spec.servers)} servers and {len(spec.slots)} slots."]
+    if sizing.dump_bytes_per_s:
+        lines += [
+            f"To save a dump of {format_bytes(sizing.dump_bytes_per_s)}/s after a rack loss, readout and storage need:",
+            f"  {sizing.core_count} cores",
+            f"  {sizing.disk_count} disks of {format_bytes(sizing.disk_bytes_per_s)}/s",
+            f"  {format_bytes(sizing.storage_bytes)} of disk space",
+            f"  {sizing.link_count} links of {8 * sizing.link_bytes_per_s / 1e9:g} Gbit/s",
+        ]
+    else:
+        lines.append("Declare the front-ends' raw_bytes_per_s to see how many cores, disks and links it needs.")
+    lines += (f"Warning: {warning}." for warning in warnings)
+    print_result({**result, "required": asdict(sizing), "warnings": warnings}, "\n".join(lines))
 
 
 def print_schema() -> None:

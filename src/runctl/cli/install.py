@@ -95,7 +95,7 @@ def run_doctor(
         if frontend is not None and frontend not in addresses:
             raise NotFoundError.from_name("front-end address", frontend, addresses)
         results = [] if frontend else list(doctor.check_server(bundle))
-        selected = [address for name, address in addresses.items() if frontend in (None, name)]
+        selected = [addresses[frontend]] if frontend else bundle.spec.list_cabled_frontends(bundle.server.name)
         results += asyncio.run(doctor.check_frontends(bundle, selected))
     elif GLOBAL_OPTIONS.config_path or os.environ.get(CONFIG_VARIABLE):
         results = list(doctor.check_api_servers(load_client_settings(GLOBAL_OPTIONS.config_path)))

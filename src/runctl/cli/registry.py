@@ -57,6 +57,7 @@ COMMANDS = {
     "restart cancel": "processes:cancel_restart",
     # Storage
     "get storage": "storage:list_storage",
+    "get capacity": "storage:list_capacity",
     "drain": "storage:drain_server",
     "undrain": "storage:undrain_server",
     "declare-lost": "storage:declare_lost",

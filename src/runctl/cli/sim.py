@@ -109,7 +109,9 @@ def inject_fault(
     is_one_way: Annotated[bool, typer.Option("--one-way", help="The same as --direction outbound.")] = False,
     peers: Annotated[
         list[str] | None,
-        typer.Option("--peer", metavar="TARGET", help="Network faults: only traffic with this target or role/KIND."),
+        typer.Option(
+            "--peer", metavar="TARGET", help="Network faults: only traffic with this target, role/KIND or network/data."
+        ),
     ] = None,
     loss_percent: Annotated[float | None, typer.Option(help="packet-loss: default 1.")] = None,
     offset_s: Annotated[

@@ -52,7 +52,9 @@ def write_digest(
     output: Annotated[Path, typer.Option(metavar="FILE", help="The digest to write; it must not exist.")],
     directories: Annotated[
         list[Path],
-        typer.Argument(exists=True, file_okay=False, help="The directories of this machine's agents and front-ends."),
+        typer.Argument(
+            exists=True, file_okay=False, help="The directories of this machine's agents, disks and front-ends."
+        ),
     ],
 ) -> None:
     """Audit step 1 on separate machines: summarize this machine's data and ledgers in one small file."""

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from runctl.api.errors import CommandRefusedError, UnavailableError
-from runctl.api.schemas.storage import DiskInfo, DrainInfo
+from runctl.api.schemas.storage import CapacityInfo, DiskInfo, DrainInfo
 from runctl.cli.options import RequestIdOption, create_client
 from runctl.cli.output import Column, format_bytes, print_notice, print_result, print_table
 from runctl.model.health import format_names, format_slots
@@ -36,7 +36,7 @@ def _format_size(disk: DiskInfo, byte_count: int) -> str | None:
 def list_storage() -> None:
     """List the disks of both sites, with their backlog and their time to full if nothing is freed."""
     columns: list[Column[DiskInfo]] = [
-        "server",
+        ("server", lambda disk: disk.name),
         "site",
         "state",
         ("used", lambda disk: _format_size(disk, disk.used_bytes)),
@@ -47,6 +47,19 @@ def list_storage() -> None:
         ("time_to_full", _format_time_to_full),
     ]
     print_table(create_client().list_storage(), columns)
+
+
+def list_capacity() -> None:
+    """Compare the measured rates with those that a dump requires after a rack loss, the bottleneck first."""
+    columns: list[Column[CapacityInfo]] = [
+        "resource",
+        "name",
+        ("margin", lambda row: f"{row.margin:.2f}"),
+        ("measured", lambda row: f"{format_bytes(row.measured_bytes_per_s)}/s"),
+        ("required", lambda row: f"{format_bytes(row.required_bytes_per_s)}/s"),
+        "lost_rack",
+    ]
+    print_table(create_client().list_capacity(), columns)
 
 
 def drain_server(
@@ -95,9 +108,9 @@ def undrain_server(server: str, reason: ReasonOption = "", request_id: RequestId
 
 
 def declare_lost(server: str, reason: ReasonOption = "", request_id: RequestIdOption = None) -> None:
-    """Declare that a storage server's data will not return. Ticks with no other copy become gaps, permanently."""
+    """Declare one disk, or a server's failed disks, lost. Ticks with no other copy become gaps, permanently."""
     declaration = create_client().declare_lost(server, reason, request_id=request_id)
-    text = f"Declared the storage of server {declaration.server} lost."
+    text = f"Declared the storage of {declaration.server} lost."
     if declaration.affected_slots:
         text += f" Slots {format_slots(declaration.affected_slots)} may lose data; see `runctl get gaps`."
     print_result(declaration, text)

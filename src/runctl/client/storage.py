@@ -1,6 +1,6 @@
 """Client methods for disks, drains and lost storage servers."""
 
-from runctl.api.schemas.storage import DiskInfo, DrainInfo, LossDeclaration, ServerRequest
+from runctl.api.schemas.storage import CapacityInfo, DiskInfo, DrainInfo, LossDeclaration, ServerRequest
 from runctl.client.base import ClientBase, build_command, quote_segment
 
 
@@ -11,6 +11,9 @@ def _build_request(server: str, reason: str, request_id: str | None) -> ServerRe
 class StorageMethods(ClientBase):
     def list_storage(self) -> list[DiskInfo]:
         return self.get("/storage", list[DiskInfo])
+
+    def list_capacity(self) -> list[CapacityInfo]:
+        return self.get("/capacity", list[CapacityInfo])
 
     def get_drain(self, server: str) -> DrainInfo:
         return self.get(f"/drains/{quote_segment(server)}", DrainInfo)

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from runctl.controller.alarms import AlarmReconciler
 from runctl.controller.archive.reconciler import ArchiveReconciler
+from runctl.controller.capacity_monitor import CapacityMonitor
 from runctl.controller.clock_health import list_clock_conditions
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_cluster_conditions
@@ -21,13 +22,14 @@ from runctl.controller.slots.moves import MoveService
 from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.writers import WriterMonitor
 from runctl.controller.storage.repair import RepairReconciler
-from runctl.controller.storage.settings import build_storage_settings
+from runctl.controller.storage.settings import build_storage_settings, send_data_link_peers
 from runctl.controller.store.health import StoreHealthReconciler
 from runctl.controller.store.recovery import StoreRecovery
 from runctl.controller.store.rollback_detector import RollbackDetector
 from runctl.controller.store_latency import StoreLatencyMonitor
 from runctl.controller.trends import TrendRecorder
 from runctl.etcd.keys import DIRECTIVES, SPEC
+from runctl.protocol.capacity import GetMargins, MarginList
 from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.membership import GetMarks, MarksReport
 from runctl.protocol.storage import GetStorageSettings
@@ -63,6 +65,7 @@ async def run_reconcilers(context: ActiveContext, detector: RollbackDetector, ac
         await StoreRecovery(context, detector).recover_if_rolled_back(activate)
         reconcilers = [create_reconciler(context) for create_reconciler in RECONCILERS]
         reconcilers += [*_create_slot_reconcilers(context, detector), _create_repair_reconciler(context)]
+        reconcilers.append(_create_capacity_monitor(context))
         context.router.is_complete = True
         activate()
         for reconciler in reconcilers:
@@ -113,8 +116,24 @@ def _create_repair_reconciler(context: ActiveContext) -> Reconciler:
     )
     context.condition_sources.append(repair.list_conditions)
     context.drain_blocker_sources.append(repair.list_drain_blockers)
+    context.desired_state_senders.append(lambda member: send_data_link_peers(context.spec, member))
     context.router.add(CheckDeclareLost, repair.lost_nodes.check_declaration)
     context.router.add(
         GetStorageSettings, lambda _, request: build_storage_settings(context.spec, context.slots, request)
     )
     return repair
+
+
+def _create_capacity_monitor(context: ActiveContext) -> Reconciler:
+    monitor = CapacityMonitor(
+        context.slots,
+        context.progress,
+        context.membership,
+        context.store,
+        context.batches,
+        lambda: context.control,
+        context.node.read_wall_clock,
+    )
+    context.condition_sources.append(lambda: monitor.conditions)
+    context.router.add(GetMargins, lambda *_: MarginList(monitor.margins))
+    return monitor

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_live_servers
 from runctl.controller.observations import SlotObserver
+from runctl.controller.servers.storage_nodes import list_unreachable_nodes
 from runctl.controller.slot_health import SlotHealth
 from runctl.controller.slots.capacity import list_role_slots
 from runctl.controller.storage.health import list_disk_conditions, list_disks
@@ -186,9 +187,19 @@ def describe_slot(context: ActiveContext, spec: SlotSpec) -> SlotStatus:
 
 def list_servers(context: ActiveContext, _request: GetServers) -> ServerStatusList:
     live_servers = list_live_servers(context)
-    return ServerStatusList(
-        [describe_server(context, item, item.name in live_servers) for item in context.spec.servers]
-    )
+    servers = [describe_server(context, item, item.name in live_servers) for item in context.spec.servers]
+    if idle := [
+        item for item in servers if item.state is ServerState.READY and item.slot_capacity and not item.slot_count
+    ]:
+        busy_servers = {server.name for server in servers if server.slot_count > 1}
+        cablings = {
+            context.spec.cabled_servers.get(slot)
+            for slot in context.spec.slots_by_id
+            if (owner := context.find_owner(slot)) and owner.node.server.name in busy_servers
+        }
+        for server in idle:
+            server.is_rebalance_target = any(cabled is None or server.name in cabled for cabled in cablings)
+    return ServerStatusList(servers)
 
 
 def describe_server(context: ActiveContext, server: ServerSpec, is_live: bool) -> ServerStatus:
@@ -225,7 +236,11 @@ def list_log_layouts(context: ActiveContext, request: GetLogLayouts) -> LogLayou
     nodes = sorted({replica.node for layout in layouts for extent in layout.extents for replica in extent.replicas})
     members = list(filter(None, map(context.membership.members.get, nodes)))
     addresses = {member.node.name: member.node.address for member in members}
-    return LogLayoutList(layouts, addresses, [member.node.name for member in members if not member.is_alive])
+    unreachable_nodes = list_unreachable_nodes(context.membership)
+    down_nodes = [
+        member.node.name for member in members if not member.is_alive or member.node.name in unreachable_nodes
+    ]
+    return LogLayoutList(layouts, addresses, down_nodes)
 
 
 def build_log_layout(

@@ -2,18 +2,22 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import starmap
 
 from runctl.frontend.cluster_clock import CONFIRMED_S, ClusterClock
 from runctl.frontend.replies import is_reply_valid
+from runctl.frontend.routes import Routes, build_routes
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick
 from runctl.node.context import NodeContext
 from runctl.protocol.clock import ClusterTime, GetClusterTime
-from runctl.protocol.frontend import ReadRings, RingData
+from runctl.protocol.frontend import RingData
 from runctl.transport.errors import RefusedError, TransportError
+from runctl.transport.hedging import HedgedCaller
 from runctl.transport.peers import PeerPool
 
 POLL_INTERVAL_S = 0.5
@@ -73,11 +77,13 @@ class DetectorClock(ProcessClock):
         self.invalid_reply_times: dict[Address, float] = {}
         # When each front-end's clock last disagreed, and by how many ticks it was ahead.
         self.latest_errors: dict[Address, tuple[float, int]] = {}
+        self._callers: defaultdict[Address, HedgedCaller] = defaultdict(lambda: HedgedCaller(self._select_peers))
         self.set_spec(context.spec)
 
     def set_spec(self, spec: ClusterSpec) -> None:
         self._spec = spec
-        self._frontends = list(dict.fromkeys(slot.frontend for slot in spec.slots))
+        self._routes = build_routes(spec, self._context.node.server.name)
+        self._frontends = list(self._routes)
         self.state.frontend_count = len(self._frontends)
         self.unreachable.intersection_update(self._frontends)
 
@@ -108,12 +114,14 @@ class DetectorClock(ProcessClock):
         await asyncio.gather(*map(self._fetch_reference, calls))
 
     async def _poll_frontends(self) -> None:
-        await asyncio.gather(*map(self._poll_frontend, self._frontends))
+        await asyncio.gather(*starmap(self._poll_frontend, self._routes.items()))
 
-    async def _poll_frontend(self, address: Address) -> None:
-        request_time = get_monotonic_time()
+    def _select_peers(self, address: Address) -> PeerPool:
+        return self._frontend_peers if address in self._routes else self._controller_peers
+
+    async def _poll_frontend(self, address: Address, routes: Routes) -> None:
         try:
-            reply = await self._frontend_peers.call(address, ReadRings(), POLL_TIMEOUT_S)
+            reply, request_time = await self._callers[address].call_any(routes, POLL_TIMEOUT_S)
         except TransportError:
             self.unreachable.add(address)
             return

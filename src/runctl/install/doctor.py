@@ -33,10 +33,11 @@ from runctl.install.bundles import Bundle
 from runctl.install.frontend_check import FrontendChecker, ProtocolViolationError
 from runctl.model.health import format_names
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import NodeSpec, iterate_server_nodes
+from runctl.model.spec import DEFAULT_DISK_PATH, NodeSpec, iterate_server_nodes
 from runctl.model.ticks import to_seconds
 from runctl.model.timing import derive_timing
 from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
+from runctl.node.directories import resolve_disk_path
 from runctl.transport.errors import AuthenticationError, TransportError
 from runctl.transport.tcp import CONNECT_TIMEOUT_S, TcpNetwork
 
@@ -64,7 +65,7 @@ class CheckResult:
 def check_server(bundle: Bundle) -> Iterator[CheckResult]:
     yield _check_credentials(bundle.credentials_directory)
     yield _check_ports(bundle)
-    yield _check_disk(bundle)
+    yield from check_disks(bundle)
     if NodeKind.ETCD in bundle.server.roles:
         yield check_etcd()
     yield asyncio.run(_check_reachability(bundle))
@@ -147,30 +148,48 @@ def _check_ports(bundle: Bundle) -> CheckResult:
 
     if conflicts := find_port_conflicts(node for node in iterate_server_nodes(bundle.server) if not is_running(node)):
         return CheckResult("ports", Verdict.FAILED, "; ".join(conflicts))
-    return CheckResult("ports", Verdict.OK, f"every port on {bundle.server.host} is free or is used by its own daemon")
+    hosts = " and ".join(sorted(bundle.server.hosts))
+    return CheckResult("ports", Verdict.OK, f"every port on {hosts} is free or is used by its own daemon")
 
 
-def _check_disk(bundle: Bundle) -> CheckResult:
+def check_disks(bundle: Bundle) -> Iterator[CheckResult]:
     resolved = bundle.data_directory.resolve()
     directory = next(path for path in (resolved, *resolved.parents) if path.exists())
+    roles = {node.kind for node in iterate_server_nodes(bundle.server) if node.disk.path == DEFAULT_DISK_PATH}
+    yield _check_disk(bundle, "disk", directory, roles)
+    paths_by_device = {directory.stat().st_dev: directory}
+    for disk in bundle.server.disks:
+        if disk.path == DEFAULT_DISK_PATH:
+            continue
+        check, path = f"disk {disk.path}", resolve_disk_path(disk, resolved).resolve()
+        if not os.path.isdir(path):
+            yield CheckResult(check, Verdict.FAILED, f"{path} is not a directory; mount the disk and create it")
+            continue
+        result = _check_disk(bundle, check, path, {NodeKind.STORAGE})
+        other_path = paths_by_device.setdefault(path.stat().st_dev, path)
+        if other_path is not path and result.result is Verdict.OK:
+            detail = f"{result.detail}; it shares its file system with {other_path}, so the disk may not be mounted"
+            result = CheckResult(check, Verdict.WARNING, detail)
+        yield result
+
+
+def _check_disk(bundle: Bundle, check: str, directory: Path, roles: set[NodeKind]) -> CheckResult:
     try:
         sync_s = _measure_sync_latency(directory)
     except OSError as error:
-        return CheckResult("disk", Verdict.FAILED, f"cannot write and sync a file in {directory}: {error.strerror}")
+        return CheckResult(check, Verdict.FAILED, f"cannot write and sync a file in {directory}: {error.strerror}")
     mounts = [mount for mount in psutil.disk_partitions(all=True) if directory.is_relative_to(mount.mountpoint)]
     file_system = max(reversed(mounts), key=lambda mount: len(mount.mountpoint)).fstype
     free_bytes = shutil.disk_usage(directory).free
     detail = f"{directory} is on {file_system}, has {free_bytes / 1e9:.1f} GB free and syncs in {1e3 * sync_s:.1f} ms"
-    roles, flush_interval_s = set(bundle.server.roles), derive_timing(bundle.spec).flush_interval_s
+    flush_interval_s = derive_timing(bundle.spec).flush_interval_s
     if file_system in VOLATILE_FILE_SYSTEMS and roles & {NodeKind.STORAGE, NodeKind.ARCHIVER, NodeKind.ETCD}:
-        return CheckResult("disk", Verdict.FAILED, f"{detail}; it would lose saved data in a power cut")
+        return CheckResult(check, Verdict.FAILED, f"{detail}; it would lose saved data in a power cut")
     if NodeKind.STORAGE in roles and free_bytes < bundle.spec.dump_reserve_bytes:
-        return CheckResult(
-            "disk", Verdict.FAILED, f"{detail}; dumps need {bundle.spec.dump_reserve_bytes / 1e9:.1f} GB"
-        )
+        return CheckResult(check, Verdict.FAILED, f"{detail}; dumps need {bundle.spec.dump_reserve_bytes / 1e9:.1f} GB")
     if sync_s > flush_interval_s:
-        return CheckResult("disk", Verdict.WARNING, f"{detail}; writers flush every {1e3 * flush_interval_s:.0f} ms")
-    return CheckResult("disk", Verdict.OK, detail)
+        return CheckResult(check, Verdict.WARNING, f"{detail}; writers flush every {1e3 * flush_interval_s:.0f} ms")
+    return CheckResult(check, Verdict.OK, detail)
 
 
 def _measure_sync_latency(directory: Path) -> float:

@@ -1,7 +1,9 @@
 """The declared state in resolved form: what `runctl.config` makes of a validated file."""
 
+import random
 import re
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from functools import cached_property
 
@@ -91,6 +93,10 @@ class NodeSpec(Struct, frozen=True):
     server: ServerSpec
     address: Address
     disk: DiskSpec = DiskSpec()
+
+    @property
+    def disk_name(self) -> str:
+        return build_disk_name(self.server.name, self.disk.path)
 
     @property
     def disk_capacity_bytes(self) -> int | None:
@@ -212,6 +218,17 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         return {slot.slot: names[repr(slot.placement)] for slot in self.slots if slot.placement}
 
     @cached_property
+    def data_link_peers(self) -> dict[str, list[Address]]:
+        """By rack, the storage nodes of other racks with which those that have a `data_host` check their link."""
+        nodes = self.list_nodes(NodeKind.STORAGE)
+        return {
+            rack: [
+                peer.address for peer in select_spread_nodes((node for node in nodes if node.server.rack != rack), rack)
+            ]
+            for rack in {node.server.rack for node in nodes if node.server.data_host}
+        }
+
+    @cached_property
     def dump_reserve_bytes(self) -> int:
         """Each storage node's share of two dumps at the declared rates."""
         dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
@@ -251,6 +268,19 @@ def iterate_server_nodes(server: ServerSpec) -> Iterator[NodeSpec]:
 
 def list_server_nodes(server: ServerSpec, kind: NodeKind) -> list[NodeSpec]:
     return [node for node in iterate_server_nodes(server) if node.kind is kind]
+
+
+def select_spread_nodes(nodes: Iterable[NodeSpec], seed: str, count: int = 8) -> list[NodeSpec]:
+    """Return up to `count` nodes of distinct servers, in as many racks as possible. Each `seed` has its own choice."""
+    shuffled = list(nodes)
+    random.Random(seed).shuffle(shuffled)
+    rack_sizes: Counter[str] = Counter()
+
+    def count_node(node: NodeSpec) -> int:
+        rack_sizes[node.server.rack] += 1
+        return rack_sizes[node.server.rack]
+
+    return sorted({node.server.name: node for node in shuffled}.values(), key=count_node)[:count]
 
 
 def build_disk_name(server_name: str, path: str) -> str:

@@ -14,7 +14,7 @@ MAX_EVICTION_TIMEOUT_S = 3.0
 STALL_TOLERANCE_S = 0.25
 MIN_HEARTBEAT_INTERVAL_S = 0.1
 MIN_PROGRESS_INTERVAL_S = 0.25
-# The rates, in servers per second, at which one controller receives heartbeats and progress reports.
+# The rates, per kind of daemon, at which one controller receives heartbeats and progress reports.
 HEARTBEATS_PER_SECOND = 2000
 REPORTS_PER_SECOND = 700
 CAPTURE_KINDS = (NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER)
@@ -65,13 +65,14 @@ def derive_scrub_read_interval(spec: ClusterSpec) -> float:
 
 def derive_timing(spec: ClusterSpec) -> Timing:
     """Raise ValueError unless a standby saves within half of the ring."""
-    server_count = len(spec.servers)
-    progress_interval_s = max(MIN_PROGRESS_INTERVAL_S, server_count / REPORTS_PER_SECOND)
+    reporter_count = max(len(spec.servers), len(spec.nodes_by_kind[NodeKind.READOUT]))
+    sender_count = max(reporter_count, len(spec.nodes_by_kind[NodeKind.STORAGE]))
+    progress_interval_s = max(MIN_PROGRESS_INTERVAL_S, reporter_count / REPORTS_PER_SECOND)
     # If both writers of a slot fail, their successor must start within the half ring that a look-back leaves.
     eviction_timeout_s = min(MAX_EVICTION_TIMEOUT_S, 0.3 * spec.ring_depth_s)
     timing = Timing(
         flush_interval_s=spec.flush_interval_s,
-        heartbeat_interval_s=max(MIN_HEARTBEAT_INTERVAL_S, server_count / HEARTBEATS_PER_SECOND),
+        heartbeat_interval_s=max(MIN_HEARTBEAT_INTERVAL_S, sender_count / HEARTBEATS_PER_SECOND),
         progress_interval_s=progress_interval_s,
         eviction_timeout_s=max(eviction_timeout_s, 3 * progress_interval_s),
     )

@@ -15,9 +15,10 @@ import uvloop
 from setproctitle import setproctitle
 
 from runctl.model.identifiers import Incarnation, NodeKind
-from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.model.spec import DEFAULT_DISK_PATH, ClusterSpec, NodeSpec
 from runctl.node.context import NodeContext
 from runctl.node.credentials import CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
+from runctl.node.directories import ROOT_DIRECTORY, resolve_node_directory
 from runctl.node.memory import release_freed_memory
 from runctl.transport.tcp import TcpNetwork
 
@@ -41,9 +42,15 @@ def set_process_title(kind: str, name: str) -> None:
 
 
 def build_context(
-    node: NodeSpec, spec: ClusterSpec, server_directory: Path, credentials_directory: Path
+    node: NodeSpec,
+    spec: ClusterSpec,
+    server_directory: Path,
+    credentials_directory: Path,
+    root_directory: Path = ROOT_DIRECTORY,
 ) -> NodeContext:
-    directory = server_directory / node.name
+    directory = resolve_node_directory(node, server_directory, root_directory)
+    if node.disk.path != DEFAULT_DISK_PATH and not directory.parent.is_dir():
+        raise SystemExit(f"the disk path={directory.parent} is not a directory; mount the disk and create it")
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     return NodeContext(
         node=node,
@@ -57,7 +64,9 @@ def build_context(
     )
 
 
-def run_node(node: NodeSpec, spec: ClusterSpec, server_directory: Path, credentials_directory: Path) -> None:
+def run_node(
+    node: NodeSpec, spec: ClusterSpec, server_directory: Path, credentials_directory: Path, root_directory: Path
+) -> None:
     """Run the daemon of `node` in this process until it fails or receives SIGTERM."""
     set_process_title(node.kind, node.name)
     logging.basicConfig(level=logging.INFO, format=LOG_FORMAT, force=True)
@@ -71,7 +80,7 @@ def run_node(node: NodeSpec, spec: ClusterSpec, server_directory: Path, credenti
         gc.set_threshold(CONTROL_PLANE_GC_THRESHOLD)
 
     async def run_until_terminated() -> None:
-        context = build_context(node, spec, server_directory, credentials_directory)
+        context = build_context(node, spec, server_directory, credentials_directory, root_directory)
         daemon = asyncio.create_task(module.run_daemon(context))
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, daemon.cancel)
         memory_release = asyncio.create_task(release_freed_memory())

@@ -1,7 +1,9 @@
 """How a process learns the cluster clock from a controller, active or not."""
 
+from runctl.model.identifiers import Address
 from runctl.model.ticks import Tick
 from runctl.protocol.base import Message, Request
+from runctl.protocol.frontend import RingData
 
 
 class ClusterTime(Message):
@@ -16,3 +18,9 @@ class ClusterTime(Message):
 
 class GetClusterTime(Request[ClusterTime]):
     """It is refused while the controller has no clock."""
+
+
+class PollFrontend(Request[RingData]):
+    """To a readout process, which reads the clock of a front-end that the sender may not reach itself."""
+
+    address: Address

@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.spec import DEFAULT_DISK_PATH, build_disk_name
 from runctl.protocol.base import Done, Message, Request
 
 
@@ -17,6 +18,8 @@ class DiskState(StrEnum):
     FULL = "full"
     DRAINING = "draining"
     FAILED = "failed"
+    # The node sends heartbeats, but its data network is cut.
+    UNREACHABLE = "unreachable"
     DOWN = "down"
     LOST = "lost"
 
@@ -28,6 +31,7 @@ class DiskStatus(Struct, kw_only=True):
     site: str
     rack: str
     kind: NodeKind
+    path: str = DEFAULT_DISK_PATH
     state: DiskState
     capacity_bytes: int
     used_bytes: int
@@ -38,6 +42,10 @@ class DiskStatus(Struct, kw_only=True):
     # Both are None while the node does not answer. The sizes are then the last that it reported.
     write_bytes_per_s: float | None
     sync_latency_s: float | None = None
+
+    @property
+    def name(self) -> str:
+        return build_disk_name(self.server, self.path)
 
     @property
     def time_to_full_s(self) -> float | None:
@@ -84,12 +92,12 @@ class GetDrainStatus(Request[DrainStatus]):
 
 
 class LossEstimate(Message):
-    node: str
+    nodes: list[str]
     # The slots with ticks that no reachable node is known to hold.
     slots: list[SlotId]
 
 
 class CheckDeclareLost(Request[LossEstimate]):
-    """Refused if the server's storage node works and no data is missing."""
+    """`server` names a server or one of its disks. Refused if each of those disks works and misses no data."""
 
     server: str

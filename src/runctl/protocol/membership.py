@@ -89,6 +89,7 @@ class StorageReport(Message, kw_only=True):
     # The lowest priority that the node admits.
     min_priority: Priority
     is_disk_failed: bool = False
+    is_data_link_down: bool = False
     capacity_bytes: int = 0
     used_bytes: int = 0
     free_bytes: int = 0
@@ -99,6 +100,12 @@ class StorageReport(Message, kw_only=True):
     sync_latency_s: float = 0.0
     stale_write_count: int = 0
     damaged_logs: list[LogId] = []
+
+
+class DataLinkPeers(Message):
+    """From the active controller to a storage node with a `data_host`: the nodes with which it checks its link."""
+
+    addresses: list[Address]
 
 
 class ScheduleUpdate(Message):

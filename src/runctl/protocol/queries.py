@@ -73,6 +73,7 @@ class ServerStatus(Struct, kw_only=True):
     state: ServerState
     slot_capacity: int
     slot_count: int
+    is_rebalance_target: bool = False
 
 
 class ServerStatusList(Message):

@@ -6,14 +6,17 @@ import itertools
 
 from msgspec.structs import replace
 
+from runctl.capacity.probes import add_probe_handlers
 from runctl.frontend.client import FrontendClient
-from runctl.frontend.clock import ProcessClock
+from runctl.frontend.clock import POLL_TIMEOUT_S, ProcessClock
 from runctl.frontend.replies import RingGeometry
 from runctl.model.identifiers import Address
 from runctl.model.schedule import Schedule, Window
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
+from runctl.protocol.clock import PollFrontend
+from runctl.protocol.frontend import ReadRings
 from runctl.protocol.leases import Assignment, CaptureState, PeerReport, ReportProgress
 from runctl.protocol.membership import HeldSlots, ScheduleUpdate, SetAlertWindows
 from runctl.readout.slots import CaptureSet
@@ -41,12 +44,14 @@ class Readout:
         self._link.on_leadership = self.slots.changed.notify
         router.add(Assignment, self._set_assignment)
         router.add(ScheduleUpdate, self._set_schedule)
+        add_probe_handlers(router, context)
 
     async def run(self) -> None:
         router = Router()
         router.add(SetAlertWindows, self._set_alert_windows)
         router.add(PeerReport, self.slots.peers.handle_report)
         router.add(ReportProgress, lambda _, report: self._link.send(report))
+        router.add(PollFrontend, lambda _, poll: self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S))
         listener = await self._context.network.listen(self._context.node.address, router)
         try:
             async with self._group:

@@ -12,6 +12,7 @@ from runctl.sim.documents import Document, iterate_frontends, iterate_servers
 HUB_HOST = "10.255.255.254"
 PRIVATE_SUBNET = IPv4Network("10.254.0.0/16")
 _LOOPBACK_PREFIX_LENGTH = 20
+_HOST_KEYS = ("host", "data_host")
 
 
 def choose_loopback_subnet() -> IPv4Network:
@@ -30,13 +31,15 @@ def assign_addresses(document: Document, subnet: IPv4Network) -> Document:
     document = copy.deepcopy(document)
     servers, frontends = list(iterate_servers(document)), list(iterate_frontends(document))
     frontend_addresses = [frontend["address"].rpartition(":") for frontend in frontends]
-    declared_hosts = {server["host"] for server in servers} | {host for host, _, _ in frontend_addresses}
+    declared_hosts = {server.get(key) for server in servers for key in _HOST_KEYS}
+    declared_hosts |= {host for host, _, _ in frontend_addresses}
     free_hosts = (host for host in map(str, subnet.hosts()) if host not in declared_hosts)
     server_hosts: set[str] = set()
     for server in servers:
-        if server["host"] in server_hosts or not is_host_usable(server["host"], subnet):
-            server["host"] = next(free_hosts)
-        server_hosts.add(server["host"])
+        for key in filter(server.get, _HOST_KEYS):
+            if server[key] in server_hosts or not is_host_usable(server[key], subnet):
+                server[key] = next(free_hosts)
+            server_hosts.add(server[key])
     replacements: dict[str, str] = {}
     for frontend, (host, _, port) in zip(frontends, frontend_addresses, strict=True):
         if host not in replacements:

@@ -17,6 +17,7 @@ import msgspec
 
 from runctl.api.errors import BadInputError, OutcomeUnknownError, UnavailableError
 from runctl.client.settings import ClientSettings, write_client_settings
+from runctl.model.capacity import CAPACITY_CONDITION_KEY
 from runctl.model.health import Health
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec
@@ -165,7 +166,9 @@ class SimulatedCluster:
 
         def list_problems() -> list[str]:
             status = self.client.get_status()
-            if status.health is not Health.HEALTHY:
+            # A simulation may declare more than this machine can save.
+            keys = {condition.key for condition in status.conditions if condition.health != Health.HEALTHY}
+            if status.health is not Health.HEALTHY and keys != {CAPACITY_CONDITION_KEY}:
                 return [f"health is {status.health}", *status.reasons]
             servers = (server for server in self.client.list_servers() if server.state == "down")
             processes = (process for process in self.client.list_processes() if process.state != "running")
@@ -192,7 +195,8 @@ class SimulatedCluster:
         return self.layout.servers_directory / server_name
 
     def get_node_directory(self, node_name: str) -> Path:
-        return get_node_directory(self.get_server_directory(self.spec.nodes_by_name[node_name].server.name), node_name)
+        node = self.spec.nodes_by_name[node_name]
+        return get_node_directory(self.get_server_directory(node.server.name), node)
 
     def forward_address(self, address: Address) -> Address:
         """Return the loopback address at which this process reaches the TCP listener `address` of the cluster."""

@@ -11,7 +11,8 @@ import yaml
 
 from runctl.api.errors import BadInputError
 from runctl.model.formats import decode_versioned
-from runctl.model.spec import ClusterSpec
+from runctl.model.spec import ClusterSpec, NodeSpec, ServerSpec
+from runctl.node.directories import resolve_disk_path, resolve_node_directory
 from runctl.node.files import write_file_atomically
 from runctl.sim.documents import Document
 from runctl.sim.errors import SimulationError
@@ -35,8 +36,14 @@ class ClusterRecord(msgspec.Struct, frozen=True, kw_only=True):
         return not self.subnet.startswith("127.")
 
 
-def get_node_directory(server_directory: Path, node_name: str) -> Path:
-    return server_directory / node_name
+def get_node_directory(server_directory: Path, node: NodeSpec) -> Path:
+    """A simulated server's directory is also its root, so no disk path leads out of the cluster's directory."""
+    return resolve_node_directory(node, server_directory, server_directory)
+
+
+def create_disk_directories(server_directory: Path, server: ServerSpec) -> None:
+    for disk in server.disks:
+        resolve_disk_path(disk, server_directory, server_directory).mkdir(parents=True, exist_ok=True)
 
 
 class ClusterLayout:

@@ -3,11 +3,12 @@
 import asyncio
 from contextlib import closing, suppress
 
+from runctl.capacity.probes import add_probe_handlers
 from runctl.model.timing import derive_commit_interval, derive_scrub_read_interval
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
-from runctl.protocol.membership import StorageReport
+from runctl.protocol.membership import DataLinkPeers, StorageReport
 from runctl.protocol.storage import (
     Append,
     CopyRange,
@@ -20,6 +21,7 @@ from runctl.storage.copier import RangeCopier
 from runctl.storage.disk import Disk
 from runctl.storage.file_disk import FileDisk
 from runctl.storage.group_commit import SLOW_COMMIT_S
+from runctl.storage.hardware import DataLinkMonitor, watch_directory
 from runctl.storage.log_format import LOG_DIRECTORY_NAME
 from runctl.storage.scrub import run_scrub
 from runctl.storage.service import StorageService
@@ -39,22 +41,26 @@ RATE_SMOOTHING = 0.3
 async def run_daemon(context: NodeContext) -> None:
     retain_freed_memory()
     with closing(FileDisk(context.directory / LOG_DIRECTORY_NAME)) as disk:
-        await StorageDaemon(context, disk).run()
+        async with asyncio.TaskGroup() as group:
+            if context.node.server.disks:
+                group.create_task(watch_directory(context.directory / LOG_DIRECTORY_NAME))
+            await StorageDaemon(context, disk).run()
 
 
 class StorageDaemon:
     def __init__(self, context: NodeContext, disk: Disk) -> None:
         self._context = context
-        space = SpaceAccount(context.spec.dump_reserve_bytes, context.node.server.disk_capacity_bytes)
+        space = SpaceAccount(context.spec.dump_reserve_bytes, context.node.disk_capacity_bytes)
         dump_streams = {slot.slot: slot.dump_stream for slot in context.spec.slots}
         self.service = StorageService(disk, space, context.incarnation, dump_streams)
         self._peers = PeerPool(context.network)
+        self._data_link = DataLinkMonitor(self._peers)
         self._router = self._build_router(RangeCopier(self.service, self._peers))
         self._link = ControllerLink(context, self._router)
         self._link.on_connect = lambda connection: connection.send(self.build_report())
         self.service.committer.commit_interval_s = derive_commit_interval(context.spec)
         self.service.committer.on_commit = self._report_state_change
-        self._reported_state = (space.min_priority, False, False)
+        self._reported_state = (space.min_priority, False, False, False)
         self._write_bytes_per_s = 0.0
 
     async def run(self) -> None:
@@ -64,6 +70,8 @@ class StorageDaemon:
             async with asyncio.TaskGroup() as group:
                 group.create_task(service.committer.run())
                 group.create_task(self._link.run())
+                if context.node.server.data_host:
+                    group.create_task(self._data_link.run())
                 group.create_task(self._send_reports())
                 group.create_task(self._poll_settings())
                 group.create_task(self._maintain_files())
@@ -76,6 +84,8 @@ class StorageDaemon:
         router.add(ReadLog, lambda _, request: service.read_log(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
         router.add(CopyRange, lambda _, request: copier.copy_range(request))
+        router.add(DataLinkPeers, lambda _, peers: self._data_link.set_peers(peers.addresses))
+        add_probe_handlers(router, self._context)
         return router
 
     def build_report(self) -> StorageReport:
@@ -83,6 +93,7 @@ class StorageDaemon:
         return StorageReport(
             min_priority=space.min_priority,
             is_disk_failed=service.committer.is_disk_failed,
+            is_data_link_down=self._data_link.is_link_down,
             capacity_bytes=space.capacity_bytes,
             used_bytes=space.used_bytes,
             free_bytes=space.free_bytes,
@@ -97,7 +108,7 @@ class StorageDaemon:
     def _report_state_change(self) -> None:
         committer = self.service.committer
         is_slow = committer.get_sync_latency() > SLOW_COMMIT_S
-        state = (self.service.log.space.min_priority, committer.is_disk_failed, is_slow)
+        state = (self.service.log.space.min_priority, committer.is_disk_failed, is_slow, self._data_link.is_link_down)
         if state != self._reported_state:
             self._reported_state = state
             self._link.broadcast(self.build_report())

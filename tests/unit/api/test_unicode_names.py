@@ -17,7 +17,7 @@ DECOMPOSED_NAME = "zu\u0308rich"
 
 def test_declare_lost_normalizes_a_server_that_has_left_the_configuration(api):
     def estimate_loss(_, request):
-        return LossEstimate(f"storage-{request.server}", [1] if request.server == COMPOSED_NAME else [])
+        return LossEstimate([f"storage-{request.server}"], [1] if request.server == COMPOSED_NAME else [])
 
     api.router.add(CheckDeclareLost, estimate_loss)
     declaration = api.client.declare_lost(DECOMPOSED_NAME)

@@ -63,3 +63,14 @@ def test_spare_capacity_counts_bandwidth():
     for bandwidth in (2, 1):
         reservations = StandbyPlan([loaded, build_candidate("b", bandwidth_bytes_per_s=bandwidth)])
         assert len(reservations.reserve_standbys(loaded.demands, loaded)) == bandwidth
+
+
+def test_slots_with_the_fewest_cabled_servers_are_placed_first():
+    loads = [SlotLoad(0), SlotLoad(1, cabled_servers=frozenset("ab")), SlotLoad(2, cabled_servers=frozenset("a"))]
+    assert place_slots(loads, [build_candidate(name, 1) for name in "abc"]) == {0: "c", 1: "b", 2: "a"}
+
+
+def test_idle_server_without_cables_does_not_end_a_rebalance():
+    uncabled, busy, cabled = (build_candidate(name) for name in "abc")
+    busy.demands = [SlotLoad(slot, cabled_servers=frozenset("bc")) for slot in range(4)]
+    assert list(plan_rebalance([uncabled, busy, cabled]).values()) == ["c", "c"]

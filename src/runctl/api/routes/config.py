@@ -16,6 +16,7 @@ from runctl.api.errors import CommandRefusedError, NotFoundError, TooLargeError,
 from runctl.api.locks import check_control_lock
 from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion
 from runctl.api.schemas.tokens import Principal
+from runctl.capacity.sizing import count_excess_slots
 from runctl.config import ConfigError, load_config
 from runctl.config.changes import describe_changes, is_truncated_copy, list_removed_data_nodes, list_unsafe_changes
 from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
@@ -123,9 +124,9 @@ async def _plan_transition(
     lost_nodes = directives.lost_nodes if directives else ()
     removed_nodes = [node for node in list_removed_data_nodes(old_spec, spec) if node.name not in lost_nodes]
     causes += [cause async for cause in _list_undrained_nodes(context, removed_nodes, directives_revision)]
-    if (control or ControlRecord()).list_records() and _count_excess_slots(spec) > _count_excess_slots(old_spec):
+    if (control or ControlRecord()).list_records() and count_excess_slots(spec) > count_excess_slots(old_spec):
         causes.append(
-            f"{_count_excess_slots(spec)} slots would have no capacity and lose data; stop the run or add capacity"
+            f"{count_excess_slots(spec)} slots would have no capacity and lose data; stop the run or add capacity"
         )
     if causes:
         raise CommandRefusedError("\n".join(causes))
@@ -137,10 +138,6 @@ async def _plan_transition(
     apply_spec_change(change, old_spec, saved_ticks)
     transaction = change.build_transaction(control_revision)
     return Transaction({**compares, **transaction.compares, DIRECTIVES.prefix: directives_revision}, transaction.puts)
-
-
-def _count_excess_slots(spec: ClusterSpec) -> int:
-    return max(0, len(spec.slots) - sum(server.slot_capacity for server in spec.servers))
 
 
 async def _list_undrained_nodes(

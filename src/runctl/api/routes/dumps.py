@@ -17,6 +17,7 @@ from runctl.api.schemas.dumps import (
 )
 from runctl.api.schemas.runs import RecordNumber, StoredRecord
 from runctl.api.search import RecordQuery
+from runctl.capacity.tables import DRILLS
 from runctl.model.health import Condition
 from runctl.model.identifiers import DumpNumber
 from runctl.runs import dumps
@@ -55,10 +56,15 @@ async def describe_dump(context: Context, _: Viewer, number: RecordNumber) -> Du
     dump = await read_numbered_record(context, DUMPS, number)
     snapshot = await read_snapshot(context, [dump])
     missing = list(snapshot.iterate_missing(dump))
+    drill = (await context.read_record(DRILLS, number))[0] if dump.is_drill else None
+    bottleneck = drill.bottleneck if drill else None
     return DumpDescription(
         **dict(build_dump_info(context.spec, dump, missing, snapshot.present_tick)),
         exclusions=list(map(build_exclusion_info, dump.exclusions)),
         losses=list_slot_losses(missing),
+        margin=bottleneck.margin if bottleneck else None,
+        bottleneck=bottleneck.description if bottleneck else None,
+        min_ring_headroom_s=drill.min_ring_headroom_s if drill else None,
     )
 
 

@@ -10,11 +10,12 @@ from runctl.api.commands import Decision, ResponseT, commit_command
 from runctl.api.context import ApiContext, Context
 from runctl.api.errors import UnavailableError
 from runctl.api.locks import check_all_control_locks
-from runctl.api.schemas.storage import DiskInfo, DrainInfo, LossDeclaration, ServerRequest
+from runctl.api.schemas.storage import CapacityInfo, DiskInfo, DrainInfo, LossDeclaration, ServerRequest
 from runctl.api.targets import resolve_server
 from runctl.etcd.keys import DIRECTIVES
 from runctl.model.directives import Directives
 from runctl.protocol.base import ReplyT, Request
+from runctl.protocol.capacity import GetMargins
 from runctl.protocol.maintenance import CheckDeclareLost, CheckDrain, DrainState, GetDisks, GetDrainStatus
 from runctl.transport.errors import UnreachableError
 
@@ -50,6 +51,12 @@ def _build_decision(
 async def list_storage(context: Context, _: Viewer) -> list[DiskInfo]:
     """List the disks of the storage nodes and the archivers, with backlog and time to full."""
     return [DiskInfo.model_validate(disk) for disk in (await context.controller.call(GetDisks())).disks]
+
+
+@router.get("/capacity")
+async def list_capacity(context: Context, _: Viewer) -> list[CapacityInfo]:
+    """Compare the measured rates with those that a dump requires after a rack loss, the bottleneck first."""
+    return [CapacityInfo.model_validate(margin) for margin in (await context.controller.call(GetMargins())).margins]
 
 
 @router.get("/drains/{server}")
@@ -104,13 +111,13 @@ async def undrain_server(context: Context, principal: Operator, request: ServerR
 
 @router.post("/servers/declare-lost")
 async def declare_lost(context: Context, principal: Expert, request: ServerRequest) -> LossDeclaration:
-    """Declare that a storage server's data will not return. Ticks with no other copy become `storage_lost` gaps."""
+    """Declare one disk, or a server's failed disks, lost. Ticks with no other copy become `storage_lost` gaps."""
 
     async def decide_declaration() -> Decision[LossDeclaration]:
         lock_compares = await check_all_control_locks(context, principal)
         old, revision = await _read_directives(context)
         estimate = await _check_with_controller(context, CheckDeclareLost(request.server))
-        new = replace(old, lost_nodes=tuple(sorted({*old.lost_nodes, estimate.node})))
+        new = replace(old, lost_nodes=tuple(sorted({*old.lost_nodes, *estimate.nodes})))
         response = LossDeclaration(server=request.server, affected_slots=list(estimate.slots))
         return _build_decision(
             response, f"declared the storage of server {request.server} lost", request, new, revision, lock_compares

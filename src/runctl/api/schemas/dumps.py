@@ -114,6 +114,10 @@ class DumpInfo(ResponseModel):
 class DumpDescription(DumpInfo):
     exclusions: list[ExclusionInfo]
     losses: list[SlotLoss]
+    # Only for a drill: the lowest margin of `get capacity`, its resource, and the lowest headroom of any slot.
+    margin: float | None = None
+    bottleneck: str | None = None
+    min_ring_headroom_s: float | None = None
 
 
 class AlertResult(ResponseModel):

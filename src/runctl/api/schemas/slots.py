@@ -19,6 +19,8 @@ class ServerInfo(ResponseModel):
     state: str
     slot_capacity: int
     slot_count: int
+    # It is ready and has no slot, although it is cabled to one whose server has several.
+    is_rebalance_target: bool = False
 
 
 class ServerDescription(ServerInfo):

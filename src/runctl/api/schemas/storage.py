@@ -9,7 +9,10 @@ class DiskInfo(ResponseModel):
     While a server does not answer, its rate and times are null, and its sizes are the last that it reported.
     """
 
+    # The server's name, followed by "@" and the path for an entry of its `disks`.
+    name: str
     server: str
+    path: str
     site: str
     rack: str
     kind: str
@@ -22,6 +25,20 @@ class DiskInfo(ResponseModel):
     write_bytes_per_s: float | None
     time_to_full_s: float | None
     sync_latency_s: float | None
+
+
+class CapacityInfo(ResponseModel):
+    """`resource` is disk, network, link, cpu or throughput. `margin` is the measured rate over the required one.
+
+    The required rate is that of a dump at the declared rates after the loss of `lost_rack`, the worst for the resource.
+    """
+
+    resource: str
+    name: str
+    margin: float
+    measured_bytes_per_s: float
+    required_bytes_per_s: float
+    lost_rack: str | None
 
 
 class ServerRequest(CommandRequest):

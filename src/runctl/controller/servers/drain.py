@@ -22,7 +22,7 @@ from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import Role
 from runctl.model.processes import ReplicaRecord
-from runctl.model.spec import compute_quorum, iterate_server_nodes
+from runctl.model.spec import compute_quorum, iterate_server_nodes, list_server_nodes
 from runctl.node.signals import Signal
 from runctl.protocol.maintenance import CheckDrain, DrainState, DrainStatus, GetDrainStatus
 from runctl.runs.tables import CONTROL
@@ -39,8 +39,8 @@ def list_hazards(context: ActiveContext, server_name: str, other_servers: Collec
     """Yield what would fail without `server_name`, given that `other_servers` are drained too."""
     removed_servers = {server_name, *other_servers}
     yield from _list_readout_hazards(context, server_name, removed_servers)
-    storage = context.membership.members.get(f"{NodeKind.STORAGE}-{server_name}")
-    if storage and storage.is_serving_storage:
+    nodes = list_server_nodes(context.spec.servers_by_name[server_name], NodeKind.STORAGE)
+    if any(context.membership.members[node.name].is_serving_storage for node in nodes):
         yield from _list_storage_hazards(context, removed_servers)
     yield from list_quorum_hazards(context, server_name, removed_servers)
     for process, names in list_pinned_replicas(

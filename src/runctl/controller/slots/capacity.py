@@ -44,6 +44,7 @@ class CapacitySnapshot:
         self._progress = progress
         self._isolated_slots = isolated_slots
         self._slots = membership.spec.slots_by_id
+        self._cabled_servers = membership.spec.cabled_servers
         self._rates = {slot: progress.get_rate(slot) for slot in self._slots}
         if not any(self._rates.values()):
             self._rates = {slot.slot: slot.dump_bytes_per_s for slot in membership.spec.slots}
@@ -78,4 +79,5 @@ class CapacitySnapshot:
             report.ring_headroom_s if report else 0.0,
             slot in self._isolated_slots,
             excluded_servers,
+            self._cabled_servers.get(slot),
         )

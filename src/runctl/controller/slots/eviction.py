@@ -28,7 +28,7 @@ class WriterStatus(Struct, frozen=True, kw_only=True):
     """One writer of one slot, as the controller sees it now."""
 
     has_exited: bool = False
-    # Its server is draining, or its capacity was lowered.
+    # Its server is draining or no longer cabled, or its capacity was lowered.
     must_leave: bool = False
     # It reports, and has its newest lease and the current schedule.
     is_current: bool = False

@@ -31,6 +31,10 @@ class MoveService:
             raise RefusedError(f"slots {format_slots(unknown_slots)} are not in the configuration")
         if target is not None and target not in spec.servers_by_name:
             raise RefusedError(f"server {target!r} is not in the configuration")
+        if target and (uncabled_slots := [slot for slot in request.slots if not spec.is_cabled(slot, target)]):
+            raise RefusedError(
+                f"server {target} is not cabled to the front-end of slots {format_slots(uncabled_slots)}"
+            )
         async with self._leases.placement_lock:
             snapshot = self._leases.build_snapshot()
             finished_moves = self._find_finished_moves(request)

@@ -19,6 +19,14 @@ class SlotLoad(Struct, frozen=True, gc=False):
     # The slot crashes its owners, so it needs a process of its own.
     is_isolated: bool = False
     excluded_servers: tuple[str, ...] = ()
+    # None means every server.
+    cabled_servers: frozenset[str] | None = None
+
+    def allows_server(self, server: str) -> bool:
+        return server not in self.excluded_servers and (self.cabled_servers is None or server in self.cabled_servers)
+
+    def count_cabled_servers(self) -> float:
+        return float("inf") if self.cabled_servers is None else len(self.cabled_servers)
 
 
 @dataclass(slots=True)
@@ -43,7 +51,7 @@ class Candidate:
         return (
             len(self.demands) < (1 if demand.is_isolated else self.slot_capacity)
             and used_bytes_per_s + demand.dump_bytes_per_s <= self.bandwidth_bytes_per_s
-            and self.server not in demand.excluded_servers
+            and demand.allows_server(self.server)
         )
 
 
@@ -75,7 +83,7 @@ def _place_in_order(demands: Sequence[SlotLoad], candidates: Sequence[Candidate]
 
     heap = sorted(map(rank_candidate, range(len(candidates))))
     placement = {}
-    for demand in demands:
+    for demand in sorted(demands, key=SlotLoad.count_cabled_servers):
         unsuitable = []
         while heap and not candidates[heap[0][-1]].can_accept(demand):
             unsuitable.append(heapq.heappop(heap))
@@ -95,9 +103,8 @@ def _gather_neighbours(placement: dict[SlotId, str], demands: Sequence[SlotLoad]
     equivalent_slots: defaultdict[object, list[SlotId]] = defaultdict(list)
     for item in demands:
         if item.slot in placement:
-            equivalent_slots[item.dump_bytes_per_s, round(item.weight), item.is_isolated, item.excluded_servers].append(
-                item.slot
-            )
+            constraints = item.is_isolated, item.excluded_servers, item.cabled_servers
+            equivalent_slots[item.dump_bytes_per_s, round(item.weight), constraints].append(item.slot)
     return {
         slot: node
         for slots in equivalent_slots.values()
@@ -115,6 +122,10 @@ def plan_rebalance(candidates: Sequence[Candidate]) -> dict[SlotId, str]:
     targets = [candidate for candidate in candidates if not candidate.is_on_probation]
     moves: dict[SlotId, str] = {}
     loads = {candidate.node: candidate.compute_load() for candidate in candidates}
+    cablings = {
+        demand.cabled_servers for candidate in candidates for demand in candidate.demands if demand.cabled_servers
+    }
+    cables = {target.node: {servers for servers in cablings if target.server in servers} for target in targets}
     while targets := [target for target in targets if len(target.demands) < target.slot_capacity]:
         target = min(targets, key=lambda candidate: loads[candidate.node])
         # The margin of a fifth of the slot's weight keeps noise in the measured rates from causing moves.
@@ -122,13 +133,15 @@ def plan_rebalance(candidates: Sequence[Candidate]) -> dict[SlotId, str]:
             (source, demand)
             for source in sorted(candidates, key=lambda candidate: -loads[candidate.node])
             for demand in source.demands
-            if target.compute_load(1.2 * demand.weight) < loads[source.node]
+            if demand.allows_server(target.server)
+            and target.compute_load(1.2 * demand.weight) < loads[source.node]
             and demand.slot not in moves
             and target.can_accept(demand)
         )
         move = next(useful_moves, None)
         if move is None:
-            break
+            targets = [other for other in targets if cables[other.node] != cables[target.node]]
+            continue
         source, demand = move
         source.demands.remove(demand)
         target.demands.append(demand)

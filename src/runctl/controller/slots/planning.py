@@ -48,7 +48,7 @@ def place_owners(pairs: Mapping[SlotId, WriterPair], snapshot: CapacitySnapshot,
 def place_standbys(pairs: Mapping[SlotId, WriterPair], snapshot: CapacitySnapshot) -> Collection[SlotId]:
     """Replace missing, evicted and unreserved standbys where possible. Return the slots without a reserved one."""
     plan = StandbyPlan(list(snapshot.candidates.values()))
-    loads_by_owner: defaultdict[str, list[SlotLoad]] = defaultdict(list)
+    loads_by_owner: defaultdict[tuple[float, str], list[SlotLoad]] = defaultdict(list)
     for slot, pair in pairs.items():
         load, standby = _build_load(slot, pair, snapshot), snapshot.processes.get(pair.standby or "")
         # A slot that crashes its owners would crash its standby too.
@@ -57,9 +57,9 @@ def place_standbys(pairs: Mapping[SlotId, WriterPair], snapshot: CapacitySnapsho
         elif standby and plan.can_reserve(load, snapshot.processes[pair.owner], standby):
             plan.add_standby(load, snapshot.processes[pair.owner], standby)
         else:
-            loads_by_owner[pair.owner].append(load)
+            loads_by_owner[load.count_cabled_servers(), pair.owner].append(load)
     unreserved = {}
-    for node, loads in loads_by_owner.items():
+    for (_, node), loads in sorted(loads_by_owner.items(), key=lambda entry: entry[0][0]):
         reserved = plan.reserve_standbys(loads, snapshot.processes[node])
         for load in loads:
             if load.slot in reserved:

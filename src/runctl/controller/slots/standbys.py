@@ -40,7 +40,7 @@ class StandbyPlan:
         for covers_row in (True, False) if owner.row else (False,):
             for candidate in ranked:
                 for load in list(remaining):
-                    if self.can_reserve(load, owner, candidate, covers_row):
+                    if load.allows_server(candidate.server) and self.can_reserve(load, owner, candidate, covers_row):
                         self.add_standby(load, owner, candidate)
                         placement[load.slot] = candidate.node
                         remaining.remove(load)
@@ -49,9 +49,8 @@ class StandbyPlan:
         return placement
 
     def add_unreserved_standby(self, load: SlotLoad, owner: Candidate) -> str | None:
-        excluded_servers = (owner.server, *load.excluded_servers)
         standby = min(
-            (candidate for candidate in self._candidates if candidate.server not in excluded_servers),
+            (other for other in self._candidates if other.server != owner.server and load.allows_server(other.server)),
             key=lambda other: (other.rack == owner.rack, other.is_suspected, self._standby_counts[other.node]),
             default=None,
         )

@@ -62,7 +62,8 @@ class WriterMonitor:
             return WriterStatus(has_exited=True)
         member, report = membership.members[writer.node], self._progress.find_current_report(writer)
         excess_slots = list_role_slots(self._table, member, Role.OWNER)[compute_slot_capacity(member.node) :]
-        must_leave = member.node.server.name in draining_servers or slot in excess_slots
+        server = member.node.server.name
+        must_leave = server in draining_servers or slot in excess_slots or not membership.spec.is_cabled(slot, server)
         # After a partition, TCP can take as long again to deliver the first report.
         if report is None or not report.get_epoch(slot):
             # A controller that heard no writer gives all of them one failure timeout to return.

@@ -21,7 +21,12 @@ DISK_CONDITIONS = {
     DiskState.FAILED: (
         Health.AT_RISK,
         "are out of service after a failed write or sync",
-        "replace or repair each disk and restart its storage process; until then, `runctl declare-lost` the server",
+        "replace each disk, or repair it and restart its storage process; until then, `runctl declare-lost` it",
+    ),
+    DiskState.UNREACHABLE: (
+        Health.AT_RISK,
+        "are cut off from the data network",
+        "check the cables and switches behind their data_host",
     ),
     DiskState.FULL: (Health.AT_RISK, "are full, and take neither runs nor dumps", SPACE_REMEDY),
     DiskState.RESERVE: (Health.AT_RISK, "are using their dump reserve, and take no run data", SPACE_REMEDY),
@@ -38,6 +43,8 @@ def classify_disk(context: ActiveContext, member: Member) -> DiskState:
         return DiskState.DOWN
     if report.is_disk_failed:
         return DiskState.FAILED
+    if report.is_data_link_down:
+        return DiskState.UNREACHABLE
     if member.node.server.name in context.directives.draining_servers:
         return DiskState.DRAINING
     if report.min_priority is not Priority.RUN:
@@ -58,6 +65,7 @@ def describe_disk(context: ActiveContext, member: Member) -> DiskStatus:
         site=server.site,
         rack=server.rack,
         kind=NodeKind.STORAGE,
+        path=member.node.disk.path,
         state=classify_disk(context, member),
         capacity_bytes=report.capacity_bytes,
         used_bytes=report.used_bytes,
@@ -84,13 +92,13 @@ def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
             cause=f"storage takes run data in {domain_count} racks, and replica_count is {spec.replica_count}",
             remedy=f"restore or undrain storage servers; if they are full, {SPACE_REMEDY}",
         )
-    states = {member.node.server.name: classify_disk(context, member) for member in members}
+    states = {member.node.disk_name: classify_disk(context, member) for member in members}
     for state, (health, description, remedy) in DISK_CONDITIONS.items():
         if servers := [server for server in states if states[server] is state]:
             cause = f"the storage disks of servers {format_names(servers)} {description}"
             yield Condition(key=f"storage_{state}", health=health, cause=cause, remedy=remedy, subjects=tuple(servers))
     undersized_servers = [
-        member.node.server.name
+        member.node.disk_name
         for member in members
         if member.storage_report and 0 < member.storage_report.capacity_bytes < 2 * spec.dump_reserve_bytes
     ]

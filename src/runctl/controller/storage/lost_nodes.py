@@ -18,6 +18,7 @@ from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import Role
+from runctl.model.spec import parse_storage_node
 from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.transport.connection import Connection
@@ -52,7 +53,23 @@ class LostNodeHandler:
         return self._view.get() or Directives()
 
     def check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
-        spec, node = self._membership.spec, f"{NodeKind.STORAGE}-{request.server}"
+        nodes = self._membership.spec.list_nodes(NodeKind.STORAGE)
+        names = [node.name for node in nodes if request.server in parse_storage_node(node.name)]
+        # A node that has left the configuration may still be listed in leases and extents.
+        slots = {name: self._list_affected_slots(name) for name in (*names, f"{NodeKind.STORAGE}-{request.server}")}
+        if lost_nodes := [name for name in slots if slots[name] or (name in names and not self._is_serving(name))]:
+            return LossEstimate(lost_nodes, sorted(set().union(*slots.values())))
+        if not names:
+            expected = format_names([node.disk_name for node in nodes])
+            raise RefusedError(
+                f"{request.server!r} is not a storage server or disk; expected one of {expected}", "not_found"
+            )
+        raise RefusedError(
+            f"the storage of {request.server} works, and none of its data is without a copy; "
+            f"to retire it, use `runctl drain {parse_storage_node(names[0])[0]}`"
+        )
+
+    def _list_affected_slots(self, node: str) -> set[SlotId]:
         slots = {
             slot
             for (slot, _stream), parts in self._tracker.unsettled.items()
@@ -60,15 +77,7 @@ class LostNodeHandler:
         }
         if not self._is_serving(node):
             slots.update(self._list_undecided_slots(node))
-        if not slots and node not in spec.nodes_by_name:
-            names = format_names([other.server.name for other in spec.list_nodes(NodeKind.STORAGE)])
-            raise RefusedError(f"{request.server!r} is not a storage server; expected one of {names}", "not_found")
-        if not slots and self._is_serving(node):
-            raise RefusedError(
-                f"the storage node of server {request.server} works, and none of its data is without a copy; "
-                f"to retire it, use `runctl drain {request.server}`"
-            )
-        return LossEstimate(node, sorted(slots))
+        return slots
 
     async def apply_declarations(self, assessed_nodes: Sequence[str]) -> None:
         """`assessed_nodes` are those that were declared lost before the tracker's latest refresh began."""
@@ -122,6 +131,6 @@ class LostNodeHandler:
         remaining = tuple(node for node in self.directives.lost_nodes if node not in nodes)
         puts = {key: DIRECTIVES.encode(replace(self.directives, lost_nodes=remaining))}
         if (await self._commit(Transaction({key: self._view.get_revision()}, puts))).outcome is Outcome.APPLIED:
-            servers = tuple(node.removeprefix(f"{NodeKind.STORAGE}-") for node in nodes)
+            servers = tuple(sorted({name for node in nodes for name in parse_storage_node(node)}))
             message = f"{format_names(nodes)} works and is no longer declared lost"
             self._record_event("storage_readmitted", message, servers=servers)

@@ -18,6 +18,7 @@ from runctl.model.control import ControlRecord
 from runctl.model.extents import Replica, merge_extents
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.spec import list_server_nodes
 from runctl.model.ticks import subtract_ranges
 from runctl.node.pacing import FailoverPacer
 from runctl.node.signals import Broadcast
@@ -78,10 +79,12 @@ class RepairReconciler:
                     await self._scan_logs()
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
-        node = f"{NodeKind.STORAGE}-{server}"
-        if slots := self._list_leased_slots(lambda replica: replica.node == node):
+        nodes = [
+            node.name for node in list_server_nodes(self._membership.spec.servers_by_name[server], NodeKind.STORAGE)
+        ]
+        if slots := self._list_leased_slots(lambda replica: replica.node in nodes):
             yield f"it is in the nodesets of slots {format_slots(slots)}"
-        if extent_count := self._tracker.count_required_extents(node):
+        if extent_count := sum(map(self._tracker.count_required_extents, nodes)):
             yield f"it holds {extent_count} extents"
 
     def _list_leased_slots(self, is_selected: Callable[[Replica], bool]) -> list[SlotId]:

@@ -1,7 +1,10 @@
 """What the storage nodes poll for. A trim is the only way in which a node frees data, duplicates included (F8)."""
 
+from runctl.controller.servers.membership import Member
 from runctl.controller.slots.table import SlotTable
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
+from runctl.protocol.membership import DataLinkPeers
 from runctl.protocol.storage import GetStorageSettings, StorageSettings, Trim
 from runctl.transport.errors import RefusedError
 
@@ -11,4 +14,9 @@ def build_storage_settings(spec: ClusterSpec, slots: SlotTable, request: GetStor
     if node is None:
         raise RefusedError(f"node={request.node} is not in the configuration")
     trims = [Trim(*log, tick) for log in request.logs if (tick := slots.get_trimmed_tick(*log))]
-    return StorageSettings(trims, spec.dump_reserve_bytes, node.server.disk_capacity_bytes)
+    return StorageSettings(trims, spec.dump_reserve_bytes, node.disk_capacity_bytes)
+
+
+def send_data_link_peers(spec: ClusterSpec, member: Member) -> None:
+    if member.connection and member.node.kind is NodeKind.STORAGE and member.node.server.data_host:
+        member.connection.send(DataLinkPeers(spec.data_link_peers[member.node.server.rack]))

@@ -233,12 +233,12 @@ class StoreRecovery:
         cause, remedy = "etcd is being compared with storage after a cold start", "none; this takes a few seconds"
         if self._evidence:
             cause = f"etcd is older than the cluster ({self._evidence}), so it is being recovered from storage"
-            if absent := [member.node.server.name for member in self._list_absent_members(self._list_serving_nodes())]:
+            if absent := [member.node.disk_name for member in self._list_absent_members(self._list_serving_nodes())]:
                 remedy = f"restore the storage servers {format_names(absent)}, or `runctl declare-lost` them"
         return [Condition(key="store_recovery", health=Health.DEGRADED, cause=cause, remedy=remedy)]
 
     def _check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
-        for member in self._list_storage_members():
-            if member.node.server.name == request.server and not member.is_serving_storage:
-                return LossEstimate(member.node.name, sorted(self._context.spec.slots_by_id))
+        nodes = [member.node for member in self._list_storage_members() if not member.is_serving_storage]
+        if names := [node.name for node in nodes if request.server in (node.server.name, node.disk_name)]:
+            return LossEstimate(names, sorted(self._context.spec.slots_by_id))
         raise RefusedError(f"{request.server!r} is not one of the storage servers that the recovery of etcd waits for")

@@ -40,7 +40,11 @@ class MachineDigest(Struct):
 
 
 def find_node_directories(server_directories: Iterable[Path], kind: NodeKind) -> list[Path]:
-    return sorted(path for directory in server_directories for path in directory.glob(f"{kind}-*/"))
+    """The directory of a disk's storage node may be at any depth."""
+    patterns = (f"{kind}-*/", f"**/{kind}-*@*/")
+    return sorted(
+        {path for directory in server_directories for pattern in patterns for path in directory.glob(pattern)}
+    )
 
 
 def digest_nodes(node_directories: Sequence[Path], traffic: list[StreamTraffic]) -> MachineDigest:

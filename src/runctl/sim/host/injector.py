@@ -26,7 +26,7 @@ from runctl.sim.frontend.settings import read_plan
 from runctl.sim.host import disk_contents
 from runctl.sim.host.disk import DiskFault
 from runctl.sim.host.firewall import add_drop_rules, delete_drop_rules
-from runctl.sim.host.flows import list_hosts, select_flows
+from runctl.sim.host.flows import list_hosts, list_uncabled_flows, select_flows
 from runctl.sim.host.frontend_faults import begin_frontend_fault, end_frontend_fault
 from runctl.sim.host.init import Init
 from runctl.sim.host.machines import Machines, Selection
@@ -52,6 +52,15 @@ class Injector:
         self._active_faults: list[ActiveFault] = []
         self._disk_faults: dict[tuple[ActiveFault, Selection], DiskFault] = {}
         self._table_numbers = itertools.count()
+        self._cabling_table: str | None = None
+
+    def update_cabling(self) -> None:
+        previous_table, self._cabling_table = self._cabling_table, None
+        if self._machines.network and (flows := list_uncabled_flows(self._machines)):
+            self._cabling_table = f"cabling{next(self._table_numbers)}"
+            add_drop_rules(self._cabling_table, flows, list_hosts(self._machines), 100)
+        if previous_table:
+            delete_drop_rules(previous_table)
 
     def inject_fault(self, fault: Fault) -> float:
         """Return the monotonic time at which the fault took effect."""
@@ -208,7 +217,8 @@ class Injector:
     def _update_firewall(self, active: ActiveFault) -> None:
         previous_table, active.firewall_table = active.firewall_table, None
         if active.selections:
-            flows = select_flows(self._machines, active.fault, {item.machine.host for item in active.selections})
+            hosts = {host for selection in active.selections for host in selection.machine.hosts}
+            flows = select_flows(self._machines, active.fault, hosts)
             loss_percent = active.fault.loss_percent if active.fault.kind is FaultKind.PACKET_LOSS else 100
             active.firewall_table = f"fault{next(self._table_numbers)}"
             add_drop_rules(active.firewall_table, flows, list_hosts(self._machines), loss_percent)

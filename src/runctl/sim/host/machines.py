@@ -15,7 +15,7 @@ import psutil
 
 from runctl.api.errors import NotFoundError
 from runctl.model.identifiers import Address
-from runctl.model.spec import ClusterSpec, ServerSpec
+from runctl.model.spec import ClusterSpec, ServerSpec, iterate_server_nodes
 from runctl.sim.faults import FRONTEND_KIND, select_servers
 from runctl.sim.host import programs
 from runctl.sim.host.cores import has_control_role, select_cores, separate_controllers
@@ -23,14 +23,14 @@ from runctl.sim.host.forking import fork_process
 from runctl.sim.host.init import Init, InitSettings
 from runctl.sim.host.network import PrivateNetwork
 from runctl.sim.host.rpc import call_method
-from runctl.sim.layout import ClusterLayout, get_node_directory
+from runctl.sim.layout import ClusterLayout, create_disk_directories, get_node_directory
 from runctl.sim.processes import ProcessTable, SimulatedProcess, signal_processes
 
 _Parameters = ParamSpec("_Parameters")
 _ResultT = TypeVar("_ResultT")
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class Machine:
     name: str
     host: str
@@ -39,6 +39,10 @@ class Machine:
     server: ServerSpec | None
     init_pid: int
     connection: Connection
+
+    @property
+    def hosts(self) -> set[str]:
+        return {self.host, *(self.server.hosts if self.server else ())}
 
     def call_init(
         self,
@@ -59,11 +63,11 @@ class Selection(NamedTuple):
 
     @property
     def directory(self) -> Path:
-        return (
-            get_node_directory(self.machine.directory, self.process_name)
-            if self.process_name
-            else self.machine.directory
-        )
+        machine, process_name = self
+        for node in iterate_server_nodes(machine.server) if machine.server else ():
+            if node.name == process_name:
+                return get_node_directory(machine.directory, node)
+        return machine.directory / (process_name or "")
 
 
 class Machines:
@@ -88,6 +92,7 @@ class Machines:
             self.network.add_hosts(
                 {server.host for server in spec.servers} | {host for host, _ in frontend_directories}
             )
+            self.network.add_aliases({server.data_host: server.host for server in spec.servers if server.data_host})
         existing_machines = set(self.list_machines())
         for address, directory in frontend_directories.items():
             if all(frontend.directory != directory for frontend in self.frontends.values()):
@@ -100,6 +105,8 @@ class Machines:
                 directory.mkdir(parents=True)
                 program = partial(programs.run_agent_program, self.layout, server.name)
                 self.servers[server.name] = self._start_machine(server.name, server.host, directory, server, program)
+            self.servers[server.name].server = server
+            create_disk_directories(self.servers[server.name].directory, server)
         self._process_table = ProcessTable(machine.init_pid for machine in self.list_machines())
         # On the other cores, this process would take seconds to inject a fault.
         os.sched_setaffinity(0, self._select_cores(True, None))

@@ -6,7 +6,7 @@ Run as a program, this module exits with 0 if the machine permits all of that.
 import asyncio
 import os
 import socket
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from pyroute2 import AsyncIPRoute
@@ -26,11 +26,29 @@ class PrivateNetwork:
         create_user_namespace()
         self._hub_fd = _enter_new_namespace()
         self.namespace_fds: dict[str, int] = {}
+        self._link_indexes: dict[str, int] = {}
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         asyncio.run(self._configure_hub())
 
     def add_hosts(self, hosts: Iterable[str]) -> None:
         asyncio.run(self._connect_hosts(sorted(set(hosts) - self.namespace_fds.keys())))
+
+    def add_aliases(self, hosts_by_alias: Mapping[str, str]) -> None:
+        """Give existing hosts a second address."""
+        for alias, host in hosts_by_alias.items():
+            if alias not in self._link_indexes:
+                asyncio.run(self._add_alias(alias, host))
+
+    async def _add_alias(self, alias: str, host: str) -> None:
+        self._link_indexes[alias] = self._link_indexes[host]
+        async with AsyncIPRoute(groups=0) as hub:
+            await hub.route("add", dst=f"{alias}/32", oif=self._link_indexes[host], scope="link")
+        call_libc("setns", self.namespace_fds[host], CLONE_NEWNET)
+        try:
+            async with AsyncIPRoute(groups=0) as namespace:
+                await namespace.addr("add", index=socket.if_nametoindex("eth0"), address=alias, prefixlen=32)
+        finally:
+            call_libc("setns", self._hub_fd, CLONE_NEWNET)
 
     async def _configure_hub(self) -> None:
         async with AsyncIPRoute(groups=0) as hub:
@@ -42,7 +60,7 @@ class PrivateNetwork:
             await hub.setup_endpoint()
             for host in hosts:
                 # Tunnel drivers add devices to every namespace, which take the lowest indexes.
-                index = 100 + len(self.namespace_fds)
+                index = self._link_indexes[host] = 100 + len(self.namespace_fds)
                 self.namespace_fds[host] = _enter_new_namespace()
                 try:
                     # A netlink socket stays in the namespace in which it was opened.

@@ -9,7 +9,7 @@ import psutil
 from runctl.agent.main import run_agent
 from runctl.model.identifiers import NodeKind
 from runctl.sim.faults import FRONTEND_KIND
-from runctl.sim.layout import ClusterLayout
+from runctl.sim.layout import ClusterLayout, create_disk_directories
 
 OUTPUT_DIRECTORY_NAME = "logs"
 HELPER_KIND = "helper"
@@ -25,7 +25,10 @@ class _Title(NamedTuple):
 
 
 def run_agent_program(layout: ClusterLayout, server_name: str) -> None:
-    run_agent(server_name, layout.read_spec(), layout.servers_directory / server_name, layout.credentials_directory)
+    spec, directory = layout.read_spec(), layout.servers_directory / server_name
+    if server := spec.servers_by_name.get(server_name):
+        create_disk_directories(directory, server)
+    run_agent(server_name, spec, directory, layout.credentials_directory, root_directory=directory)
 
 
 def run_frontend_program(layout: ClusterLayout, directory: Path) -> None:

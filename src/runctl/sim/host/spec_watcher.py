@@ -1,4 +1,4 @@
-"""Notices when an ordinary `apply` declares slots or servers for which no simulated hardware exists yet."""
+"""Notices when an ordinary `apply` declares slots, servers, disks or cables that are not simulated yet."""
 
 from ipaddress import IPv4Network
 
@@ -18,6 +18,7 @@ class SpecWatcher:
         self._subnet = subnet
         self._modification_times: dict[str, int] = {}
         self._existing_hardware: set[object] = set()
+        self._generation = 0
 
     def record_hardware(self, spec: ClusterSpec) -> None:
         self._existing_hardware |= _list_hardware(spec)
@@ -34,16 +35,19 @@ class SpecWatcher:
             if modification_time != self._modification_times.get(name):
                 self._modification_times[name] = modification_time
                 applied = AgentCache(AgentSettings(name, spec, directory, self._layout.credentials_directory)).spec
-                if not _list_hardware(applied) <= self._existing_hardware:
+                is_recabled = applied.generation > self._generation and applied.cabled_servers != spec.cabled_servers
+                self._generation = max(self._generation, applied.generation)
+                if is_recabled or not _list_hardware(applied) <= self._existing_hardware:
                     self._check_hosts(applied)
                     return applied
         return None
 
     def _check_hosts(self, spec: ClusterSpec) -> None:
-        for host in {server.host for server in spec.servers} | {slot.frontend.host for slot in spec.slots}:
+        for host in {slot.frontend.host for slot in spec.slots}.union(*(server.hosts for server in spec.servers)):
             if not is_host_usable(host, self._subnet):
                 raise ValueError(f"host={host} cannot be simulated; use an address in {self._subnet}")
 
 
 def _list_hardware(spec: ClusterSpec) -> set[object]:
-    return {*spec.servers_by_name, *((slot.slot, slot.frontend, slot.streams) for slot in spec.slots)}
+    servers = ((server.name, server.data_host, server.disks) for server in spec.servers)
+    return {*servers, *((slot.slot, slot.frontend, slot.streams) for slot in spec.slots)}

@@ -78,7 +78,9 @@ class Supervisor:
         spec = self._machines.layout.read_spec()
         # This builds the spec's indexes once, instead of in each of the processes that are forked below.
         _ = spec.servers_by_name, spec.nodes_by_kind, spec.dump_reserve_bytes
-        for machine in self._machines.add_machines(spec, frontend_directories):
+        new_machines = self._machines.add_machines(spec, frontend_directories)
+        self._injector.update_cabling()
+        for machine in new_machines:
             machine.call_init(Init.set_program_enabled, True)
         self._spec_watcher.record_hardware(self._machines.spec)
 

@@ -35,9 +35,8 @@ function listReminders({ exclusions }) {
     const remedy = `after its maintenance, \`runctl undrain ${name}\``;
     reminders.push({ key: `drain/${name}`, cause: `server ${name} is ${state}`, remedy });
   }
-  const readoutServers = servers.filter((server) => server.state === "ready" && server.slot_capacity > 0);
-  const idleCount = readoutServers.filter((server) => server.slot_count === 0).length;
-  if (idleCount && readoutServers.some((server) => server.slot_count > 1)) {
+  const idleCount = servers.filter((server) => server.is_rebalance_target).length;
+  if (idleCount) {
     const cause = `slots are placed unevenly: ${formatCount(idleCount, "ready server")} without any`;
     reminders.push({ key: "unbalanced", cause, remedy: "`runctl rebalance`" });
   }

@@ -9,6 +9,7 @@ import { html } from "../core/view.js";
 
 const COLUMNS = [
   { name: "server", width: 1.3 },
+  "path",
   { name: "site", width: 1.2 },
   "kind",
   "state",

@@ -1,0 +1,97 @@
+"""The hardware that a configuration needs, from its declared rates and the figures in docs/scale.md."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from msgspec import Struct
+
+from runctl.model.health import format_slots
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.spec import ClusterSpec, ServerSpec
+
+# For each time that a process receives or sends a byte, and that a storage node stores one.
+READOUT_CPU_S_PER_BYTE = 0.3e-9
+STORAGE_CPU_S_PER_BYTE = 0.5e-9
+DISK_BYTES_PER_S = 3e9
+LINK_BYTES_PER_S = 100e9 / 8
+# The load at which a look-back is still caught up after a rack loss.
+UTILIZATION = 0.7
+
+
+class Sizing(Struct, frozen=True, kw_only=True):
+    """Totals for the cluster. They include the share of the largest rack as a spare."""
+
+    dump_bytes_per_s: float
+    core_count: int
+    disk_count: int
+    disk_bytes_per_s: float
+    link_count: int
+    link_bytes_per_s: float = LINK_BYTES_PER_S
+    storage_bytes: int
+
+
+def compute_sizing(spec: ClusterSpec) -> Sizing:
+    bytes_per_s = sum(slot.dump_bytes_per_s for slot in spec.slots)
+    storage_racks = Counter(node.server.rack for node in spec.list_nodes(NodeKind.STORAGE))
+    storage_factor = _compute_spare_factor(storage_racks)
+    read_bytes_per_s = bytes_per_s * _compute_spare_factor(_sum_rack_capacities(spec.servers)) / UTILIZATION
+    stored_bytes_per_s = bytes_per_s * spec.replica_count * storage_factor / UTILIZATION
+    readout_cores = read_bytes_per_s * (1 + spec.replica_count) * READOUT_CPU_S_PER_BYTE
+    data_servers = [server for server in spec.servers if server.slot_capacity or NodeKind.STORAGE in server.roles]
+    link_count = math.ceil((read_bytes_per_s * spec.replica_count + stored_bytes_per_s) / LINK_BYTES_PER_S)
+    return Sizing(
+        dump_bytes_per_s=bytes_per_s,
+        core_count=max(len(data_servers), math.ceil(readout_cores + stored_bytes_per_s * STORAGE_CPU_S_PER_BYTE)),
+        disk_count=max(spec.replica_count + 1, math.ceil(stored_bytes_per_s / DISK_BYTES_PER_S)),
+        # A slot is not split over disks, and after a rack loss a disk takes over a second one.
+        disk_bytes_per_s=max(DISK_BYTES_PER_S, *(2 * slot.dump_bytes_per_s / UTILIZATION for slot in spec.slots)),
+        link_count=max(len(data_servers), link_count),
+        # A node reserves at most half of its disk.
+        storage_bytes=round(2 * spec.dump_reserve_bytes * storage_racks.total()),
+    )
+
+
+def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
+    for slots, servers in _iterate_slot_groups(spec):
+        capacities = _sum_rack_capacities(servers)
+        ((rack, lost_count),) = capacities.most_common(1)
+        if (remaining_count := capacities.total() - lost_count) < len(slots):
+            yield f"losing rack {rack} leaves capacity for only {remaining_count} of slots {format_slots(slots)}"
+    nodes = spec.list_nodes(NodeKind.STORAGE)
+    if len(nodes) < sizing.disk_count:
+        yield f"the file has {len(nodes)} storage disks, and needs {sizing.disk_count}"
+    if (capacity_bytes := sum(node.disk_capacity_bytes or math.inf for node in nodes)) < sizing.storage_bytes:
+        yield f"the storage disks may use {capacity_bytes:.0f} bytes, and need {sizing.storage_bytes}"
+    servers = [server for server in spec.servers if server.slot_capacity or NodeKind.STORAGE in server.roles]
+    if (core_count := sum(server.cpus or math.inf for server in servers)) < sizing.core_count:
+        yield f"the readout and storage servers have {core_count:g} cpus, and need {sizing.core_count}"
+
+
+def count_excess_slots(spec: ClusterSpec) -> int:
+    """Return a lower bound of the number of slots for which no cabled server has capacity."""
+    groups = _iterate_slot_groups(spec)
+    return max(0, *(len(slots) - _sum_rack_capacities(servers).total() for slots, servers in groups))
+
+
+def _iterate_slot_groups(spec: ClusterSpec) -> Iterator[tuple[list[SlotId], Iterable[ServerSpec]]]:
+    """Yield all servers and those of each `placement`, with the slots that no other server can read."""
+    yield list(spec.slots_by_id), spec.servers
+    slots_by_cabling: dict[frozenset[str], list[SlotId]] = {}
+    for slot, names in spec.cabled_servers.items():
+        slots_by_cabling.setdefault(names, []).append(slot)
+    for names in slots_by_cabling:
+        slots = [slot for cabling, group in slots_by_cabling.items() if cabling <= names for slot in group]
+        yield slots, [spec.servers_by_name[name] for name in sorted(names)]
+
+
+def _sum_rack_capacities(servers: Iterable[ServerSpec]) -> Counter[str]:
+    capacities: Counter[str] = Counter()
+    for server in servers:
+        capacities[server.rack] += server.slot_capacity
+    return capacities
+
+
+def _compute_spare_factor(rack_sizes: Counter[str]) -> float:
+    remaining_size = rack_sizes.total() - max(rack_sizes.values())
+    return rack_sizes.total() / remaining_size if remaining_size else 1.0

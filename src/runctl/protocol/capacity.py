@@ -1,0 +1,31 @@
+"""Measurements of disks, networks and CPUs, and the question of what they leave to spare."""
+
+from runctl.model.capacity import Resource, ResourceMargin
+from runctl.model.chunks import Blob
+from runctl.model.identifiers import Address
+from runctl.protocol.base import Done, Message, Request
+
+
+class MeasuredRates(Message):
+    bytes_per_s: dict[Resource, float]
+
+
+class MeasureRates(Request[MeasuredRates]):
+    """From the active controller to a readout process or storage node."""
+
+    required_bytes_per_s: float
+    # The storage nodes to send to.
+    peers: list[Address]
+
+
+class DiscardData(Request[Done]):
+    data: Blob
+
+
+class MarginList(Message):
+    # The lowest first.
+    margins: list[ResourceMargin]
+
+
+class GetMargins(Request[MarginList]):
+    pass
