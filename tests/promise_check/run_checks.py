@@ -137,10 +137,12 @@ def check_alerts(record):
 
 
 def check_deferred_stops(record):
-    """A stop that is first requested after an alert was acknowledged must not end its run inside the dump."""
+    """A stop that is first requested after a real alert was acknowledged must not end its run inside the dump."""
     for run in record["runs"]:
         stops = [call for call in list_calls(record, "/runs/stop") if call["response"]["number"] == run["number"]]
         for alert in list_calls(record, "/alerts"):
+            if alert["body"].get("is_drill"):
+                continue
             is_later = stops and all(alert["end_time"] < stop["start_time"] for stop in stops)
             # An alert without a number is not in etcd yet, so a stop may legitimately precede it.
             dump = alert["response"]
