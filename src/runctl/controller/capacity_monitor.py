@@ -34,7 +34,7 @@ from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
 
-# A node that a dump requires less of is not measured.
+# A node that a dump requires less of is not measured, unless it is the busiest.
 MIN_MEASURED_BYTES_PER_S = 1e6
 # Nodes are measured only while capture is below this fraction of a dump's rate.
 MAX_CAPTURE_FRACTION = 0.25
@@ -127,8 +127,12 @@ class CapacityMonitor:
 
     def _select_member(self) -> Member | None:
         members, now, ranks = self._membership.members, self._read_wall_clock().timestamp(), {}
-        for (resource, name), (bytes_per_s, _) in self._requirements.items():
-            if resource is Resource.NETWORK and bytes_per_s >= MIN_MEASURED_BYTES_PER_S and members[name].is_reachable:
+        rates = {
+            name: rate for (resource, name), (rate, _) in self._requirements.items() if resource is Resource.NETWORK
+        }
+        min_bytes_per_s = min(MIN_MEASURED_BYTES_PER_S, max(rates.values(), default=0.0))
+        for name, bytes_per_s in rates.items():
+            if bytes_per_s >= min_bytes_per_s and members[name].is_reachable:
                 member, samples = members[name], self._samples.get(name, [])
                 rank = rank_measurement(member.node, member.incarnation, samples, self._requirements, now)
                 if rank and name not in self._failed_nodes:

@@ -119,6 +119,9 @@ class Membership:
         """Servers that fail together can expire a few milliseconds apart, and none should get another's slots."""
         return self.clock.time - member.last_heartbeat_time > self.timing.failure_timeout_s / 2
 
+    def is_unreliable(self, member: Member) -> bool:
+        return self.is_suspected(member) or self.has_lagged(member.node.server.name)
+
     def is_majority_reachable(self) -> bool:
         """If this is false, it may be this controller that is cut off."""
         members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]

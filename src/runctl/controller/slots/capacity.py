@@ -54,7 +54,7 @@ class CapacitySnapshot:
         self.candidates: dict[str, Candidate] = {}
         for member in membership.list_members(NodeKind.READOUT):
             node, server = member.node, member.node.server
-            is_suspected = membership.is_suspected(member) or membership.has_lagged(server.name)
+            is_suspected = membership.is_unreliable(member)
             process = self.processes[node.name] = Candidate(
                 node.name,
                 server.name,

@@ -59,6 +59,8 @@ class LeaseReconciler:
         self._selector = NodesetSelector([], membership.spec.replica_count)
         self._arrival_time = self._clock.time
         self._is_placement_due = True
+        # The candidates that the latest placement avoided. No event marks the end of a suspicion.
+        self._suspected_nodes: list[str] = []
         # The slots that may need a change. A slot leaves the set once both its writers and its nodeset work.
         self._unchecked_slots: set[SlotId] = set()
         # What the latest checks found: slots without a working standby, with one copyset, and without spare capacity.
@@ -95,6 +97,10 @@ class LeaseReconciler:
         """Make one pass, which also moves the slots of `moves` to the given nodes. Hold `placement_lock`."""
         self._refresh_storage_nodes()
         self._unchecked_slots |= self._writers.list_suspect_slots()
+        suspects = filter(
+            None, map(self._membership.members.get, self._suspected_nodes if self.unreserved_slots else ())
+        )
+        self._is_placement_due |= not all(map(self._membership.is_unreliable, suspects))
         records: dict[SlotId, SlotRecord] = {}
         causes: dict[SlotId, dict[Writer, Cause]] = {}
         for slot in sorted(self._unchecked_slots):
@@ -200,6 +206,7 @@ class LeaseReconciler:
             return
         place_owners(pairs, snapshot, moves)
         self.unreserved_slots = place_standbys(pairs, snapshot)
+        self._suspected_nodes = [node for node, candidate in snapshot.candidates.items() if candidate.is_suspected]
         leases = {slot: lease for slot, record in table.records.items() if (lease := record.find_lease(Role.OWNER))}
         nodesets = NodesetAllocator(self._selector, [] if resets_nodesets else leases.values())
         for slot in sorted({*pairs, *leases}):
