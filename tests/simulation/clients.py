@@ -14,7 +14,7 @@ from runctl.runs.tables import CONTROL
 from runctl.sim.properties.alerts import AcknowledgedAlert
 from runctl.sim.properties.health import HealthClaim
 from runctl.transport.errors import TransportError
-from tests.simulation.alert_path import list_relay_nodes, start_alert_path
+from tests.simulation.alert_path import list_relay_nodes, start_dispatchers
 from tests.simulation.commands import MAX_TRIGGER_AGE_S, Operator
 from tests.simulation.world import PARTITION
 
@@ -41,7 +41,7 @@ class RecordingClients:
     async def send_commands(self, injection):
         """Send overlapping commands until the task `injection` is done."""
         random = self._world.random
-        self._dispatchers = await start_alert_path(self._world)
+        self._dispatchers = start_dispatchers(self._world)
         commands = [self.start_run, self.start_run, self.send_alert, self.send_alert, self.exclude_slot]
         async with asyncio.TaskGroup() as group:
             while not (await asyncio.wait([injection], timeout=random.expovariate(1.0)))[0]:

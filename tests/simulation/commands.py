@@ -5,6 +5,7 @@ import contextlib
 
 from msgspec.structs import replace
 
+from runctl.api.alert_dispatch import DIRECT_PATH_DELAY_S
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import RunSettings
@@ -13,11 +14,13 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_ticks
 from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
+from runctl.protocol.runs import DeliverAlert
 from runctl.runs import dumps, transitions
 from runctl.runs.change import ControlChange
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
+from tests.simulation.alert_path import list_relay_nodes
 from tests.simulation.store import RemoteStore
 from tests.simulation.world import PARTITION
 
@@ -58,6 +61,18 @@ class Operator:
         while await self.commit_change(lambda change: dumps.record_alert(change, alert)) is Outcome.REFUSED:
             pass
 
+    async def deliver_alert(self, alert):
+        """Give `alert` to the agents that can be reached, without etcd."""
+        agents = list_relay_nodes(self._world)
+        calls = [self.peers.call(agent.address, DeliverAlert(alert), 1.0) for agent in agents]
+        await asyncio.gather(*calls, return_exceptions=True)
+
+    async def send_alert_by_both_paths(self, trigger_age_s=0.0, is_drill=False):
+        alert = self.build_alert(trigger_age_s, is_drill)
+        recording = asyncio.create_task(self.record_alert(alert))
+        await asyncio.wait([recording], timeout=DIRECT_PATH_DELAY_S)
+        await asyncio.gather(self.deliver_alert(alert), recording)
+
     def build_alert(self, trigger_age_s, is_drill=False):
         tick = self._world.get_present_tick()
         return dumps.build_alert(self._world.spec, str(tick), "source", tick - to_ticks(trigger_age_s), tick, is_drill)
@@ -77,7 +92,7 @@ class Operator:
             self.start_run,
             lambda: self.start_run(is_raw=True),
             self.stop_run,
-            self.send_alert,
+            self.send_alert_by_both_paths,
             self._send_earlier_alert,
             *[
                 lambda step=step: self.commit_change(lambda change: self._apply_step(step, change))
@@ -98,9 +113,9 @@ class Operator:
         """Send an alert with a trigger in the past, usually just after a dump or drill has begun."""
         random = self._world.random
         if random.random() < 0.7:
-            await self.send_alert(is_drill=random.random() < 0.5)
+            await self.send_alert_by_both_paths(is_drill=random.random() < 0.5)
             await asyncio.sleep(random.choice([0.02, 0.5, 2.0]) * random.random())
-        await self.send_alert(random.uniform(0, MAX_TRIGGER_AGE_S))
+        await self.send_alert_by_both_paths(random.uniform(0, MAX_TRIGGER_AGE_S))
 
     async def commit_change(self, edit):
         with contextlib.suppress(TransportError, StoreUnavailableError):

@@ -53,7 +53,7 @@ def cut_power(world, names):
     cut = cut_links(world, [get_host(world, name) for name in names], list_hosts(world))
     next(cut)
     for name in names:
-        world.kill_node(name)
+        world.kill_server(name)
         if name in world.disks:
             world.disks[name].lose_power(world.random)
     yield
@@ -62,11 +62,28 @@ def cut_power(world, names):
         world.start_node(name)
 
 
-def kill_process(world, *kinds):
-    name = choose_node(world, *kinds)
-    world.kill_node(name)
+def kill_nodes(world, names):
+    """An agent usually reports the exit, but it may be restarting too."""
+    for name in names:
+        world.kill_node(name)
+        if world.random.random() < 0.7:
+            world.report_exit(name)
     yield
-    world.start_node(name)
+    for name in names:
+        world.start_node(name)
+
+
+def pause_nodes(world, names):
+    processes = [world.processes[name] for name in names]
+    for process in processes:
+        process.is_paused = True
+    yield
+    for process in processes:
+        process.resume()
+
+
+def kill_process(world, *kinds):
+    return kill_nodes(world, [choose_node(world, *kinds)])
 
 
 def kill_owner(world):
@@ -74,10 +91,36 @@ def kill_owner(world):
 
 
 def pause_process(world, *kinds):
-    process = world.processes[choose_node(world, *kinds)]
-    process.is_paused = True
-    yield
-    process.resume()
+    return pause_nodes(world, [choose_node(world, *kinds)])
+
+
+def list_writers(world, *roles):
+    return [writer.node for writer in map(world.read_slot_record(1).find_writer, roles) if writer]
+
+
+def fail_standby(world):
+    return world.random.choice([kill_nodes, pause_nodes, cut_power])(world, list_writers(world, Role.STANDBY))
+
+
+def fail_both_writers(world):
+    names = list_writers(world, Role.OWNER, Role.STANDBY)
+    return world.random.choice([kill_nodes, pause_nodes, cut_power])(world, names)
+
+
+def cut_owner_from_standby(world):
+    sides = ([get_host(world, name) for name in list_writers(world, role)] for role in (Role.OWNER, Role.STANDBY))
+    return cut_links(world, *sides, world.random.random() < 0.5)
+
+
+def pause_control_plane(world):
+    start_tick, pause = world.get_present_tick(), pause_nodes(world, world.list_names(NodeKind.CONTROLLER))
+    yield from zip(pause, cut_links(world, [STORE_HOST], list_hosts(world)), strict=True)
+    world.control_outages.append((start_tick, world.get_present_tick()))
+
+
+def fail_rack_without_control_plane(world):
+    fault = world.random.choice([lose_rack_power, lose_rack_power, isolate_server, kill_owner, fail_syncs])
+    return zip(fault(world), pause_control_plane(world), strict=True)
 
 
 def slow_down_cpu(world):
@@ -311,9 +354,14 @@ TOLERATED_FAULTS = [
     corrupt_tail_and_kill_owner,
     reset_connections,
     cut_controller_from_store,
+    fail_standby,
+    cut_owner_from_standby,
+    pause_control_plane,
+    fail_rack_without_control_plane,
 ]
 ALL_FAULTS = [
     *TOLERATED_FAULTS,
+    fail_both_writers,
     lose_owner_and_replicas,
     isolate_owner_with_replicas,
     lose_all_power,
@@ -360,6 +408,16 @@ MIXTURES = {
         fail_syncs,
         fill_disks,
         cut_controller_from_store,
+    ],
+    "standby": [
+        fail_standby,
+        fail_both_writers,
+        cut_owner_from_standby,
+        cut_owner_from_one_role,
+        fail_rack_without_control_plane,
+        drain_server,
+        delay_packets,
+        kill_owner,
     ],
     "fencing": [
         lose_owner_and_replicas,

@@ -7,7 +7,6 @@ from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SLOTS, TRIMS, parse_lo
 from runctl.etcd.store import Outcome
 from runctl.log.reader import LogReader
 from runctl.log.writer import LogWriter
-from runctl.model.chunks import iterate_fragments
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import GapReason, intersect_gaps, list_gap_ranges, subtract_gaps
 from runctl.model.leases import LogState, Role
@@ -27,6 +26,7 @@ from runctl.protocol.storage import ReadLog
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.sim.frontend.faults import list_dropped_ranges
+from tests.simulation.archive import SimulatedArchive, read_fragments
 from tests.simulation.evidence import EvidenceRecorder
 from tests.simulation.world import GRID_TICKS, build_payload
 
@@ -41,6 +41,7 @@ class Oracle:
         self._saved_ranges_by_epoch = defaultdict(dict)
         self._values = {}
         self._lost_nodes = set()
+        self.archive = SimulatedArchive(world)
         # The checks of single transactions assume one history. Those of the stored data apply in any case.
         self.is_store_rolled_back = False
         # For each table and log, every key that was ever written.
@@ -111,12 +112,22 @@ class Oracle:
         self.counts["saves" if new_ranges else "duplicate_saves"] += 1
         # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.
         if new_ranges and log[1].code == 0:
-            self.peak_age_s = max(self.peak_age_s, to_seconds(self._world.get_present_tick() - new_ranges[0][0]))
+            age_s = to_seconds(self._world.get_present_tick() - self._find_due_tick(new_ranges[0][0]))
+            self.peak_age_s = max(self.peak_age_s, age_s)
         ranges = self._saved_ranges_by_epoch[log]
         ranges[extent.epoch] = merge_ranges([*ranges.get(extent.epoch, ()), (extent.start_tick, extent.end_tick)])
         if not self.is_store_rolled_back:
             self._check_no_saved_gap(log, new_ranges)
             self._check_dropped_epoch(log, extent.epoch)
+
+    def _find_due_tick(self, tick):
+        """A run that starts or resumes as the control plane fails reaches the writers only when that returns."""
+        for start_tick, end_tick in self._world.control_outages:
+            for run in self._world.read_table(RUNS).values() if tick < end_tick else ():
+                resume_ticks = [run.start_tick, *(end for _, end in run.pauses)]
+                if any(start_tick - GRID_TICKS <= resume_tick <= tick for resume_tick in resume_ticks):
+                    return end_tick
+        return tick
 
     def _check_dropped_epoch(self, log, epoch):
         """A late acknowledgement is the only way for an epoch to save after it has left the record."""
@@ -246,16 +257,12 @@ class Oracle:
 
     async def _check_stored_log(self, operator, layouts, layout):
         """Return the ranges of the fragments that a reader gets."""
-        log, reader, epochs, stored = (layout.slot, layout.stream), LogReader(operator.peers), [], []
-        for position, end_tick in subtract_ranges([(0, layout.saved_tick)], layout.pending):
-            while position < end_tick:
-                for chunk in await reader.read_chunks(layouts, layout, position, end_tick, 2**20):
-                    assert chunk.start_tick == position, f"P4: {chunk} does not start at {position}"
-                    position = chunk.end_tick
-                    for fragment in iterate_fragments(chunk):
-                        assert fragment.payload == build_payload(*log, fragment.start_tick)
-                        stored.append((fragment.start_tick, fragment.end_tick))
-                        epochs.append(chunk.epoch)
+        log = layout.slot, layout.stream
+        fragments = dict(self.archive.fragments[log])
+        assert layout.trimmed_tick <= self.archive.end_ticks[log], f"F8: {log} is trimmed beyond its archive"
+        for tick_range in subtract_ranges([(self.archive.end_ticks[log], layout.saved_tick)], layout.pending):
+            fragments |= await read_fragments(LogReader(operator.peers), layouts, layout, *tick_range)
+        stored, epochs = list(fragments), list(fragments.values())
         assert epochs == sorted(epochs), f"P2: the epochs of {log} decrease"
         missing = subtract_ranges(self._saved_ranges[log], stored)
         assert not missing, f"P1: {log} lacks the saved ticks {missing}"
@@ -268,7 +275,7 @@ class Oracle:
         world, log = self._world, (layout.slot, layout.stream)
         for extent in layout.extents:
             for node in [replica.node for replica in extent.replicas if replica.node not in world.damaged_nodes]:
-                position = extent.start_tick
+                position = max(extent.start_tick, self.archive.end_ticks[log])
                 while position < extent.end_tick:
                     request = ReadLog(*log, position, extent.end_tick)
                     chunks = (await operator.peers.call(world.nodes[node].address, request, 5.0)).chunks
@@ -302,7 +309,8 @@ class Oracle:
 
         def is_complete(key, extent, replica):
             held = world.daemons[replica.node].service.log.index.describe_log(parse_log_key(EXTENTS, key)).held
-            return not subtract_ranges([(extent.start_tick, extent.end_tick)], list_extent_ranges(held))
+            archived = MIN_TICK, self.archive.end_ticks[parse_log_key(EXTENTS, key)]
+            return not subtract_ranges([(extent.start_tick, extent.end_tick)], [archived, *list_extent_ranges(held)])
 
         return [
             (key, extent)

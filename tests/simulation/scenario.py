@@ -17,25 +17,34 @@ from random import Random
 from typing import NamedTuple
 from unittest.mock import AsyncMock, patch
 
+from msgspec.structs import replace
+
+from runctl.model.spec import ArchiveSpec
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import GetSlots
 from runctl.runs.tables import CONTROL
 from runctl.sim.properties.headroom import list_lossless_saves
 from runctl.transport.errors import TransportError
 from tests.simulation.alert_path import start_service
+from tests.simulation.archive import SimulatedArchive
 from tests.simulation.clients import RecordingClients
 from tests.simulation.commands import Operator
 from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS
 from tests.simulation.oracle import Oracle
 from tests.simulation.virtual_loop import CURRENT_PROCESS, VirtualLoop
-from tests.simulation.world import World, build_spec
+from tests.simulation.world import World, build_spec, scale_spec
 from tests.support.headroom import assert_ring_headroom
 
 logger = logging.getLogger(__name__)
 
+# Added to every seed, to show that no test passes only for the seeds that it names.
+SEED_OFFSET = int(os.environ.get("SEED_OFFSET", "0"))
 SETTLE_TIMEOUT_S = 15.0
 # Half of the 10 s of P5, because a dump's look-back starts with only that much ring headroom.
 MAX_TOLERATED_AGE_S = 5.0
+# A fragment's length, the wait for the owner's next flush, the standby delay, and a retry on the spare storage node.
+MAX_FAILOVER_AGE_S = 0.4
+LARGE_SLOT_COUNT = 300
 
 
 class Result(NamedTuple):
@@ -109,7 +118,10 @@ async def play_scenario(world, oracle, faults, is_tolerated):
         inject_single_faults(world, operator, faults) if is_tolerated else inject_overlapping_faults(world, faults)
     )
     commands = [operator.send_commands(world.loop.time() + 5) for _ in range(2)]
+    archiving = asyncio.create_task(oracle.archive.archive_logs(operator))
     await asyncio.gather(injection, clients.send_commands(injection), *commands)
+    if not archiving.cancel():
+        archiving.result()
     # Delayed requests take up to this long to arrive.
     await asyncio.sleep(1.0)
     await wait_until_capturing(world, operator)
@@ -135,12 +147,12 @@ async def play_and_check_properties(world, oracle, faults, is_tolerated, headroo
         assert_ring_headroom(list_lossless_saves(evidence), headroom_exemption)
 
 
-async def run_scenario(seed, faults, is_tolerated, headroom_exemption):
+async def run_scenario(seed, faults, is_tolerated, headroom_exemption, edit_spec):
     random, loop = Random(seed), asyncio.get_running_loop()
     is_tolerated = seed % 4 == 0 if is_tolerated is None else is_tolerated
     # A random subset of the fault kinds reaches deeper states than an even mixture of all.
     faults = faults or (TOLERATED_FAULTS if is_tolerated else random.sample(ALL_FAULTS, random.randint(2, 8)))
-    world = World(build_spec(random.choice([2, 2, 2, 3]), 10.0 if is_tolerated else 3.0), random)
+    world = World(edit_spec(build_spec(random.choice([2, 2, 2, 3]), 10.0 if is_tolerated else 3.0)), random)
     loop.set_exception_handler(lambda _, event: world.errors.append(event.get("exception") or Exception(event)))
     logging.getLogger("runctl.transport.connection").addFilter(lambda record: world.errors.append(record.exc_info[1]))
     oracle = Oracle(world)
@@ -151,7 +163,7 @@ async def run_scenario(seed, faults, is_tolerated, headroom_exemption):
     return Result(seed, "".join(traceback.format_exception(error)) if error else "", oracle.counts, random.random())
 
 
-def run_seed(seed, faults=None, is_tolerated=None, mutate=None, headroom_exemption=None):
+def run_seed(seed, faults=None, is_tolerated=None, mutate=None, headroom_exemption=None, edit_spec=lambda spec: spec):
     """Run one scenario in a forked process, which exits without finalizing the simulated daemons."""
     receiver, sender = multiprocessing.Pipe(duplex=False)
     if (pid := os.fork()) == 0:
@@ -160,7 +172,11 @@ def run_seed(seed, faults=None, is_tolerated=None, mutate=None, headroom_exempti
             if mutate:
                 mutate()
             loop = VirtualLoop()
-            sender.send(loop.run_until_complete(run_scenario(seed, faults, is_tolerated, headroom_exemption)))
+            sender.send(
+                loop.run_until_complete(
+                    run_scenario(seed + SEED_OFFSET, faults, is_tolerated, headroom_exemption, edit_spec)
+                )
+            )
         except BaseException:
             sender.send(Result(seed, traceback.format_exc(), Counter(), 0.0))
         finally:
@@ -172,15 +188,37 @@ def run_seed(seed, faults=None, is_tolerated=None, mutate=None, headroom_exempti
     return result
 
 
-def run_script(play_script, seed=1, headroom_exemption=None):
-    """Await `play_script(world, operator)` during a run, without random commands. Assert that nothing is lost."""
+def run_random_seed(seed, **options):
+    """A third of the seeds archive and trim their logs, and 2 in 1,000 have hundreds of slots."""
+
+    def edit_spec(spec):
+        spec = replace(spec, archive=ArchiveSpec(file_duration_s=1.0)) if seed % 3 == 0 else spec
+        return scale_spec(spec, LARGE_SLOT_COUNT, LARGE_SLOT_COUNT * 2 // 3) if seed % 1000 in (996, 997) else spec
+
+    return run_seed(seed, edit_spec=edit_spec, **options)
+
+
+def run_script(
+    play_script, seed=1, headroom_exemption=None, max_age_s=MAX_TOLERATED_AGE_S, is_tolerated=True, **options
+):
+    """Await `play_script(world, operator)` during a run, without random commands. `is_tolerated` forbids losses."""
+
+    async def inject_outage(world, _):
+        await asyncio.sleep(1)
+        await play_script(world, Operator(world))
 
     def install_script():
-        patch(f"{__name__}.inject_single_faults", lambda world, operator, _: play_script(world, operator)).start()
+        patch.multiple(
+            __name__,
+            inject_single_faults=lambda world, operator, _: play_script(world, operator),
+            inject_overlapping_faults=inject_outage,
+            MAX_TOLERATED_AGE_S=max_age_s,
+        ).start()
         for client_class in (Operator, RecordingClients):
             patch.object(client_class, "send_commands", AsyncMock()).start()
+        patch.object(SimulatedArchive, "archive_logs", AsyncMock()).start()
 
-    result = run_seed(seed, is_tolerated=True, mutate=install_script, headroom_exemption=headroom_exemption)
+    result = run_seed(seed, None, is_tolerated, install_script, headroom_exemption, **options)
     assert not result.failure, result.failure
     return result.counts
 
@@ -195,7 +233,7 @@ def main(first_seed, count, mixture=None):
     logging.basicConfig(level=logging.INFO if count == 1 else logging.CRITICAL, format="%(origin)s %(message)s")
     logging.root.handlers[0].addFilter(add_virtual_origin)
     totals = Counter()
-    run = partial(run_seed, faults=MIXTURES[mixture], is_tolerated=False) if mixture else run_seed
+    run = partial(run_random_seed, faults=MIXTURES[mixture], is_tolerated=False) if mixture else run_random_seed
     with multiprocessing.get_context("fork").Pool(min(count, len(os.sched_getaffinity(0)))) as pool:
         for result in pool.imap_unordered(run, range(first_seed, first_seed + count)):
             totals.update(result.counts, seeds=1, failures=bool(result.failure))

@@ -132,8 +132,12 @@ async def kill_owner_while_every_commit_takes_one_second(world, operator):
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(
-    "play_script",
-    [slow_down_all_disks, detect_dead_owner_while_all_disks_are_slow, kill_owner_while_every_commit_takes_one_second],
+    ("play_script", "max_age_s"),
+    [
+        (slow_down_all_disks, 4.4),
+        (detect_dead_owner_while_all_disks_are_slow, 3.6),
+        (kill_owner_while_every_commit_takes_one_second, 4.4),
+    ],
 )
-def test_slow_disks_cost_only_their_latency(play_script, seed):
-    scenario.run_script(play_script, seed)
+def test_slow_disks_cost_only_their_latency(play_script, max_age_s, seed):
+    scenario.run_script(play_script, seed, max_age_s=max_age_s)

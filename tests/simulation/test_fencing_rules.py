@@ -5,7 +5,7 @@ These outages outlast the ring, so they may cost data that was never saved.
 
 import asyncio
 from contextlib import contextmanager
-from unittest.mock import AsyncMock, patch
+from unittest.mock import patch
 
 import pytest
 
@@ -17,7 +17,6 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, floor_to_grid, to_ticks
 from runctl.protocol.membership import SetAlertWindows
 from runctl.protocol.storage import Fence, FenceEntry, ReadLog
 from tests.simulation import faults, scenario
-from tests.simulation.commands import Operator
 from tests.simulation.world import GRID_TICKS, build_payload
 
 cut_power = contextmanager(faults.cut_power)
@@ -163,19 +162,6 @@ async def save_window_that_etcd_never_records(world, operator):
         assert world.read_table(EXTENTS)[EXTENTS.build_key(1, Stream.RAW, tick)]
 
 
-def run_outage(play_script, seed):
-    async def inject_outage(world, _):
-        await asyncio.sleep(1)
-        await play_script(world, Operator(world))
-
-    def install_script():
-        patch.object(scenario, "inject_overlapping_faults", inject_outage).start()
-        patch.object(Operator, "send_commands", AsyncMock()).start()
-
-    result = scenario.run_seed(seed, is_tolerated=False, mutate=install_script)
-    assert not result.failure, result.failure
-
-
 @pytest.mark.parametrize("seed", [1, 5])
 @pytest.mark.parametrize(
     "play_script",
@@ -192,4 +178,4 @@ def run_outage(play_script, seed):
     ],
 )
 def test_saved_ticks_reach_the_log_and_gaps_stay_empty(play_script, seed):
-    run_outage(play_script, seed)
+    scenario.run_script(play_script, seed, is_tolerated=False)

@@ -262,7 +262,7 @@ def run_until_failure(trigger, expected):
         trigger()
     elif callable(trigger):
         for seed in range(MAX_SCRIPT_SEED_COUNT):
-            (outages.run_outage if trigger.__module__ == outages.__name__ else run_script)(trigger, seed)
+            run_script(trigger, seed, is_tolerated=trigger.__module__ != outages.__name__)
     else:
         for seed in range(MAX_SEED_COUNT):
             result = run_seed(seed, trigger, is_tolerated=False)

@@ -10,6 +10,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.timing import STALL_TOLERANCE_S, derive_timing
 from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator
+from tests.simulation.faults import pause_nodes
 from tests.simulation.world import FRONTEND
 
 RACKS = ("rack0", "rack1", "rack2")
@@ -37,14 +38,6 @@ def list_move_counts(world):
 
 def list_owners(world):
     return {record.owner.node for record in world.read_table(SLOTS).values() if record.owner}
-
-
-def pause_nodes(world, names):
-    for name in names:
-        world.processes[name].is_paused = True
-    yield
-    for name in names:
-        world.processes[name].resume()
 
 
 def isolate_nodes(world, names):
@@ -84,13 +77,14 @@ def test_rack_that_is_cut_off_only_from_the_controllers_keeps_its_slots(seed):
 @pytest.mark.parametrize("stall_nodes", [pause_nodes, isolate_nodes])
 def test_outage_of_2_s_of_a_whole_rack_moves_nothing(stall_nodes, seed):
     async def play_script(world, operator):
+        await asyncio.sleep(0.1)
         for rack in 3 * RACKS:
             for _ in stall_nodes(world, list_rack_nodes(world, rack)):
                 await asyncio.sleep(2)
             await asyncio.sleep(world.random.uniform(2, 4))
         assert list_move_counts(world) == [0, 0, 0]
 
-    scenario.run_script(play_script, seed)
+    scenario.run_script(play_script, seed, max_age_s=scenario.MAX_FAILOVER_AGE_S)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -179,4 +173,5 @@ def test_controller_that_hears_a_minority_replaces_failed_owners(has_stalling_no
                 await asyncio.sleep(0.07)
             assert not list_owners(world) & set(names)
 
-    scenario.run_script(play_script)
+    # A slot that loses both its writers waits for their eviction.
+    scenario.run_script(play_script, max_age_s=4 + scenario.MAX_FAILOVER_AGE_S)

@@ -1,16 +1,16 @@
 import pytest
 
-from tests.simulation.scenario import run_seed
+from tests.simulation.scenario import run_random_seed
 
 
 @pytest.mark.parametrize("first_seed", range(0, 120, 10))
 def test_promises_hold(first_seed):
     for seed in range(first_seed, first_seed + 10):
-        result = run_seed(seed)
+        result = run_random_seed(seed)
         assert not result.failure, f"seed {seed}: {result.failure}"
         assert result.counts["fragments"] > 0
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_scenario_replays_from_its_seed(seed):
-    assert run_seed(seed) == run_seed(seed)
+    assert run_random_seed(seed) == run_random_seed(seed)

@@ -11,7 +11,7 @@ MAX_CALLBACKS_PER_INSTANT = 200_000
 
 class Process:
     def __init__(self, name, host):
-        self.name, self.host = name, host
+        self.name, self.host, self.pid = name, host, None
         self.is_killed = self.is_paused = False
         self.deferred_handles = []
         self.context = contextvars.Context()

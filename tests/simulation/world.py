@@ -5,16 +5,19 @@ import itertools
 import struct
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 from crc32c import crc32c
+from msgspec.structs import replace
 
 from runctl.controller.daemon import Controller
 from runctl.etcd.keys import SLOTS, SPEC
 from runctl.etcd.store import Transaction
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, Stream
-from runctl.model.spec import ClusterSpec, DumpSpec, PartitionSpec, ServerSpec, SlotSpec
+from runctl.model.spec import ClusterSpec, DumpSpec, PartitionSpec, ServerSpec, SlotSpec, list_server_nodes
 from runctl.model.ticks import floor_to_grid, to_ticks
+from runctl.model.timing import CAPTURE_KINDS
 from runctl.node.context import NodeContext
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.readout.daemon import Readout
@@ -22,6 +25,7 @@ from runctl.sim.faults import build_fault
 from runctl.sim.frontend.faults import build_fault_period, build_faulty_reply, compute_faulty_tick
 from runctl.storage.daemon import StorageDaemon
 from runctl.transport.connection import Router
+from tests.simulation.agent import SimulatedAgent
 from tests.simulation.network import Fabric, SimulatedNetwork
 from tests.simulation.store import RemoteStore
 from tests.simulation.virtual_loop import Process
@@ -58,6 +62,12 @@ def build_spec(replica_count, ring_depth_s, pretrigger_fraction=0.5):
     )
 
 
+def scale_spec(spec, slot_count, slot_capacity):
+    servers = [replace(server, slot_capacity=server.slot_capacity and slot_capacity) for server in spec.servers]
+    slots = [replace(spec.slots[slot % len(spec.slots)], slot=slot) for slot in range(slot_count)]
+    return replace(spec, servers=tuple(servers), slots=tuple(slots))
+
+
 def build_payload(slot, stream, tick):
     return struct.pack("<IIQ", slot, stream.code, tick) + b"data"
 
@@ -69,7 +79,7 @@ class World:
         self.fabric = Fabric(random)
         self.store = MemoryStore()
         self.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
-        self.nodes = {name: node for name, node in spec.nodes_by_name.items() if node.kind is not NodeKind.AGENT}
+        self.nodes = {name: node for name, node in spec.nodes_by_name.items() if node.kind in CAPTURE_KINDS}
         self.disk_latencies_s = dict.fromkeys(self.list_names(NodeKind.STORAGE), 0.004)
         self.disks = {
             name: MemoryDisk(get_latency=lambda name=name: random.random() * self.disk_latencies_s[name])
@@ -78,6 +88,10 @@ class World:
         # Nodes whose disk a fault has wiped, rolled back or corrupted. There are fewer than `replica_count`.
         self.damaged_nodes = []
         self.processes, self.daemons = {}, {}
+        # By host: each agent's process, and the agent.
+        self._agents = {}
+        # The ticks at which the control plane was paused and resumed.
+        self.control_outages = []
         self.errors = []
         self.frontend_fault_periods = {slot.frontend: [] for slot in spec.slots}
         self._pids = itertools.count(1)
@@ -109,7 +123,7 @@ class World:
         return {key: table.decode(entry.value) for key, entry in entries if key.startswith(table.prefix)}
 
     def read_slot_record(self, slot):
-        return self.read_table(SLOTS)[SLOTS.build_key(slot)]
+        return SLOTS.decode(self.store.entries[SLOTS.build_key(slot)].value)
 
     def create_network(self, host):
         return SimulatedNetwork(self.fabric, Process(host, host))
@@ -124,6 +138,8 @@ class World:
         period.end_tick = min(period.end_tick, self.get_present_tick())
 
     async def boot(self):
+        # An agent syncs its alerts in a thread.
+        patch("asyncio.to_thread", lambda *_: asyncio.sleep(0.004)).start()
         for address, periods in self.frontend_fault_periods.items():
             router = Router()
             router.add(ReadRings, partial(self._serve_request, periods))
@@ -135,14 +151,38 @@ class World:
         if name in self.processes and not self.processes[name].is_killed:
             return
         process = self.processes[name] = Process(name, self.nodes[name].address.host)
-        task = self.loop.create_task(self._run_daemon(self.nodes[name], process), context=process.context)
-        task.add_done_callback(lambda _: self.errors.append(task.exception()))
+        process.pid = next(self._pids)
+        self._start_task(self._run_daemon(self.nodes[name], process), process)
+        agent_process, agent = self._agents.get(process.host, (None, None))
+        if agent is None or agent_process.is_killed:
+            [node] = list_server_nodes(self.nodes[name].server, NodeKind.AGENT)
+            agent_process = Process(node.name, process.host)
+            agent = SimulatedAgent(self.spec, node, SimulatedNetwork(self.fabric, agent_process), agent)
+            self._agents[process.host] = agent_process, agent
+            self._start_task(agent.run(), agent_process)
+        agent.relay.notify()
 
     def kill_node(self, name):
         process = self.processes[name]
         if not process.is_killed:
             process.kill()
             self.fabric.reset_connections(process)
+
+    def kill_server(self, name):
+        """Kill the daemon `name` and its agent."""
+        self.kill_node(name)
+        process, _ = self._agents[self.processes[name].host]
+        if not process.is_killed:
+            process.kill()
+            self.fabric.reset_connections(process)
+
+    def report_exit(self, name):
+        process, agent = self._agents[self.processes[name].host]
+        self.loop.create_task(agent.report_exit(name, self.processes[name].pid), context=process.context)
+
+    def _start_task(self, coroutine, process):
+        task = self.loop.create_task(coroutine, context=process.context)
+        task.add_done_callback(lambda _: self.errors.append(task.exception()))
 
     async def _run_daemon(self, node, process):
         network = SimulatedNetwork(self.fabric, process)
@@ -152,7 +192,7 @@ class World:
             directory=Path("/nonexistent"),
             credentials_directory=Path("/nonexistent"),
             incarnation=self.random.getrandbits(63),
-            pid=next(self._pids),
+            pid=process.pid,
             network=network,
             frontend_network=network,
             read_wall_clock=lambda: self.spec.convert_tick_to_time(FIRST_TICK + to_ticks(self.loop.time())),
