@@ -1,8 +1,10 @@
 """Scripted combinations of faults that the design tolerates. Each must lose nothing."""
 
 import asyncio
+import math
 from collections import Counter
 from contextlib import ExitStack
+from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
@@ -32,11 +34,37 @@ def derive_detection_limit(world):
     return derive_timing(world.spec).eviction_timeout_s + 1
 
 
+def record_commits(world, disk):
+    """Return a list that receives the start and end time of each commit."""
+    commits, append_durably = [], disk.append_durably
+
+    async def time_commit(*arguments):
+        start_time = world.loop.time()
+        await append_durably(*arguments)
+        commits.append((start_time, world.loop.time()))
+
+    disk.append_durably = time_commit
+    return commits
+
+
+def derive_age_limit(commits_by_disk, kill_time):
+    """An append waits for the commit in progress and for its own. Only the kill makes a fragment wait twice."""
+    margin_s = scenario.MAX_FAILOVER_AGE_S
+    waits = [
+        (start_time, next_end_time if next_start_time < end_time + margin_s else end_time)
+        for commits in commits_by_disk
+        for (start_time, end_time), (next_start_time, next_end_time) in pairwise([*commits, (math.inf, math.inf)])
+    ]
+    times = [time for wait in waits if wait[0] - margin_s < kill_time < wait[1] for time in wait]
+    return max(max(times) - min(times), *(end_time - start_time for start_time, end_time in waits)) + margin_s
+
+
 async def kill_owner_while_all_disks_are_slow(world, operator):
     """Commits take 1 s on average. Changing replicas or owners gains nothing, and discards the work in progress."""
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 1.0))
+    commits_by_disk = [record_commits(world, disk) for disk in world.disks.values()]
     await asyncio.sleep(2)
-    owner = world.read_slot_record(1).owner
+    owner, kill_time = world.read_slot_record(1).owner, world.loop.time()
     world.kill_node(owner.node)
     orphans = set()
     # Until the death is detected, an operator can move slots away from the dead owner, and to it.
@@ -46,6 +74,8 @@ async def kill_owner_while_all_disks_are_slow(world, operator):
     assert owner not in [record.owner for record in world.read_table(SLOTS).values()]
     assert Counter(list_automatic_moves(world)) <= Counter(orphans)
     world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.004))
+    await asyncio.sleep(2)
+    scenario.MAX_TOLERATED_AGE_S = derive_age_limit(commits_by_disk, kill_time)
 
 
 async def kill_owner_while_store_commits_are_slow(world, operator):

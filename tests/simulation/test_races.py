@@ -112,7 +112,7 @@ async def take_over_idle_log_with_damaged_end(world, operator):
     await asyncio.sleep(1)
     await operator.stop_run()
     await asyncio.sleep(1)
-    _, damaged_node, down_node = faults.list_slot_nodes(world)
+    _, damaged_node, down_node, *_ = faults.list_slot_nodes(world)
     end_tick = world.read_slot_record(1).logs[Stream.REDUCED].final_tick
     disk, payload = world.disks[damaged_node], build_payload(1, Stream.REDUCED, end_tick - GRID_TICKS)
     [(file_name, data)] = [item for item in disk.files.items() if payload in item[1]]

@@ -18,7 +18,7 @@ from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
 from tests.simulation.commands import Operator, update_directives
-from tests.simulation.world import FRONTEND, build_payload
+from tests.simulation.world import FRONTEND, build_payload, use_two_replicas
 
 LOG = (0, Stream.RAW)
 
@@ -260,7 +260,6 @@ async def avoid_slow_disk(world, operator, _extent):
 )
 def test_storage_scenario(play_script):
     async def play_scenario(world, *_):
-        assert world.spec.replica_count == 2
         operator = Operator(world)
         await world.boot()
         await scenario.wait_until_capturing(world, operator)
@@ -272,6 +271,9 @@ def test_storage_scenario(play_script):
         await play_script(world, operator, read_values(world, EXTENTS)[0])
 
     result = scenario.run_seed(
-        1, is_tolerated=True, mutate=patch.object(scenario, "play_scenario", play_scenario).start
+        1,
+        is_tolerated=True,
+        mutate=patch.object(scenario, "play_scenario", play_scenario).start,
+        edit_spec=use_two_replicas,
     )
     assert not result.failure, result.failure

@@ -62,6 +62,10 @@ def build_spec(replica_count, ring_depth_s, pretrigger_fraction=0.5):
     )
 
 
+def use_two_replicas(spec):
+    return build_spec(2, spec.ring_depth_s)
+
+
 def scale_spec(spec, slot_count, slot_capacity):
     servers = [replace(server, slot_capacity=server.slot_capacity and slot_capacity) for server in spec.servers]
     slots = [replace(spec.slots[slot % len(spec.slots)], slot=slot) for slot in range(slot_count)]

@@ -1,0 +1,63 @@
+# Are the replaced tests as strict?
+
+## Problem
+
+Standbys replaced segments, spools and backfill logs, so the oracle, the audit and many fault tests were rewritten by the
+authors of the new code. This is an independent comparison with commit 53c6a88. It read the whole diff of the simulation,
+and for the storage and audit unit tests, their names and most changed assertions.
+
+## Weakened without need, and restored
+
+| Check | After the port | Now |
+|---|---|---|
+| Every undamaged replica returns its data | One replica was read, and the others' indexes | All are read |
+| A committed extent or loss never changes | Not checked | Checked in each transaction. Only `alert_late` may get another reason. |
+| A stale epoch saves nothing | Only if the ticks were a gap | An epoch that has left the record must have saved only committed ticks |
+| `storage_lost` needs every replica gone | The repair scripts exempted any such loss from F1 | Each listed replica must be declared lost or damaged |
+| The audit's check of dropped leases | Off after any `declare-lost` | Off only when `replica_count` nodes are declared lost |
+| A dead owner on slow disks is noticed in 0.7 s | A move within 4 s | That, and an unsaved age of at most four commits and 0.4 s, where the limit was 5 s |
+| A rack that receives nothing loses its slots in 1.5 s | A move within 5 s | That, and an unsaved age of at most 1.5 s |
+| A silent rack is noticed by the rack timeout | No move after 2 s | That, and an unsaved age of at most 0.4 s |
+| Writers are balanced once all disks are on their reserve | Deleted | `test_nodesets.py`, with the same counts |
+
+## Weaker by design
+
+- **A slot that loses both writers waits for their eviction.** When two of three racks fail, the release had new owners within
+  0.32 s, or 0.96 s beside a stalling node. Now saving resumes after 4.1 s, which leaves a fresh look-back 0.9 s of headroom. An
+  alert whose trigger is older than that would lose data. Replacing only the standby sooner would shorten it without a move.
+- **Two epochs may save one tick.** The oracle requires that readers get it once, with epochs that never decrease.
+- **The audit compares some losses only with the ring at audit time:** when the next data begins a window, or another writer was
+  active. Writers now read out of order, so the front-end's ledger no longer dates a loss. The oracle compares every loss with
+  the ring at its commit, and no longer exempts `storage_full`. It exempts only the fragments that a link fault overlaps.
+- **The audit does not look for surviving copies once `replica_count` nodes are declared lost.** A lost extent's replicas are
+  no longer in etcd, and F1 does not require a search for unreferenced duplicates. The oracle has this check.
+
+## Changed, and as strict
+
+- After an etcd rollback, the checks of single transactions are off, as in the release. The saved ticks are still read back.
+- `keep_extent_on_failed_disk` waits 11 s instead of 5 s before it asserts that there is no loss, which is stricter.
+- Two rollback scripts wait for the recovery, because `capturing` no longer implies that it has ended.
+- The cluster tests of `declare-lost`, full disks and retention wait for the new states, and check the same outcomes.
+- A run no longer captures before its start for the sake of a later alert. `test_lookback.py` checks that outcome.
+- Fences are not durable, so their tests of syncing are gone. The boot ID's test and its mutation replace them.
+
+## A wrong limit
+
+`kill_owner_while_all_disks_are_slow` had a limit of 5 s, which its disk model exceeds on some seeds with any protocol
+([slow-disks.md](slow-disks.md)). The limit now follows from the commits that were drawn: an append waits for the commit in
+progress and for its own, only the kill makes a fragment wait twice, and a failover adds 0.4 s. On 24 seeds that limit was 3.9 to
+5.6 s, with a median of 4.7 s, and the ages were 2.8 to 4.3 s.
+
+`kill_owner_while_store_commits_are_slow` lost data on seeds 10 and 24, because the operators' alerts went only through etcd.
+They now reach the agents too, and both seeds pass with the same limits.
+
+## Bugs that the review found
+
+| Bug | Test |
+|---|---|
+| A node that was down counted as having space. Run data then filled the queue, and a dump on that stream was not read. | `test_copysets.py` |
+| An owner whose storage admitted only dumps started its standby, so every dump was read and sent twice. | `test_capture.py` |
+| A controller that had been cut off for 3 s evicted the writers that it heard last. | `test_rack_detection.py` |
+| Committed `alert_late` ticks kept that reason until the dump ended, although a timely window had arrived. | `test_loss_reasons.py` |
+| Losses that the controller decided before the writer's report were always `ring_overrun`. | `test_frontend_faults.py` |
+| The alarm for small losses omitted the slots whose loss was not committed yet. | `test_health_outcomes.py` |
