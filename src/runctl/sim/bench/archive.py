@@ -1,0 +1,140 @@
+"""Times archiving, `verify` and `export`: `python -m runctl.sim.bench.archive [--case dump|run]`.
+
+`dump` is a 1 GB dump with the slots of `lab`, and `run` a 5 s run with the slots of `large`. Both use 12 underground
+servers. To time another version, run this file with that version's `python -P`.
+"""
+
+import argparse
+import dataclasses
+import json
+import resource
+import time
+from collections import Counter
+from pathlib import Path
+
+import psutil
+
+from runctl.api.schemas.data import DataSelection
+from runctl.model.identifiers import NodeKind
+from runctl.sim.bench.commands import REPEAT_COUNT, RUN_DURATION_S, run_command
+from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
+from runctl.sim.cluster import SimulatedCluster
+from runctl.sim.documents import Document
+from runctl.sim.errors import SimulationError
+from runctl.sim.profiles import PROFILES, build_profile
+
+PROFILES_BY_CASE = {"dump": "lab", "run": "large"}
+RACK_SIZES = (3,) * 4
+SAMPLE_INTERVAL_S = 0.01
+ARCHIVE_TIMEOUT_S = 300.0
+MEASURED_KINDS = ("api", "archiver", "controller")
+
+
+def build_config(case: str, slot_count: int | None) -> Document:
+    profile = PROFILES[PROFILES_BY_CASE[case]]
+    slot_count = slot_count or profile.slot_count
+    profile = dataclasses.replace(
+        profile,
+        rack_sizes=RACK_SIZES,
+        racks_per_row=None,
+        surface_server_count=profile.archiver_count,
+        slot_count=slot_count,
+        slot_capacity=slot_count // 7,
+        etcd_member_count=3,
+        trigger_replica_count=0,
+        monitor_replica_count=0,
+    )
+    return build_profile(profile, {"dump.pretrigger_s": 1, "dump.duration_s": 9})
+
+
+def read_cpu_times(cluster: SimulatedCluster) -> dict[str, float]:
+    times_s = dict.fromkeys(MEASURED_KINDS, 0.0)
+    for process in cluster.list_processes():
+        if process.kind in times_s:
+            times_s[process.kind] += sum(psutil.Process(process.pid).cpu_times()[:2])
+    return times_s | {"client": sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])}
+
+
+def measure_cpu_times(cluster: SimulatedCluster, initial_times_s: dict[str, float]) -> dict[str, float]:
+    return {kind: round(time_s - initial_times_s[kind], 2) for kind, time_s in read_cpu_times(cluster).items()}
+
+
+def measure_archiving(cluster: SimulatedCluster, label: str, slot_count: int) -> dict[str, object]:
+    """Wait until each slot is in a file with every copy. An archiver is busy while it has an unpublished file."""
+    nodes = cluster.spec.list_nodes(NodeKind.ARCHIVER)
+    directories = [cluster.get_node_directory(node.name) for node in nodes]
+    busy_times_s = dict.fromkeys(directories, 0.0)
+    slot_counts: Counter[Path] = Counter()
+    cpu_times_s = read_cpu_times(cluster)
+    start_time = previous_time = time.monotonic()
+    any_busy_s = 0.0
+    while slot_counts.total() < cluster.spec.replica_count * slot_count:
+        time.sleep(SAMPLE_INTERVAL_S)
+        now = time.monotonic()
+        if now - start_time > ARCHIVE_TIMEOUT_S:
+            raise SimulationError(f"{label} was not archived within {ARCHIVE_TIMEOUT_S:g} s")
+        busy_directories = [directory for directory in directories if any(directory.glob(f"files/{label}*.writing"))]
+        for directory in busy_directories:
+            busy_times_s[directory] += now - previous_time
+        any_busy_s += bool(busy_directories) * (now - previous_time)
+        previous_time = now
+        for directory in directories:
+            for path in set(directory.glob(f"files/{label}*.hdf5")) - slot_counts.keys():
+                ranges = json.loads((directory / "manifests" / f"{path.name}.json").read_bytes())["file"]["extents"]
+                slot_counts[path] = sum(last + 1 - first for _, _, slots in ranges for first, last in slots)
+    rates = [
+        sum(path.stat().st_size for path in slot_counts if directory in path.parents) / busy_s
+        for directory, busy_s in busy_times_s.items()
+        if busy_s
+    ]
+    return {
+        "wall_s": round(previous_time - start_time, 2),
+        "any_archiver_busy_s": round(any_busy_s, 2),
+        "file_count": len({path.name for path in slot_counts}),
+        "archiver_count": len(nodes),
+        "busy_archivers_mb_per_s": [round(rate / 1e6) for rate in rates],
+        "cpu_s": measure_cpu_times(cluster, cpu_times_s),
+    }
+
+
+def measure_command(cluster: SimulatedCluster, command: str) -> dict[str, object]:
+    cpu_times_s = read_cpu_times(cluster)
+    start_time = time.monotonic()
+    run_command(cluster, command)
+    return {"wall_s": round(time.monotonic() - start_time, 2), "cpu_s": measure_cpu_times(cluster, cpu_times_s)}
+
+
+def run_case(experiment: Experiment, case: str) -> None:
+    def print_metrics(step: str, metrics: dict[str, object]) -> None:
+        print(json.dumps({"case": case, "step": step, **metrics}), flush=True)
+
+    cluster = experiment.cluster
+    if case == "dump":
+        experiment.start_dump()
+        experiment.wait_for_dump()
+    else:
+        experiment.start_run()
+        time.sleep(RUN_DURATION_S)
+        experiment.stop_run()
+    print_metrics("archive", measure_archiving(cluster, f"{case}000001", len(cluster.spec.slots)))
+    wait_until(lambda: not any(disk.backlog_bytes for disk in cluster.client.list_storage()), "the logs are trimmed")
+    for command in REPEAT_COUNT * [f"verify --{case} 1", f"export --{case} 1 --output files"]:
+        print_metrics(command.split()[0], measure_command(cluster, command))
+    report = cluster.client.verify_data(DataSelection.model_validate({case: 1}))
+    print_metrics("contents", report.model_dump(mode="json"))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--case", choices=PROFILES_BY_CASE, help="the default is both")
+    parser.add_argument("--slots", type=int, help="replaces the case's slot count, at the same total rate")
+    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="for the cluster's data")
+    arguments = parser.parse_args()
+    for case in [arguments.case] if arguments.case else PROFILES_BY_CASE:
+        config = build_config(case, arguments.slots)
+        with start_experiment(config, arguments.directory, intercept_disk_calls=False) as experiment:
+            run_case(experiment, case)
+
+
+if __name__ == "__main__":
+    main()
