@@ -5,7 +5,7 @@ import hashlib
 import os
 from pathlib import Path
 
-_HASH_READ_BYTES = 2**20
+_HASH_READ_BYTES = 4 * 2**20
 
 
 class RateLimiter:

@@ -139,7 +139,7 @@ class _DatasetWriter:
             self.flush_buffers(is_final=False)
 
     def flush_buffers(self, *, is_final: bool) -> None:
-        rows = np.frombuffer(b"".join(self._buffers), self._dtype)
+        rows = np.frombuffer(self._buffers[0] if len(self._buffers) == 1 else b"".join(self._buffers), self._dtype)
         self._buffers, self._buffered_bytes = [], 0
         if self._dataset is None and is_final:
             _write_contiguous_dataset(self._group, self._name, rows)

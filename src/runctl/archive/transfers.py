@@ -5,7 +5,12 @@ Both sync the file, evict it from the page cache and read it back before they re
 
 import asyncio
 import errno
+import hashlib
 import math
+import os
+from collections import deque
+from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -16,18 +21,20 @@ from runctl.archive.disk import RateLimiter, compute_sha256, sync_and_evict
 from runctl.archive.hdf5_reader import DamagedFileError, Hdf5Reader
 from runctl.archive.hdf5_writer import Hdf5Writer
 from runctl.archive.repository import FileRepository
-from runctl.archive.source import READ_BYTES, DataSource
+from runctl.archive.source import READ_BYTES, DataSource, SavedLog
 from runctl.archive.tables import get_fragment_table
 from runctl.log.reader import READ_TIMEOUT_S, UnreadableRangeError
 from runctl.model.archive import ArchiveFile, build_file_ranges, iterate_log_ranges
 from runctl.model.blocks import Block, LogRange
 from runctl.model.gaps import Gap, list_skipped_ranges, merge_gaps
 from runctl.model.ticks import TickRange, subtract_ranges
-from runctl.protocol.archive import CopyState, CopyTask, FileBytes, ReadArchiveFile, ScrubArchiveFile, WriteTask
+from runctl.protocol.archive import CopyState, CopyTask, ReadArchiveFile, ScrubArchiveFile, WriteTask
 
 # One large sync at the end of a file would stall every other sync on the same file system.
 _SYNC_INTERVAL_BYTES = 8 * 2**20
 _COPY_READ_BYTES = 4 * 2**20
+# The logs, or the byte ranges of a copy, that are in progress at once, so that reads, writes and syncs overlap.
+_CONCURRENCY = 6
 
 
 @dataclass
@@ -42,6 +49,10 @@ class LogDigest:
     @classmethod
     def create_empty(cls, log_range: LogRange) -> "LogDigest":
         return cls(log_range._replace(end_tick=log_range.start_tick))
+
+    @property
+    def is_empty(self) -> bool:
+        return self.range.start_tick == self.range.end_tick
 
     def add_block(self, block: Block) -> None:
         self.range = self.range._replace(end_tick=block.end_tick)
@@ -65,6 +76,10 @@ class Transfer:
         self._limiter = limiter
         self._written_bytes = 0
         self._synced_bytes = 0
+        # The size of the file, which exceeds that of its blocks by metadata and by partly filled HDF5 chunks.
+        self._file_bytes = 0
+        # It serializes the calls of the Hdf5Writer, so `close` follows any write whose caller was cancelled.
+        self._writer_thread = ThreadPoolExecutor(1)
         # The cause for which the file lacks a part of its task's ranges, unless that cause is `max_bytes`.
         self.read_error: Exception | None = None
 
@@ -97,9 +112,11 @@ class Transfer:
                 }
             )
         finally:
-            await asyncio.to_thread(writer.close)
+            closed = self._writer_thread.submit(writer.close)
+            self._writer_thread.shutdown(wait=False)
+            await asyncio.wrap_future(closed)
         await asyncio.to_thread(sync_and_evict, path)
-        await asyncio.to_thread(_verify_digests, path, digests)
+        _, sha256 = await asyncio.gather(asyncio.to_thread(_verify_digests, path, digests), compute_sha256(path))
         return ArchiveFile(
             name=task.name,
             stream=task.stream,
@@ -107,7 +124,7 @@ class Transfer:
             start_tick=start_tick,
             stop_tick=stop_tick,
             size_bytes=path.stat().st_size,
-            sha256=await compute_sha256(path),
+            sha256=sha256,
             run_numbers=task.run_numbers,
             dump_numbers=task.dump_numbers,
         )
@@ -115,60 +132,76 @@ class Transfer:
     async def _write_logs(self, task: WriteTask, path: Path, writer: Hdf5Writer) -> list[LogDigest]:
         ranges = sorted(iterate_log_ranges(task.stream, task.ranges))
         logs = await self._source.open_logs(ranges)
-        digests = []
-        # The size of the file, which exceeds that of its blocks by metadata and by partly filled HDF5 chunks.
-        file_bytes = 0
-        for log_range in ranges:
-            log = logs.get((log_range.slot, log_range.stream))
-            # A log whose replicas are all down would cost a timeout each, and it must not hold up the others.
-            if log is None or not log.has_available_replica(log_range.start_tick):
-                self.read_error = UnreadableRangeError(f"no storage node that holds {log_range} is available")
-                continue
-            end_tick = min(log_range.end_tick, log.layout.find_readable_end(log_range.start_tick))
-            digest = LogDigest.create_empty(log_range)
-            try:
-                while digest.range.end_tick < end_tick and file_bytes < task.max_bytes:
-                    for block in await log.read_blocks(digest.range.end_tick, end_tick):
-                        file_bytes += block.size_bytes
-                        if file_bytes > task.max_bytes and self._written_bytes:
-                            break
-                        digest.add_block(block)
-                        await asyncio.to_thread(writer.append_block, block)
-                        await self._pace_writes(path, block.size_bytes)
-            except UnreadableRangeError as error:
-                self.read_error = error
-            if digest.range.end_tick > log_range.start_tick:
-                await asyncio.to_thread(writer.finish_log, log_range.slot, log_range.stream)
-                digests.append(digest)
-                file_bytes = max(file_bytes, writer.get_file_size())
-        return digests
+        digests = list(map(LogDigest.create_empty, ranges))
+        remaining = deque(zip(ranges, digests, strict=True))
+
+        async def write_remaining_logs() -> None:
+            while remaining and self._file_bytes < task.max_bytes:
+                log_range, digest = remaining.popleft()
+                log = logs.get((log_range.slot, log_range.stream))
+                # A log whose replicas are all down would cost a timeout each, and it must not hold up the others.
+                if log is None or not log.has_available_replica(log_range.start_tick):
+                    self.read_error = UnreadableRangeError(f"no storage node that holds {log_range} is available")
+                    continue
+                async for block in self._iterate_blocks(log, log_range, task.max_bytes):
+                    digest.add_block(block)
+                    await asyncio.wrap_future(self._writer_thread.submit(writer.append_block, block))
+                    await self._pace_writes(path, block.size_bytes)
+                if not digest.is_empty:
+                    file_bytes = await asyncio.wrap_future(self._writer_thread.submit(finish_log, log_range))
+                    self._file_bytes = max(self._file_bytes, file_bytes)
+
+        def finish_log(log_range: LogRange) -> int:
+            writer.finish_log(log_range.slot, log_range.stream)
+            return writer.get_file_size()
+
+        workers = [asyncio.create_task(write_remaining_logs()) for _ in range(_CONCURRENCY)]
+        try:
+            await asyncio.gather(*workers)
+        finally:
+            for worker in workers:
+                worker.cancel()
+        return [digest for digest in digests if not digest.is_empty]
+
+    async def _iterate_blocks(self, log: SavedLog, log_range: LogRange, max_file_bytes: int) -> AsyncIterator[Block]:
+        """Yield the prefix of `log_range` that is readable and fits in the file. A file's first block always fits."""
+        position = log_range.start_tick
+        end_tick = min(log_range.end_tick, log.layout.find_readable_end(position))
+        try:
+            while position < end_tick and self._file_bytes < max_file_bytes:
+                for block in await log.read_blocks(position, end_tick):
+                    self._file_bytes += block.size_bytes
+                    if self._file_bytes > max(max_file_bytes, block.size_bytes):
+                        return
+                    position = block.end_tick
+                    yield block
+        except UnreadableRangeError as error:
+            self.read_error = error
 
     async def _copy_file(self, task: CopyTask, path: Path) -> ArchiveFile:
-        await self._download_file(task, path)
-        await asyncio.to_thread(sync_and_evict, path)
-        if await compute_sha256(path) != task.file.sha256:
+        async def copy_range(offset: int) -> bytes:
+            request = ReadArchiveFile(task.name, offset, _COPY_READ_BYTES)
+            reply = await self._source.peers.call(task.source, request, READ_TIMEOUT_S)
+            return await asyncio.to_thread(_write_and_read_back, path, offset, reply.data.view)
+
+        await asyncio.to_thread(path.write_bytes, b"")
+        digest = hashlib.sha256()
+        pending: deque[asyncio.Task[bytes]] = deque()
+        try:
+            for offset in range(0, task.file.size_bytes, _COPY_READ_BYTES):
+                pending.append(asyncio.create_task(copy_range(offset)))
+                await self._limiter.consume_bytes(min(_COPY_READ_BYTES, task.file.size_bytes - offset))
+                if len(pending) == _CONCURRENCY:
+                    await asyncio.to_thread(digest.update, await pending.popleft())
+            while pending:
+                await asyncio.to_thread(digest.update, await pending.popleft())
+        finally:
+            # A thread cannot be cancelled, and must not write to the file of a later attempt.
+            await asyncio.gather(*pending, return_exceptions=True)
+        if digest.hexdigest() != task.file.sha256:
             await self._source.peers.call(task.source, ScrubArchiveFile(task.name), READ_TIMEOUT_S)
             raise DamagedFileError(f"the copy of {task.name} from {task.source} does not match its SHA-256")
         return task.file
-
-    async def _download_file(self, task: CopyTask, path: Path) -> None:
-        """Write the source's bytes to `path`. The next read is in flight during each write and sync."""
-
-        def start_read(offset: int) -> asyncio.Task[FileBytes]:
-            request = ReadArchiveFile(task.name, offset, _COPY_READ_BYTES)
-            return asyncio.create_task(self._source.peers.call(task.source, request, READ_TIMEOUT_S))
-
-        pending_read = start_read(0)
-        try:
-            with path.open("wb") as output:
-                for offset in range(0, task.file.size_bytes, _COPY_READ_BYTES):
-                    reply = await pending_read
-                    if offset + _COPY_READ_BYTES < task.file.size_bytes:
-                        pending_read = start_read(offset + _COPY_READ_BYTES)
-                    await asyncio.to_thread(output.write, reply.data.view)
-                    await self._pace_writes(path, len(reply.data))
-        finally:
-            pending_read.cancel()
 
     async def _pace_writes(self, path: Path, byte_count: int) -> None:
         self._written_bytes += byte_count
@@ -176,6 +209,15 @@ class Transfer:
             self._synced_bytes = self._written_bytes
             await asyncio.to_thread(sync_and_evict, path)
         await self._limiter.consume_bytes(byte_count)
+
+
+def _write_and_read_back(path: Path, offset: int, data: memoryview) -> bytes:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(data)
+        file.flush()
+        sync_and_evict(path)
+        return os.pread(file.fileno(), len(data), offset)
 
 
 def _verify_digests(path: Path, expected_digests: list[LogDigest]) -> None:

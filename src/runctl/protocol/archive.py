@@ -48,6 +48,10 @@ class CopyTask(Struct, frozen=True, tag=True):
     def name(self) -> str:
         return self.file.name
 
+    @property
+    def dump_numbers(self) -> tuple[int, ...]:
+        return self.file.dump_numbers
+
 
 class ArchiverReport(Message, kw_only=True):
     # True if `changes` starts a full inventory. None stands for a removed copy.
@@ -88,7 +92,7 @@ class ReadArchiveFile(Request[FileBytes]):
 
 
 class ArchivedBlocks(Message):
-    # A non-empty prefix of the range.
+    # A non-empty prefix of the concatenation of the requested ranges.
     blocks: list[Block]
     checksum: int
 
@@ -97,6 +101,8 @@ class ReadArchivedBlocks(Request[ArchivedBlocks]):
     name: str
     range: LogRange
     max_bytes: int
+    # These are read in order after `range`, while the reply is below `max_bytes`.
+    next_ranges: list[LogRange] = []
 
 
 class ScrubArchiveFile(Request[Done]):

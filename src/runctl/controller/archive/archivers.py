@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 from dataclasses import dataclass, field
 
 from runctl.controller.context import ActiveContext
@@ -19,6 +20,8 @@ logger = logging.getLogger(__name__)
 _POLL_INTERVAL_S = 0.5
 _POLL_TIMEOUT_S = 30.0
 _MAX_NAMES_PER_POLL = 50
+# Capture is behind if a fragment has waited this much longer than the flush interval.
+_MAX_CAPTURE_LAG_S = 0.5
 
 
 @dataclass(eq=False)
@@ -148,9 +151,19 @@ class ArchiverPool:
             if not (view.task or view.delete_names or view.release_names):
                 await view.order_added.wait(_POLL_INTERVAL_S)
 
+    def _can_lift_rate_limit(self) -> bool:
+        """A dump is archived at full speed only while no dump is being captured and no slot is behind."""
+        context = self._context
+        if context.spec.archive.max_bytes_per_s or any(not dump.is_closed for dump in context.control.dumps.values()):
+            return False
+        max_age_s = context.timing.flush_interval_s + _MAX_CAPTURE_LAG_S
+        return all(report.unsaved_age_s <= max_age_s for report in context.progress.reports.values())
+
     def _build_poll(self, view: ArchiverView, session: str) -> PollArchiver:
         busy_count = sum(other.task is not None for other in self.views.values())
         min_bytes_per_s = self.min_copy_bytes_per_s if isinstance(view.task, CopyTask) else 0.0
+        if view.task and view.task.dump_numbers and self._can_lift_rate_limit():
+            min_bytes_per_s = math.inf
         return PollArchiver(
             session=session,
             max_bytes_per_s=max(min_bytes_per_s, self.max_bytes_per_s / max(1, busy_count)),

@@ -31,6 +31,8 @@ from runctl.runs.coverage import get_group_slots, list_group_streams
 
 # A remainder of a window that is shorter than this fraction of a file joins the file before it.
 _MIN_REMAINDER_FRACTION = 0.1
+# A dump is not divided among the archivers into files smaller than this.
+_MIN_PARALLEL_FILE_BYTES = 64e6
 
 
 class Span(NamedTuple):
@@ -151,14 +153,17 @@ class FilePlanner:
         if dump_pieces:
             self._add_piece(log, spans, *min(dump_pieces))
 
-    def list_due_files(self) -> list[PlannedFile]:
+    def list_due_files(self, archiver_count: int = 1) -> list[PlannedFile]:
         """Return the files that have reached their end or their size: dumps first, then oldest first."""
         files = []
         for key in sorted(self._pieces, key=lambda key: (not key.dump_numbers, key.stop_tick, key)):
             pieces = sorted(self._pieces[key].values())
             total_bytes = sum(byte_count for _, byte_count in pieces)
             if key.stop_tick <= self._settled_tick or total_bytes >= self._file_bytes:
-                files += _split_pieces(key, pieces, total_bytes / max(1, math.floor(total_bytes / self._file_bytes)))
+                file_count = max(1, math.floor(total_bytes / self._file_bytes))
+                if key.dump_numbers:
+                    file_count = max(file_count, min(archiver_count, int(total_bytes / _MIN_PARALLEL_FILE_BYTES)))
+                files += _split_pieces(key, pieces, total_bytes / file_count)
         return files
 
     def _add_piece(self, log: LogBacklog, spans: list[Span], start_tick: Tick, end_tick: Tick) -> Tick:

@@ -145,7 +145,9 @@ class ArchiveReconciler:
                     unprotected, [*assigned.get(log, ()), *self._gate.list_stalled_ranges(log)]
                 )
                 planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, state.skipped))
-        self._assigner.planned_files, awaited_slots = self._gate.select_final_files(planner.list_due_files())
+        archiver_count = sum(view.is_current and not view.is_draining for view in self._pool.views.values())
+        due_files = planner.list_due_files(archiver_count)
+        self._assigner.planned_files, awaited_slots = self._gate.select_final_files(due_files)
         if awaited_slots:
             context.slots.request_commit(awaited_slots)
         self._health.set_backlog(planner.backlog_bytes, present_tick - planner.oldest_backlog_tick)
