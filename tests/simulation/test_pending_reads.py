@@ -41,7 +41,7 @@ async def export_dump(context, output_directory):
         for tick_range in plan.list_saved_ranges(log):
             response = await data.read_log(context, None, log.slot, *tick_range, log.stream)
             pages[LogRange(log.slot, log.stream, *tick_range)] = list(decode_blocks(response.body))
-    return Export(plan, None, lambda log_range, _: pages[log_range], None).write_files(SELECTION, output_directory)
+    return Export(plan, None, lambda ranges: pages[ranges[0]], None).write_files(SELECTION, output_directory)
 
 
 async def check_reports(world, operator, output_directory, pending_ranges):

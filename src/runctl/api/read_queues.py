@@ -17,7 +17,9 @@ MAX_QUEUE_LENGTH = 200
 # A read yields to alerts for at most this long, so that a stream of them does not starve it.
 MAX_ALERT_WAIT_S = 0.5
 # The first three cost almost nothing. The others wait or run for long, so their routes queue the costly part.
-_UNQUEUED_PATH_PATTERN = re.compile(rf"{API_PREFIX}/(identity|clock|status|verify|slots/[^/]+/log)")
+_UNQUEUED_PATH_PATTERN = re.compile(
+    rf"{API_PREFIX}/(identity|clock|status|verify|data|slots/[^/]+/log|files/[^/]+/content)"
+)
 
 
 class AlertPriority:

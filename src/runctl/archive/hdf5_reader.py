@@ -6,6 +6,8 @@ takes longer than reading a short log.
 
 import os
 import threading
+from collections import OrderedDict
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,6 +25,8 @@ from runctl.model.identifiers import SlotId, Stream
 
 # h5py locks each call, so two threads that open logs would switch at almost every one. This lock covers the sequence.
 _OPEN_LOG_LOCK = threading.Lock()
+# Opening a log costs several times as much as reading one block from it.
+_MAX_OPEN_LOG_COUNT = 32
 
 
 class DamagedFileError(Exception):
@@ -30,7 +34,6 @@ class DamagedFileError(Exception):
 
 
 class _OpenLog(NamedTuple):
-    log: LogId
     fragments: Table
     gaps: list[Gap]
     payload: h5d.DatasetID
@@ -54,14 +57,29 @@ def _read_integer_attribute(group: h5g.GroupID, name: bytes) -> int:
 
 
 class Hdf5Reader:
+    """Safe to share between threads. The file is also closed when the last reference to the reader is dropped."""
+
     def __init__(self, path: Path) -> None:
         self._file = h5py.File(path, "r", locking=False, rdcc_nbytes=0)
         self._file_descriptor: int = self._file.id.get_vfd_handle()
-        self._open_log: _OpenLog | None = None
+        self._open_logs: OrderedDict[LogId, _OpenLog] = OrderedDict()
         check_format_version(self._file.attrs["format_version"], FORMAT_VERSION, path)
 
     def close(self) -> None:
         self._file.close()
+
+    def read_blocks(self, ranges: Iterable[LogRange], max_bytes: int) -> list[Block]:
+        """Return a non-empty prefix of the concatenation of `ranges`, of about `max_bytes` at most."""
+        blocks: list[Block] = []
+        byte_count = 0
+        for slot, stream, start_tick, end_tick in ranges:
+            while start_tick < end_tick:
+                blocks.append(self.read_block(LogRange(slot, stream, start_tick, end_tick), max_bytes - byte_count))
+                start_tick = blocks[-1].end_tick
+                byte_count += blocks[-1].size_bytes
+                if byte_count >= max_bytes:
+                    return blocks
+        return blocks
 
     def read_block(self, log_range: LogRange, max_bytes: int) -> Block:
         """Return the block at the start of `log_range`. It exceeds `max_bytes` only if its one fragment does.
@@ -69,10 +87,8 @@ class Hdf5Reader:
         The tables are checked against their checksum. The payload is not checked.
         """
         slot, stream, start_tick, end_tick = log_range
-        if self._open_log is None or self._open_log.log != (slot, stream):
-            with _OPEN_LOG_LOCK:
-                self._open_log = self._load_log(slot, stream)
-        log, fragments = self._open_log, self._open_log.fragments
+        log = self._open_log(slot, stream)
+        fragments = log.fragments
         for gap in clip_gaps(log.gaps, start_tick, end_tick)[:1]:
             if gap.start_tick == start_tick:
                 return build_gap_block(slot, stream, gap)
@@ -96,6 +112,14 @@ class Hdf5Reader:
             raise DamagedFileError(f"the file ends within {h5py.Dataset(log.payload).name}")
         return memoryview(data)
 
+    def _open_log(self, slot: SlotId, stream: Stream) -> _OpenLog:
+        with _OPEN_LOG_LOCK:
+            log = self._open_logs.pop((slot, stream), None) or self._load_log(slot, stream)
+            self._open_logs[slot, stream] = log
+            if len(self._open_logs) > _MAX_OPEN_LOG_COUNT:
+                self._open_logs.popitem(last=False)
+            return log
+
     def _load_log(self, slot: SlotId, stream: Stream) -> _OpenLog:
         name = f"/slots/{slot}/{stream}"
         group = h5g.open(self._file.id, name.encode())
@@ -105,4 +129,4 @@ class Hdf5Reader:
             raise DamagedFileError(f"the tables of {name} do not match tables_crc32c")
         gaps = [Gap(start, end, GapReason(reason.decode())) for start, end, reason in gap_table.tolist()]
         payload = h5d.open(group, b"payload")
-        return _OpenLog((slot, stream), fragments, gaps, payload, payload.get_offset(), payload.shape[0])
+        return _OpenLog(fragments, gaps, payload, payload.get_offset(), payload.shape[0])

@@ -3,13 +3,14 @@
 A range is trimmed only after it is catalogued, so a read that loses the race with a trim finds it in the archive.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from runctl.archive.tables import convert_chunks
 from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, UnreadableRangeError
+from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, compute_blocks_checksum, mark_overruns
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.ticks import Tick
@@ -19,9 +20,12 @@ from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
-# The size of one read. It bounds the time for which a read occupies the event loop of a storage node or the API.
+# The size of one read from a storage node. It bounds the time for which the read occupies that node's event loop.
 READ_BYTES = 2**20
 QUERY_TIMEOUT_S = 5.0
+# The limits of one read from an archiver.
+ARCHIVE_READ_BYTES = 4 * 2**20
+MAX_LOGS_PER_READ = 128
 
 
 class ReleasedRangeError(UnreadableRangeError):
@@ -66,13 +70,49 @@ class DataSource:
         return {(layout.slot, layout.stream): SavedLog(self, request, layouts, layout) for layout in layouts.layouts}
 
 
+class ReadAhead:
+    """The state of one sequential reader of `ranges`, with which one request to an archiver serves many short logs."""
+
+    def __init__(self, logs: Mapping[LogId, "SavedLog"], ranges: Sequence[LogRange]) -> None:
+        self._ranges = [item for item in ranges if item.start_tick < logs[item.slot, item.stream].layout.trimmed_tick]
+        self._indexes = {(item.slot, item.stream, item.end_tick): index for index, item in enumerate(self._ranges)}
+        # The file of the previous read.
+        self.location: FileLocation | None = None
+        # A prefix of each range that the previous read reached.
+        self.blocks: dict[LogRange, list[Block]] = {}
+
+    def list_next_ranges(self, log_range: LogRange, file: ArchiveFile) -> list[LogRange]:
+        """Return the ranges that directly follow `log_range`, as far as `file` holds all of them."""
+        index = self._indexes.get((log_range.slot, log_range.stream, log_range.end_tick), len(self._ranges))
+        ranges = []
+        for item in [log_range, *self._ranges[index + 1 : index + MAX_LOGS_PER_READ]]:
+            if _clip_to_file(item, file) != item:
+                break
+            ranges.append(item)
+        return ranges[1:]
+
+    def store_blocks(self, ranges: Sequence[LogRange], blocks: Sequence[Block]) -> None:
+        """`blocks` is a prefix of the concatenation of `ranges`."""
+        self.blocks, index = {}, 0
+        for block in blocks:
+            self.blocks.setdefault(ranges[index], []).append(block)
+            index += block.end_tick >= ranges[index].end_tick
+
+
+def _clip_to_file(log_range: LogRange, file: ArchiveFile) -> LogRange | None:
+    """Return the prefix of `log_range` that `file` holds, or None."""
+    file_range = file.find_range(log_range.slot) if file.stream is log_range.stream else None
+    if file_range and file_range.start_tick <= log_range.start_tick < file_range.end_tick:
+        return log_range._replace(end_tick=min(log_range.end_tick, file_range.end_tick))
+    return None
+
+
 class SavedLog:
     def __init__(self, source: DataSource, request: GetLogLayouts, layouts: LogLayoutList, layout: LogLayout) -> None:
         self._source = source
         # Readers share this object, so a later layout must cover the same ticks.
         self._request = replace(request, slots=[layout.slot], stream=layout.stream)
         self._layouts = layouts
-        self._last_location: FileLocation | None = None
         self.layout = layout
 
     def has_available_replica(self, tick: Tick) -> bool:
@@ -83,43 +123,38 @@ class SavedLog:
         nodes = {replica.node for extent in extents for replica in extent.replicas}
         return not nodes or not nodes.issubset(self._layouts.unavailable_nodes)
 
-    async def read_blocks(self, start_tick: Tick, end_tick: Tick) -> list[Block]:
+    async def read_blocks(self, start_tick: Tick, end_tick: Tick, read_ahead: ReadAhead | None = None) -> list[Block]:
         """Return a non-empty prefix of the saved range [start_tick, end_tick), or raise UnreadableRangeError."""
-        blocks = await self._read_current_copy(LogRange(self.layout.slot, self.layout.stream, start_tick, end_tick))
+        log_range = LogRange(self.layout.slot, self.layout.stream, start_tick, end_tick)
+        read_ahead = read_ahead or ReadAhead({}, [])
+        blocks = read_ahead.blocks.pop(log_range, None) or await self._read_current_copy(log_range, read_ahead)
         return [part for block in blocks for part in mark_overruns(block, self.layout.losses)]
 
-    async def _read_current_copy(self, log_range: LogRange) -> list[Block]:
+    async def _read_current_copy(self, log_range: LogRange, read_ahead: ReadAhead) -> list[Block]:
         try:
-            return await self._read_any_copy(log_range)
+            return await self._read_any_copy(log_range, read_ahead)
         except UnreadableRangeError:
             # A trim or a repair may have moved the data since the layout was read.
             self._layouts = await self._source.controller.call(self._request, QUERY_TIMEOUT_S)
             self.layout = next(iter(self._layouts.layouts), self.layout)
-        return await self._read_any_copy(log_range)
+        return await self._read_any_copy(log_range, read_ahead)
 
-    async def _read_any_copy(self, log_range: LogRange) -> list[Block]:
+    async def _read_any_copy(self, log_range: LogRange, read_ahead: ReadAhead) -> list[Block]:
         slot, stream, start_tick, end_tick = log_range
         if start_tick < self.layout.trimmed_tick:
-            return await self._read_archive(log_range)
+            return await self._read_archive(log_range, read_ahead)
         try:
             reader = self._source.log_reader
             chunks = await reader.read_chunks(self._layouts, self.layout, start_tick, end_tick, READ_BYTES)
         except UnreadableRangeError as storage_error:
             try:
-                return await self._read_archive(log_range)
+                return await self._read_archive(log_range, read_ahead)
             except ReleasedRangeError:
                 raise storage_error from None
         return convert_chunks(slot, stream, chunks)
 
     async def _locate_file(self, log_range: LogRange) -> FileLocation:
         slot, stream, start_tick, end_tick = log_range
-        location, self._last_location = self._last_location, None
-        if (
-            location
-            and (file_range := location.file.find_range(slot))
-            and file_range.start_tick <= start_tick < file_range.end_tick
-        ):
-            return location
         located = await self._source.controller.call(LocateArchivedTick(slot, stream, start_tick), QUERY_TIMEOUT_S)
         if loss := located.next_loss:
             if loss.start_tick <= start_tick:
@@ -139,20 +174,26 @@ class SavedLog:
             end_tick = min(end_tick, gap.start_tick)
         return Gap(start_tick, end_tick, GapReason.STORAGE_LOST)
 
-    async def _read_archive(self, log_range: LogRange) -> list[Block]:
-        location = await self._locate_file(log_range)
-        name = location.file.name
+    async def _read_archive(self, log_range: LogRange, read_ahead: ReadAhead) -> list[Block]:
+        location, read_ahead.location = read_ahead.location, None
+        if location is None or _clip_to_file(log_range, location.file) is None:
+            location = await self._locate_file(log_range)
+        name, first_range = location.file.name, _clip_to_file(log_range, location.file)
+        assert first_range
+        next_ranges = read_ahead.list_next_ranges(log_range, location.file)
+        request = ReadArchivedBlocks(name, first_range, ARCHIVE_READ_BYTES, next_ranges)
         failures = []
         for copy in sorted(location.copies, key=lambda copy: not copy.is_reachable):
             try:
                 connection = await self._source.peers.connect(copy.address, CONNECT_TIMEOUT_S)
-                reply = await connection.call(ReadArchivedBlocks(name, log_range, READ_BYTES), READ_TIMEOUT_S)
+                reply = await connection.call(request, READ_TIMEOUT_S)
             except TransportError as error:
                 failures.append(f"{copy.server}: {error}")
                 continue
             if compute_blocks_checksum(reply.blocks) == reply.checksum:
-                self._last_location = None if failures else location
-                return reply.blocks
+                read_ahead.location = None if failures else location
+                read_ahead.store_blocks([log_range, *next_ranges], reply.blocks)
+                return read_ahead.blocks.pop(log_range)
             failures.append(f"{copy.server}: the reply is corrupt")
         causes = "; ".join(failures) or "no archiver has reported an intact copy"
         raise UnreadableRangeError(f"no copy of archive file {name} returned {log_range} ({causes})")

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from runctl.archive.source import LostRangeError, ReleasedRangeError, SavedLog
+from runctl.archive.source import LostRangeError, ReadAhead, ReleasedRangeError, SavedLog
 from runctl.archive.tables import get_fragment_table
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import FRAGMENT_ROW, Block, find_corrupt_fragment, mark_requested
@@ -23,13 +23,15 @@ class LogVerification:
     released_ticks: int = 0
 
 
-async def verify_log(log: SavedLog, saved_ranges: list[TickRange], grid_ticks: int) -> LogVerification:
+async def verify_log(
+    log: SavedLog, saved_ranges: list[TickRange], grid_ticks: int, read_ahead: ReadAhead
+) -> LogVerification:
     result = LogVerification()
     indexed_losses = log.layout.losses
     for position, end_tick in saved_ranges:
         while position < end_tick and len(result.violations) < _MAX_VIOLATIONS_PER_LOG:
             try:
-                blocks = await log.read_blocks(position, end_tick)
+                blocks = await log.read_blocks(position, end_tick, read_ahead)
             except ReleasedRangeError as error:
                 result.released_ticks += error.end_tick - position
                 position = error.end_tick

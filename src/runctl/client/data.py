@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from runctl.api.errors import UnavailableError
@@ -20,10 +20,11 @@ logger = logging.getLogger(__name__)
 # Receives the completed fraction, and the payload bytes so far.
 ProgressCallback = Callable[[float, int], None]
 
-_MIN_SLOTS_PER_REQUEST = 100
+_MIN_SLOTS_PER_REQUEST = 600
 _MAX_VERIFICATION_REQUESTS = 50
 _VERIFICATION_TIMEOUT_S = 86_400.0
 _FOLLOW_WAIT_S = 5.0
+_TAKEOVER_WAIT_S = 10.0
 # Longer than a failover or a look-back keeps a range pending.
 _LIVE_PENDING_TIMEOUT_S = 15.0
 # After a page of this size, more data is probably saved already.
@@ -43,6 +44,25 @@ class DataMethods(ClientBase):
         parameters = {"stream": stream.value, "start_tick": str(start_tick), "end_tick": str(end_tick)}
         options = {"wait_s": wait_s, "include_pending": include_pending}
         return list(decode_blocks(self.get_bytes(f"/slots/{slot}/log", {**parameters, **options})))
+
+    def read_logs(self, ranges: Sequence[LogRange]) -> list[Block]:
+        """Return a non-empty prefix of the concatenation of the saved `ranges`.
+
+        One request reads as many of them as have ascending slots and the same stream and ticks. The first may
+        have another start_tick.
+        """
+        first, *others = ranges
+        slots, start_tick = [first.slot], (others[0] if others else first).start_tick
+        for slot, *fields in others:
+            if slot <= slots[-1] or fields != [first.stream, start_tick, first.end_tick]:
+                break
+            slots.append(slot)
+        ticks = {"start_tick": start_tick, "resume_tick": first.start_tick, "end_tick": first.end_tick}
+        body = self.get_bytes("/data", {"slots": format_slots(slots), "stream": first.stream.value, **ticks})
+        # A controller that has just taken over reports a lower saved_tick until the owners report to it.
+        if blocks := list(decode_blocks(body)) or self.read_log(first, _TAKEOVER_WAIT_S):
+            return blocks
+        raise UnavailableError(f"the controller no longer reports {first} as saved; try again")
 
     def verify_data(self, selection: DataSelection, on_progress: ProgressCallback | None = None) -> VerificationReport:
         """Have the API server read and check every stored byte of `selection`."""
@@ -64,7 +84,7 @@ class DataMethods(ClientBase):
         """Write one HDF5 file per module in `output_directory`, which is created if needed."""
         from runctl.client.export import Export
 
-        export = Export(self.plan_export(selection), self.settings, self.read_log, on_progress)
+        export = Export(self.plan_export(selection), self.settings, self.read_logs, on_progress)
         return export.write_files(selection, Path(output_directory))
 
     def follow_slot(

@@ -33,12 +33,12 @@ class Export:
         self,
         plan: ReadPlan,
         settings: ClientSettings,
-        read_log: LogReader,
+        read_logs: LogReader,
         on_progress: Callable[[float, int], None] | None,
     ) -> None:
         self._plan = plan
         self._settings = settings
-        self._read_log = read_log
+        self._read_logs = read_logs
         self._on_progress = on_progress
         self._lock = threading.Lock()
         self._total_ticks = (plan.stop_tick - plan.start_tick) * len(plan.logs)
@@ -81,19 +81,20 @@ class Export:
 
     def _write_modules(self, paths: dict[str, Path]) -> None:
         if len(paths) > 1 and self._total_ticks >= MIN_PARALLEL_TICKS:
-            run_workers(self._settings, self._plan, paths, self._record_block)
+            run_workers(self._settings, self._plan, paths, self._record_blocks)
         else:
             for module, path in paths.items():
-                ModuleExport(self._plan, self._read_log, self._record_block).write_file(module, path)
+                ModuleExport(self._plan, self._read_logs, self._record_blocks).write_file(module, path)
 
-    def _record_block(self, block: WrittenBlock) -> None:
+    def _record_blocks(self, blocks: list[WrittenBlock]) -> None:
         with self._lock:
-            self._written_ticks += block.tick_count
-            self._payload_bytes += block.payload_bytes
-            if block.is_loss:
-                self._lost_ticks += block.tick_count
-            if block.corrupt_fragment_count:
-                self._corrupt_fragment_counts[block.slot] += block.corrupt_fragment_count
+            for block in blocks:
+                self._written_ticks += block.tick_count
+                self._payload_bytes += block.payload_bytes
+                if block.is_loss:
+                    self._lost_ticks += block.tick_count
+                if block.corrupt_fragment_count:
+                    self._corrupt_fragment_counts[block.slot] += block.corrupt_fragment_count
             if self._on_progress:
                 self._on_progress(self._written_ticks / self._total_ticks, self._payload_bytes)
 

@@ -2,26 +2,32 @@
 
 import contextlib
 import json
+import math
 import threading
-from collections.abc import Callable, Iterator
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
-from runctl.api.errors import UnavailableError
 from runctl.api.schemas.data import PlannedLog, ReadPlan
 from runctl.archive.disk import sync_and_evict
 from runctl.archive.hdf5_writer import Hdf5Writer
 from runctl.model.blocks import Block, LogRange, build_gap_block, iterate_corrupt_fragments, mark_requested
 from runctl.model.gaps import Gap
-from runctl.model.identifiers import SlotId
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import Tick
 
 _THREAD_COUNT = 4
+# More than one per thread, because some logs are far larger than others.
+_BATCH_COUNT = 2 * _THREAD_COUNT
 # Writeback overlaps the transfer, instead of stalling the disk at the end of each file.
 _SYNC_INTERVAL_S = 0.1
-_TAKEOVER_WAIT_S = 10.0
+_MAX_RANGES_PER_READ = 128
 
-LogReader = Callable[[LogRange, float], list[Block]]
+# Returns a non-empty prefix of the concatenation of the ranges.
+LogReader = Callable[[Sequence[LogRange]], list[Block]]
 
 
 class WrittenBlock(NamedTuple):
@@ -32,16 +38,23 @@ class WrittenBlock(NamedTuple):
     corrupt_fragment_count: int
 
 
+BlockReporter = Callable[[list[WrittenBlock]], None]
+
+
 class ModuleExport:
-    def __init__(self, plan: ReadPlan, read_log: LogReader, report_block: Callable[[WrittenBlock], None]) -> None:
+    def __init__(self, plan: ReadPlan, read_logs: LogReader, report_blocks: BlockReporter) -> None:
         self._plan = plan
-        self._read_log = read_log
-        self._report_block = report_block
+        self._read_logs = read_logs
+        self._report_blocks = report_blocks
         self._lock = threading.Lock()
         self._is_cancelled = False
 
     def write_file(self, module: str, path: Path) -> None:
         plan = self._plan
+        # An archive file holds consecutive slots of one stream.
+        logs = sorted((log for log in plan.logs if log.module == module), key=lambda log: (log.stream, log.slot))
+        batch_size = math.ceil(len(logs) / _BATCH_COUNT)
+        batches = [logs[index : index + batch_size] for index in range(0, len(logs), batch_size)]
         with contextlib.closing(Hdf5Writer(path)) as writer, ThreadPoolExecutor(_THREAD_COUNT) as executor:
             writer.set_attributes(
                 {
@@ -53,7 +66,7 @@ class ModuleExport:
                 }
             )
             try:
-                futures = [executor.submit(self._write_log, writer, log) for log in plan.logs if log.module == module]
+                futures = [executor.submit(self._write_logs, writer, batch) for batch in batches]
                 unfinished = set(futures)
                 while unfinished:
                     finished, unfinished = wait(unfinished, _SYNC_INTERVAL_S, FIRST_EXCEPTION)
@@ -66,36 +79,44 @@ class ModuleExport:
                 raise
         sync_and_evict(path)
 
-    def _write_log(self, writer: Hdf5Writer, log: PlannedLog) -> None:
-        plan = self._plan
-        for block in self._iterate_blocks(log):
+    def _write_logs(self, writer: Hdf5Writer, logs: list[PlannedLog]) -> None:
+        for blocks in self._iterate_pages(logs):
             if self._is_cancelled:
                 return
-            corrupt_count = len(list(iterate_corrupt_fragments(block)))
+            summaries = list(map(_summarize_block, blocks))
             with self._lock:
-                writer.append_block(block)
-                if block.end_tick == plan.stop_tick:
-                    writer.finish_log(log.slot, log.stream)
-                is_loss = block.gap_reason is not None and block.gap_reason.is_loss
-                self._report_block(
-                    WrittenBlock(
-                        log.slot, block.end_tick - block.start_tick, len(block.payload), is_loss, corrupt_count
-                    )
-                )
+                for block in blocks:
+                    writer.append_block(block)
+                    if block.end_tick == self._plan.stop_tick:
+                        writer.finish_log(block.slot, block.stream)
+                self._report_blocks(summaries)
 
-    def _iterate_blocks(self, log: PlannedLog) -> Iterator[Block]:
-        position = self._plan.start_tick
-        for gap in log.masked_gaps:
-            yield from self._read_saved_range(LogRange(log.slot, log.stream, position, gap.start_tick))
-            yield build_gap_block(log.slot, log.stream, Gap(gap.start_tick, gap.end_tick, gap.reason))
-            position = gap.end_tick
-        yield from self._read_saved_range(LogRange(log.slot, log.stream, position, self._plan.stop_tick))
+    def _iterate_pages(self, logs: list[PlannedLog]) -> Iterator[list[Block]]:
+        """Yield the saved blocks and the masked gaps of `logs`, in tick order within each log."""
+        plan = self._plan
+        gaps = {(log.slot, log.stream, gap.start_tick): gap for log in logs for gap in log.masked_gaps}
 
-    def _read_saved_range(self, remaining: LogRange) -> Iterator[Block]:
-        while remaining.start_tick < remaining.end_tick:
-            # A controller that has just taken over reports a lower saved_tick until the owners report to it.
-            blocks = self._read_log(remaining, 0.0) or self._read_log(remaining, _TAKEOVER_WAIT_S)
-            if not blocks:
-                raise UnavailableError(f"the controller no longer reports {remaining} as saved; try again")
-            yield from map(mark_requested, blocks)
-            remaining = remaining._replace(start_tick=blocks[-1].end_tick)
+        def iterate_gap_blocks(slot: SlotId, stream: Stream, tick: Tick) -> Iterator[Block]:
+            while gap := gaps.get((slot, stream, tick)):
+                yield build_gap_block(slot, stream, Gap(gap.start_tick, gap.end_tick, gap.reason))
+                tick = gap.end_tick
+
+        yield [block for log in logs for block in iterate_gap_blocks(log.slot, log.stream, plan.start_tick)]
+        ranges = deque(LogRange(log.slot, log.stream, *ticks) for log in logs for ticks in plan.list_saved_ranges(log))
+        range_count = _MAX_RANGES_PER_READ
+        while ranges:
+            page = []
+            for block in self._read_logs(list(islice(ranges, range_count))):
+                page += [mark_requested(block), *iterate_gap_blocks(block.slot, block.stream, block.end_tick)]
+                remaining = ranges.popleft()._replace(start_tick=block.end_tick)
+                if remaining.start_tick < remaining.end_tick:
+                    ranges.appendleft(remaining)
+            yield page
+            # The controller locates every requested log, including those for which the page has no space.
+            range_count = min(_MAX_RANGES_PER_READ, 2 * len(page))
+
+
+def _summarize_block(block: Block) -> WrittenBlock:
+    is_loss = block.gap_reason is not None and block.gap_reason.is_loss
+    corrupt_count = len(list(iterate_corrupt_fragments(block)))
+    return WrittenBlock(block.slot, block.end_tick - block.start_tick, len(block.payload), is_loss, corrupt_count)

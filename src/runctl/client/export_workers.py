@@ -1,6 +1,6 @@
 """Exports each module in a process of its own, because TLS, HTTP and HDF5 together are limited by one core.
 
-A worker reads one pickled job from its standard input. It writes a pickled WrittenBlock for each block to its standard
+A worker reads one pickled job from its standard input. It writes pickled lists of WrittenBlock to its standard
 output, and its exception if it fails. Unlike `multiprocessing`, this does not import the caller's main module again,
 and a worker whose parent was killed ends at its next write.
 """
@@ -10,7 +10,6 @@ import pickle
 import subprocess
 import sys
 import threading
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
 from pathlib import Path
@@ -19,15 +18,13 @@ from msgspec.structs import replace
 
 from runctl.api.schemas.data import ReadPlan
 from runctl.client.data import DataMethods
-from runctl.client.export_module import ModuleExport, WrittenBlock
+from runctl.client.export_module import BlockReporter, ModuleExport, WrittenBlock
 from runctl.client.settings import ClientSettings
 
-MAX_WORKER_COUNT = 4
+MAX_WORKER_COUNT = 8
 
 
-def run_workers(
-    settings: ClientSettings, plan: ReadPlan, paths: dict[str, Path], report_block: Callable[[WrittenBlock], None]
-) -> None:
+def run_workers(settings: ClientSettings, plan: ReadPlan, paths: dict[str, Path], report_blocks: BlockReporter) -> None:
     """Write each module to its entry in `paths`. Every worker has ended when this returns or raises."""
     workers: list[subprocess.Popen[bytes]] = []
     cancelled = threading.Event()
@@ -50,16 +47,17 @@ def run_workers(
             if cancelled.is_set():
                 worker.kill()
                 return
+            module_plan = plan.model_copy(update={"logs": [log for log in plan.logs if log.module == module]})
             with worker.stdin:
-                pickle.dump((replace(settings, endpoints=endpoints), plan, module, paths[module]), worker.stdin)
+                pickle.dump((replace(settings, endpoints=endpoints), module_plan, module, paths[module]), worker.stdin)
             with suppress(EOFError):
-                while isinstance(message := pickle.load(worker.stdout), WrittenBlock):
-                    report_block(message)
+                while isinstance(message := pickle.load(worker.stdout), list):
+                    report_blocks(message)
                 raise message
         if worker.returncode:
             raise ChildProcessError(f"the worker for module={module} ended with code {worker.returncode}")
 
-    with ThreadPoolExecutor(MAX_WORKER_COUNT) as executor:
+    with ThreadPoolExecutor(min(MAX_WORKER_COUNT, os.cpu_count() or 1)) as executor:
         try:
             for future in as_completed([executor.submit(run_worker, *job) for job in enumerate(paths)]):
                 future.result()
@@ -69,7 +67,7 @@ def run_workers(
                 worker.kill()
 
 
-def send_message(message: WrittenBlock | Exception) -> None:
+def send_message(message: list[WrittenBlock] | Exception) -> None:
     try:
         pickle.dump(message, sys.stdout.buffer)
         sys.stdout.buffer.flush()
@@ -80,7 +78,7 @@ def send_message(message: WrittenBlock | Exception) -> None:
 def run_job() -> None:
     settings, plan, module, path = pickle.load(sys.stdin.buffer)
     try:
-        ModuleExport(plan, DataMethods(settings).read_log, send_message).write_file(module, path)
+        ModuleExport(plan, DataMethods(settings).read_logs, send_message).write_file(module, path)
     except Exception as error:
         send_message(error)
         sys.exit(1)

@@ -12,7 +12,7 @@ from runctl.model.gaps import Gap, GapReason
 from tests.support.archive import assert_tiling, build_block, read_records
 
 
-def read_log(log_range, wait_s, max_size=100):
+def read_log(log_range, max_size=100):
     slot, stream, start_tick, end_tick = log_range
     if start_tick < 20:
         return [build_gap_block(slot, stream, Gap(start_tick, 20, GapReason.NOT_REQUESTED))]
@@ -24,7 +24,9 @@ def export_dump(output_directory, read_log=read_log, masked_gaps=(), stop_tick=1
     plan = ReadPlan(
         kind="dump", number=4, record={"number": 4}, start_tick=0, stop_tick=stop_tick, is_final=True, logs=logs
     )
-    return Export(plan, None, read_log, on_progress).write_files(DataSelection(dump=4), output_directory)
+    return Export(plan, None, lambda ranges: read_log(ranges[0]), on_progress).write_files(
+        DataSelection(dump=4), output_directory
+    )
 
 
 def test_masked_and_late_ranges_are_gaps_that_complete_the_tiling(tmp_path):
@@ -48,11 +50,11 @@ def test_masked_and_late_ranges_are_gaps_that_complete_the_tiling(tmp_path):
 
 @pytest.mark.parametrize("error_type", [UnavailableError, KeyboardInterrupt])
 def test_interrupted_export_leaves_no_file(tmp_path, error_type):
-    def fail_in_last_module(log_range, wait_s):
+    def fail_in_last_module(log_range):
         assert not list(tmp_path.glob("*.hdf5"))
         if log_range.slot == 2 and log_range.start_tick > 50:
             raise error_type
-        return read_log(log_range, wait_s)
+        return read_log(log_range)
 
     with pytest.raises(error_type):
         export_dump(tmp_path, fail_in_last_module)
