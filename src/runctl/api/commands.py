@@ -16,6 +16,7 @@ from runctl.etcd.keys import EVENTS, build_event_key
 from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS, CommandRecord
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.events import Event
+from runctl.model.identifiers import RunNumber
 
 ResponseT = TypeVar("ResponseT", bound=ResponseModel)
 
@@ -33,6 +34,7 @@ class Decision(Generic[ResponseT]):
     compares: Mapping[str, int] = field(default_factory=dict)
     puts: Mapping[str, bytes] = field(default_factory=dict)
     deletes: Sequence[str] = ()
+    event_run_number: RunNumber | None = None
 
 
 async def commit_command(
@@ -73,7 +75,13 @@ async def commit_command(
         record = CommandRecord(fingerprint, decision.response.model_dump_json())
         puts = {**decision.puts, **_build_result_puts(key_part, kind, record)}
         if decision.event_message is not None:
-            event = Event(time=now, kind=kind, actor=principal.name, message=decision.event_message)
+            event = Event(
+                time=now,
+                kind=kind,
+                actor=principal.name,
+                message=decision.event_message,
+                run_number=decision.event_run_number,
+            )
             puts[build_event_key(event)] = EVENTS.encode(event)
         transaction = Transaction({**decision.compares, key: ABSENT_REVISION}, puts, decision.deletes)
         outcome = (await context.mirror.commit(transaction)).outcome

@@ -6,6 +6,7 @@ from typing import Annotated
 
 from fastapi import Depends, Query
 
+from runctl.api.errors import TooLargeError
 from runctl.api.schemas.base import RequestTime
 from runctl.api.schemas.events import DEFAULT_ROW_LIMIT, MAX_ROW_LIMIT
 from runctl.api.search import SearchText, matches_search
@@ -13,6 +14,8 @@ from runctl.etcd.keys import Table, ValueT
 from runctl.etcd.store import Store
 
 _PAGE_SIZE = 2000
+# The stored size of the records in one response.
+MAX_RESPONSE_BYTES = 64 * 2**20
 
 
 @dataclass(frozen=True)
@@ -70,12 +73,21 @@ async def read_history_with_ids(
     if selection.before:
         end_key = min(end_key, table.build_key(selection.before))
     records: list[tuple[str, ValueT]] = []
+    byte_count = 0
     while len(records) < selection.limit and start_key < end_key:
         page_size = _PAGE_SIZE if predicate or selection.search else min(_PAGE_SIZE, selection.limit)
         entries, _ = await store.get_range(start_key, end_key, limit=page_size, descending=True)
-        page = ((key.removeprefix(table.prefix), table.decode(value)) for key, value, _ in entries if value)
-        records += (row for row in page if is_selected(*row))
+        for key, value, _ in entries:
+            if value and len(records) < selection.limit:
+                row = key.removeprefix(table.prefix), table.decode(value)
+                if is_selected(*row):
+                    records.append(row)
+                    byte_count += len(value)
+        if byte_count > MAX_RESPONSE_BYTES:
+            raise TooLargeError(
+                f"the selected rows exceed the limit of {MAX_RESPONSE_BYTES} bytes; page with `limit` and `before`"
+            )
         if len(entries) < page_size:
             break
         end_key = entries[-1].key
-    return records[: selection.limit][::-1]
+    return records[::-1]

@@ -71,6 +71,10 @@ class BoundedHttpProtocol(HttpToolsProtocol):
         self._restart_idle_timeout()
         super().on_response_complete()
 
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        self._restart_idle_timeout()
+
     def resume_writing(self) -> None:
         super().resume_writing()
         self._restart_idle_timeout()

@@ -1,12 +1,15 @@
-"""Resolves a selection of a run or dump into the ranges to read from each log."""
+"""Resolves a selection of a run, a dump or a time range into the ranges to read from each log."""
 
-from typing import Any
+import asyncio
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any, Literal
 
 import msgspec
 
 from runctl.api.context import ApiContext
-from runctl.api.errors import BadInputError, NotFoundError, UnavailableError
-from runctl.api.run_registry import read_numbered_record
+from runctl.api.errors import BadInputError, NotFoundError, TooLargeError, UnavailableError
+from runctl.api.run_registry import RunRegistry, read_numbered_record
 from runctl.api.schemas.data import DataSelection, PlannedGap, PlannedLog, ReadPlan
 from runctl.api.targets import parse_slots_argument
 from runctl.archive.source import DataSource, SavedLog
@@ -14,50 +17,80 @@ from runctl.model.blocks import LogId, LogRange
 from runctl.model.control import CaptureRecord, DumpRecord
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.health import format_slots
-from runctl.model.identifiers import SlotId
-from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, ceil_to_grid, clip_ranges, floor_to_grid, intersect_ranges
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    TickRange,
+    ceil_to_grid,
+    clip_ranges,
+    floor_to_grid,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 from runctl.runs.coverage import (
+    Coverage,
     compute_coverage,
+    get_group_slots,
     group_equivalent_slots,
     list_record_modules,
     list_record_slots,
 )
 from runctl.runs.tables import DUMPS, RUNS
 
+# The limit on the slots of a time range's runs and dumps, summed over them.
+MAX_RANGE_SIZE = 200_000
+# The work between two turns of the event loop.
+_COVERAGES_PER_STEP = 200
+
 
 async def build_read_plan(
     context: ApiContext, source: DataSource, selection: DataSelection
 ) -> tuple[ReadPlan, dict[LogId, SavedLog]]:
-    record, label = await _read_record(context, selection)
-    start_tick, stop_tick = _select_ticks(context, record, label, selection)
-    selected_slots = _select_slots(record, label, selection)
-    coverages = {
-        (slot, stream): (group.module, coverage)
-        for group, slots in group_equivalent_slots(record)
-        for stream, coverage in compute_coverage(record, slots[0]).items()
-        for slot in selected_slots.intersection(slots)
-    }
-    logs = await source.open_logs([LogRange(slot, stream, start_tick, stop_tick) for slot, stream in coverages])
-    planned_logs = []
-    for (slot, stream), (module, coverage) in sorted(coverages.items()):
+    is_range = selection.run is None and selection.dump is None
+    plan, records = await (_select_range if is_range else _select_record)(context, selection)
+    slots = _select_slots(records, "the time range" if is_range else f"{plan.kind} {plan.number}", selection)
+    modules: dict[SlotId, str] = {}
+    coverages: dict[LogId, list[tuple[CaptureRecord, Coverage]]] = defaultdict(list)
+    for record in records:
+        for group, group_slots in group_equivalent_slots(record):
+            for stream, coverage in compute_coverage(record, group_slots[0]).items():
+                for slot in slots.intersection(group_slots):
+                    modules[slot] = group.module
+                    coverages[slot, stream].append((record, coverage))
+    logs = await source.open_logs([LogRange(*log, plan.start_tick, plan.stop_tick) for log in coverages])
+
+    def plan_log(slot: SlotId, stream: Stream) -> PlannedLog:
         unsaved = _list_unsaved_ranges(logs.get((slot, stream)), context.spec.grid_ticks)
-        requested = clip_ranges(coverage.requested, MIN_TICK, stop_tick)
-        pending = [Gap(*item, GapReason.PENDING) for item in intersect_ranges(requested, unsaved)]
-        if pending and record.is_settled:
-            raise UnavailableError(f"the controller has not learned the saved tick of slot {slot} yet; try again")
-        gaps = clip_gaps(sorted([*coverage.intended_gaps, *pending]), start_tick, stop_tick)
-        masked_gaps = [PlannedGap.model_validate(gap) for gap in gaps]
-        planned_logs.append(PlannedLog(slot=slot, module=module, stream=stream, masked_gaps=masked_gaps))
-    plan = ReadPlan(
-        kind="dump" if isinstance(record, DumpRecord) else "run",
-        number=record.number,
-        record=_convert_ticks(msgspec.to_builtins(record)),
-        start_tick=start_tick,
-        stop_tick=stop_tick,
-        is_final=record.is_closed if isinstance(record, DumpRecord) else record.stop_tick != MAX_TICK,
-        logs=planned_logs,
-    )
+        gaps = _list_intended_gaps([coverage for _, coverage in coverages[slot, stream]])
+        pending: list[TickRange] = []
+        for record, coverage in coverages[slot, stream]:
+            record_pending = intersect_ranges(clip_ranges(coverage.requested, MIN_TICK, plan.stop_tick), unsaved)
+            if record_pending and record.is_settled:
+                raise UnavailableError(f"the controller has not learned the saved tick of slot {slot} yet; try again")
+            pending += record_pending
+        gaps += [Gap(*ticks, GapReason.PENDING) for ticks in merge_ranges(pending)]
+        masked_gaps = list(map(PlannedGap.model_validate, clip_gaps(sorted(gaps), plan.start_tick, plan.stop_tick)))
+        return PlannedLog(slot=slot, module=modules[slot], stream=stream, masked_gaps=masked_gaps)
+
+    for index, log in enumerate(sorted(coverages), start=1):
+        plan.logs.append(plan_log(*log))
+        if index % max(1, _COVERAGES_PER_STEP // len(records)) == 0:
+            await asyncio.sleep(0)
     return plan, logs
+
+
+def _list_intended_gaps(coverages: Sequence[Coverage]) -> list[Gap]:
+    """Return gaps for all ticks that none of `coverages` requests."""
+    requested = [ticks for coverage in coverages for ticks in coverage.requested]
+    remaining = subtract_ranges([(MIN_TICK, MAX_TICK)], requested)
+    gaps = []
+    for gap in (gap for coverage in coverages for gap in coverage.intended_gaps):
+        overlap = clip_ranges(remaining, gap.start_tick, gap.end_tick)
+        gaps += [Gap(*ticks, gap.reason) for ticks in overlap]
+        remaining = subtract_ranges(remaining, overlap)
+    return gaps + [Gap(*ticks, GapReason.NOT_REQUESTED) for ticks in remaining]
 
 
 def _list_unsaved_ranges(log: SavedLog | None, grid_ticks: int) -> list[TickRange]:
@@ -68,12 +101,67 @@ def _list_unsaved_ranges(log: SavedLog | None, grid_ticks: int) -> list[TickRang
     return [*pending, (floor_to_grid(log.layout.saved_tick, grid_ticks), MAX_TICK)]
 
 
-async def _read_record(context: ApiContext, selection: DataSelection) -> tuple[CaptureRecord, str]:
+async def _select_record(context: ApiContext, selection: DataSelection) -> tuple[ReadPlan, list[CaptureRecord]]:
+    """Return the plan without its logs, and the run or dump."""
+    record: CaptureRecord
     if selection.run is not None and selection.dump is None:
-        return await read_numbered_record(context, RUNS, selection.run), f"run {selection.run}"
-    if selection.dump is not None and selection.run is None:
-        return await read_numbered_record(context, DUMPS, selection.dump), f"dump {selection.dump}"
-    raise BadInputError("give exactly one of run and dump")
+        record = await read_numbered_record(context, RUNS, selection.run)
+    elif selection.dump is not None and selection.run is None:
+        record = await read_numbered_record(context, DUMPS, selection.dump)
+    else:
+        raise BadInputError("give exactly one of run and dump")
+    kind: Literal["run", "dump"] = "dump" if isinstance(record, DumpRecord) else "run"
+    start_tick, stop_tick = _select_ticks(context, record, f"{kind} {record.number}", selection)
+    plan = ReadPlan(
+        kind=kind,
+        number=record.number,
+        record=_convert_ticks(msgspec.to_builtins(record)),
+        start_tick=start_tick,
+        stop_tick=stop_tick,
+        is_final=record.is_closed if isinstance(record, DumpRecord) else record.stop_tick != MAX_TICK,
+        logs=[],
+    )
+    return plan, [record]
+
+
+async def _select_range(context: ApiContext, selection: DataSelection) -> tuple[ReadPlan, list[CaptureRecord]]:
+    """Return the plan without its logs, and the runs and dumps that overlap it. It is clipped to the present."""
+    if selection.start_tick is None or selection.end_tick is None:
+        raise BadInputError("give exactly one of run and dump, or else both start_tick and end_tick")
+    if selection.start_tick >= selection.end_tick:
+        raise BadInputError(f"start_tick={selection.start_tick} is not before end_tick={selection.end_tick}")
+    # This precedes the listing, so a run that the listing lacks starts after the range.
+    end_tick = min(selection.end_tick, context.clock.get_present_tick() or MAX_TICK - context.spec.grid_ticks)
+    start_tick = floor_to_grid(selection.start_tick, context.spec.grid_ticks)
+    stop_tick = ceil_to_grid(end_tick, context.spec.grid_ticks)
+
+    def overlaps_range(record: CaptureRecord) -> bool:
+        return max(start_tick, record.start_tick) < min(stop_tick, record.stop_tick)
+
+    registry = context.get_service(RunRegistry)
+    runs = list(filter(overlaps_range, await registry.list_runs()))
+    dumps = list(filter(overlaps_range, await registry.list_dumps()))
+    records: list[CaptureRecord] = [*runs, *dumps]
+    if not records:
+        raise NotFoundError(
+            f"no run or dump overlaps ticks [{start_tick}, {selection.end_tick}); see `runctl get runs`"
+        )
+    size = sum(len(get_group_slots(group)) for record in records for group in record.slot_groups)
+    if size > MAX_RANGE_SIZE:
+        raise TooLargeError(
+            f"the {len(records)} runs and dumps of the time range have {size} slots in total, "
+            f"which exceeds the limit of {MAX_RANGE_SIZE}; select a shorter range"
+        )
+    plan = ReadPlan(
+        kind="range",
+        number=None,
+        record=_convert_ticks(msgspec.to_builtins({"runs": runs, "dumps": dumps})),
+        start_tick=start_tick,
+        stop_tick=stop_tick,
+        is_final=end_tick == selection.end_tick,
+        logs=[],
+    )
+    return plan, sorted(records, key=lambda record: record.start_tick)
 
 
 def _select_ticks(context: ApiContext, record: CaptureRecord, label: str, selection: DataSelection) -> TickRange:
@@ -93,13 +181,14 @@ def _select_ticks(context: ApiContext, record: CaptureRecord, label: str, select
     return floor_to_grid(first, grid_ticks), ceil_to_grid(end, grid_ticks)
 
 
-def _select_slots(record: CaptureRecord, label: str, selection: DataSelection) -> set[SlotId]:
+def _select_slots(records: Sequence[CaptureRecord], label: str, selection: DataSelection) -> set[SlotId]:
     module = selection.module
     if module is not None:
-        if module not in list_record_modules(record):
-            raise NotFoundError.from_name(f"module of {label}", module, list_record_modules(record))
+        modules = dict.fromkeys(name for record in records for name in list_record_modules(record))
+        if module not in modules:
+            raise NotFoundError.from_name(f"module of {label}", module, modules)
         label = f"module {module} of {label}"
-    available = set(list_record_slots(record, module))
+    available = {slot for record in records for slot in list_record_slots(record, module)}
     if selection.slots is None:
         return available
     slots = set(parse_slots_argument(selection.slots))

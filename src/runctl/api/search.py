@@ -1,7 +1,7 @@
 """Searching and paging the lists that grow with time."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from typing import Annotated, TypeVar
@@ -33,14 +33,17 @@ class RecordSelection:
     search: str
     utc_offset_s: float
 
-    def select_records(self, records: Sequence[RecordT]) -> list[RecordT]:
-        return list(islice(filter(self._is_selected, reversed(records)), self.limit))[::-1]
+    def select_records(self, records: Sequence[RecordT], notes: Mapping[int, str] | None = None) -> list[RecordT]:
+        """`notes` has further text to search, by record number."""
+        notes = notes or {}
+        selected = (record for record in reversed(records) if self._is_selected(record, notes.get(record.number, "")))
+        return list(islice(selected, self.limit))[::-1]
 
-    def _is_selected(self, record: CaptureRecord) -> bool:
+    def _is_selected(self, record: CaptureRecord, note: str) -> bool:
         if self.before is not None and record.number >= self.before:
             return False
         time_s = to_seconds(record.start_tick) - self.utc_offset_s
-        return not self.search or matches_search(self.search, time_s, _format_record(record))
+        return not self.search or matches_search(self.search, time_s, f"{_format_record(record)} {note}")
 
 
 async def _parse_record_selection(

@@ -1,13 +1,19 @@
 """Commands for the file catalogue."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from runctl.api.errors import CommandRefusedError
+from runctl.api.errors import BadInputError, CommandRefusedError
 from runctl.cli.data import DumpOption, RunOption
 from runctl.cli.options import SearchOption, create_client
 from runctl.cli.output import format_bytes, print_result, print_table
+from runctl.cli.progress import show_transfer_progress
+
+NamesArgument = Annotated[list[str] | None, typer.Argument(metavar="[FILE]...", help="Names from `get files`.")]
+RunsOption = Annotated[list[int] | None, typer.Option(metavar="N", help="Every file of this run. Repeatable.")]
+DumpsOption = Annotated[list[int] | None, typer.Option(metavar="N", help="Every file of this dump. Repeatable.")]
 
 
 def list_files(
@@ -30,20 +36,60 @@ def list_files(
             "stop_tick",
             ("size", lambda file: format_bytes(file.size_bytes)),
             ("servers", lambda file: [copy.server for copy in file.copies]),
+            ("copied_to", lambda file: file.offsite_copy and file.offsite_copy.location),
         ],
     )
 
 
+def download_files(
+    output: Annotated[Path, typer.Option(metavar="DIR", help="The output directory. No file in it is overwritten.")],
+    names: NamesArgument = None,
+    run: RunsOption = None,
+    dump: DumpsOption = None,
+) -> None:
+    """Copy archive files to this machine, and check their SHA-256. Repeat the command to resume it."""
+    if not (names or run or dump):
+        raise BadInputError("give file names, --run N or --dump N")
+    client = create_client()
+    groups = {f"run {number}": client.list_files(run_number=number) for number in run or ()}
+    groups |= {f"dump {number}": client.list_files(dump_number=number) for number in dump or ()}
+    files = [client.get_file(name) for name in names or ()]
+    for label, group in groups.items():
+        if not group:
+            raise CommandRefusedError(f"{label} has no archive files: it is released, or not archived yet")
+        files += group
+    with show_transfer_progress("Downloading") as on_progress:
+        report = client.download_files(files, output, on_progress)
+    summary = f"{len(report.files)} files with {format_bytes(report.size_bytes)} match their SHA-256"
+    print_result(
+        report, "\n".join([*report.files, f"{summary}; transferred {format_bytes(report.transferred_bytes)}."])
+    )
+
+
+def mark_files_copied(
+    location: Annotated[str, typer.Option(help="Where the copy is, such as a URL or a tape's label.")],
+    names: NamesArgument = None,
+    run: RunsOption = None,
+    dump: DumpsOption = None,
+) -> None:
+    """Record that archive files have been copied off site."""
+    result = create_client().mark_files_copied(
+        location, names=names or (), run_numbers=run or (), dump_numbers=dump or ()
+    )
+    print_result(result, "\n".join([*result.marked, f"Marked {len(result.marked)} files as copied."]))
+
+
 def release_files(
     reason: Annotated[str, typer.Option(help="For the event log, such as 'copied to tape' or 'test run'.")],
-    names: Annotated[list[str] | None, typer.Argument(metavar="[FILE]...", help="Names from `get files`.")] = None,
-    run: Annotated[list[int] | None, typer.Option(metavar="N", help="Every file of this run. Repeatable.")] = None,
-    dump: Annotated[list[int] | None, typer.Option(metavar="N", help="Every file of this dump. Repeatable.")] = None,
+    names: NamesArgument = None,
+    run: RunsOption = None,
+    dump: DumpsOption = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would be released.")] = False,
+    force: Annotated[bool, typer.Option("--force", help="Release a real dump without a recorded copy.")] = False,
 ) -> None:
     """Permanently delete archive files that have been copied off site or are only tests."""
     result = create_client().release_files(
-        reason, names=names or (), run_numbers=run or (), dump_numbers=dump or (), dry_run=dry_run
+        reason, names=names or (), run_numbers=run or (), dump_numbers=dump or (), dry_run=dry_run, force=force
     )
     kept_lines = [f"Kept {name}: {cause}." for name, cause in result.kept.items()]
     if kept_lines and not result.released:

@@ -33,8 +33,9 @@ ToOption = Annotated[str | None, typer.Option("--to", metavar="T", help=_TIME_HE
 def _build_selection(
     run: int | None, dump: int | None, slots: str | None, module: str | None, start: str | None, end: str | None
 ) -> DataSelection:
-    if (run is None) == (dump is None):
-        raise BadInputError("give exactly one of --run N and --dump N")
+    is_range = run is None and dump is None and start is not None and end is not None
+    if (run is None) == (dump is None) and not is_range:
+        raise BadInputError("give exactly one of --run N and --dump N, or else both --from T and --to T")
     return DataSelection(
         run=run,
         dump=dump,
@@ -74,7 +75,7 @@ def verify_data(
     start: FromOption = None,
     end: ToOption = None,
 ) -> None:
-    """Read every stored byte of a run or dump, and check it."""
+    """Read every stored byte of a run, a dump or a time range, and check it."""
     selection = _build_selection(run, dump, slots, module, start, end)
     with show_transfer_progress("Verifying") as on_progress:
         report = create_client().verify_data(selection, on_progress)
@@ -95,7 +96,7 @@ def export_data(
     start: FromOption = None,
     end: ToOption = None,
 ) -> None:
-    """Write a run or dump as HDF5 files on this machine."""
+    """Write a run, a dump or a time range as HDF5 files on this machine."""
     selection = _build_selection(run, dump, slots, module, start, end)
     # NumPy would otherwise start a spinning thread per core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -109,9 +110,8 @@ def export_data(
             "their CRC-32C checksum. The files hold them as they were received; `runctl verify` locates them."
         )
     if not report.is_final:
-        print_notice(
-            f"The {'dump' if run is None else 'run'} has not ended; the files stop at tick {report.stop_tick}."
-        )
+        noun = "run" if run else "dump" if dump else "time range"
+        print_notice(f"The {noun} has not ended; the files stop at tick {report.stop_tick}.")
 
 
 def follow_slot(

@@ -34,6 +34,7 @@ COMMANDS = {
     "get partitions": "runs:list_partitions",
     "get runs": "runs:list_runs",
     "describe run": "runs:describe_run",
+    "tag": "runs:tag_run",
     "get gaps": "runs:list_gaps",
     "report uptime": "runs:report_uptime",
     "exclude": "exclusions:exclude_slots",
@@ -66,6 +67,8 @@ COMMANDS = {
     "export": "data:export_data",
     "follow": "data:follow_slot",
     "get files": "archive:list_files",
+    "download": "archive:download_files",
+    "mark-copied": "archive:mark_files_copied",
     "release": "archive:release_files",
     # The etcd store
     "store status": "store:list_members",

@@ -4,10 +4,10 @@ from typing import Annotated
 
 import typer
 
-from runctl.api.schemas.runs import ExclusionInfo, GapInfo, RunInfo, SlotLoss, UptimeInfo
+from runctl.api.schemas.runs import ExclusionInfo, GapInfo, RunInfo, SlotLoss, TagChoice, UptimeInfo
 from runctl.api.targets import parse_slots_argument
 from runctl.cli.exclusions import EXCLUSION_COLUMNS
-from runctl.cli.options import BeforeNumberOption, SearchOption, create_client, parse_optional_tick
+from runctl.cli.options import BeforeNumberOption, RequestIdOption, SearchOption, create_client, parse_optional_tick
 from runctl.cli.output import Column, format_fields, format_table, format_value, print_notice, print_result, print_table
 from runctl.model.ticks import convert_tick_to_time, to_seconds
 
@@ -20,6 +20,7 @@ RUN_COLUMNS: list[Column[RunInfo]] = [
     ("length_s", lambda run: run.stop_tick and to_seconds(run.stop_tick - run.start_tick)),
     "lost_ticks",
     "pending_ticks",
+    "tag",
     "operator",
     "comment",
 ]
@@ -39,9 +40,34 @@ def list_runs(
     limit: Annotated[int | None, typer.Option(metavar="N", min=1, help="Only the latest N runs.")] = None,
     before: BeforeNumberOption = None,
     search: SearchOption = None,
+    tag: Annotated[TagChoice | None, typer.Option(help="Only runs with this tag; `none` is untagged.")] = None,
+    run_type: Annotated[str | None, typer.Option("--type", metavar="T", help="Only runs of this type.")] = None,
+    start: FromOption = None,
+    end: ToOption = None,
 ) -> None:
     """List the runs, oldest first."""
-    print_table(create_client().list_runs(partition, limit=limit, before=before, search=search), RUN_COLUMNS)
+    runs = create_client().list_runs(
+        partition,
+        limit=limit,
+        before=before,
+        search=search,
+        tag=tag,
+        run_type=run_type,
+        start_tick=parse_optional_tick(start),
+        end_tick=parse_optional_tick(end),
+    )
+    print_table(runs, RUN_COLUMNS)
+
+
+def tag_run(
+    tag: Annotated[TagChoice, typer.Argument(metavar="good|bad|none", help="`none` removes the tag.")],
+    number: Annotated[int, typer.Option("--run", metavar="N", help="The run number.")],
+    reason: Annotated[str, typer.Option(help="Shown with the tag, such as 'HV trip'.")],
+    request_id: RequestIdOption = None,
+) -> None:
+    """Tag a run as good or bad for analysis."""
+    run = create_client().tag_run(number, tag, reason, request_id=request_id)
+    print_result(run, f"Run {run.number} is {f'tagged as {run.tag}' if run.tag else 'untagged'}.")
 
 
 def describe_run(number: int) -> None:

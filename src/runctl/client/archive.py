@@ -1,9 +1,20 @@
 """Client methods for the file catalogue."""
 
 from collections.abc import Iterable
+from pathlib import Path
 
-from runctl.api.schemas.archive import FileInfo, ReleaseRequest, ReleaseResult
+from runctl.api.errors import NotFoundError
+from runctl.api.schemas.archive import (
+    DownloadReport,
+    FileInfo,
+    MarkCopiedRequest,
+    MarkCopiedResult,
+    ReleaseRequest,
+    ReleaseResult,
+)
 from runctl.client.base import ClientBase
+from runctl.client.data import ProgressCallback
+from runctl.client.download import Download
 
 
 class ArchiveMethods(ClientBase):
@@ -16,6 +27,41 @@ class ArchiveMethods(ClientBase):
             files += page
         return files
 
+    def get_file(self, name: str) -> FileInfo:
+        for file in self.get("/files", list[FileInfo], {"name": name}):
+            return file
+        raise NotFoundError(f"{name} has been released or withdrawn; see `runctl get files`")
+
+    def download_files(
+        self, files: Iterable[FileInfo], output_directory: Path | str, on_progress: ProgressCallback | None = None
+    ) -> DownloadReport:
+        """Download `files` and check their SHA-256. Calling it again resumes an interrupted download."""
+        unique_files = {file.name: file for file in files}.values()
+        report = DownloadReport(files=[], size_bytes=0, transferred_bytes=0)
+        total_bytes = sum(file.size_bytes for file in unique_files)
+
+        def report_offset(offset: int) -> None:
+            if on_progress:
+                on_progress((report.size_bytes + offset) / total_bytes, report.size_bytes + offset)
+
+        for file in unique_files:
+            download = Download(self, file, report_offset)
+            report.files.append(str(download.write_file(Path(output_directory))))
+            report.size_bytes += file.size_bytes
+            report.transferred_bytes += download.transferred_bytes
+        return report
+
+    def mark_files_copied(
+        self,
+        location: str,
+        *,
+        names: Iterable[str] = (),
+        run_numbers: Iterable[int] = (),
+        dump_numbers: Iterable[int] = (),
+    ) -> MarkCopiedResult:
+        body = MarkCopiedRequest(names=list(names), runs=list(run_numbers), dumps=list(dump_numbers), location=location)
+        return self.post("/files/mark-copied", MarkCopiedResult, body, is_idempotent=True)
+
     def release_files(
         self,
         reason: str,
@@ -24,8 +70,15 @@ class ArchiveMethods(ClientBase):
         run_numbers: Iterable[int] = (),
         dump_numbers: Iterable[int] = (),
         dry_run: bool = False,
+        force: bool = False,
     ) -> ReleaseResult:
+        """Without `force`, it is refused if a file of a real dump has no recorded off-site copy."""
         body = ReleaseRequest(
-            names=list(names), runs=list(run_numbers), dumps=list(dump_numbers), reason=reason, dry_run=dry_run
+            names=list(names),
+            runs=list(run_numbers),
+            dumps=list(dump_numbers),
+            reason=reason,
+            dry_run=dry_run,
+            force=force,
         )
         return self.post("/files/release", ReleaseResult, body, is_idempotent=True)

@@ -2,8 +2,9 @@
 
 from datetime import datetime
 
-from runctl.api.schemas.events import AddNoteRequest, EventInfo, LogbookNote
+from runctl.api.schemas.events import DEFAULT_ROW_LIMIT, AddNoteRequest, EventInfo, LogbookNote
 from runctl.client.base import ClientBase, build_command
+from runctl.client.paging import collect_pages
 
 
 class EventMethods(ClientBase):
@@ -21,8 +22,13 @@ class EventMethods(ClientBase):
         search: str | None = None,
     ) -> list[EventInfo]:
         """Return the newest `limit` events, oldest first. The default is all since `since`, or else 1,000."""
-        filters = {"kind": kind, "slot": slot, "server": server, "run": run_number, "before": before, "search": search}
-        return self.get("/events", list[EventInfo], {"since": since, "until": until, "limit": limit, **filters})
+        filters = {"kind": kind, "slot": slot, "server": server, "run": run_number, "search": search}
+
+        def read_page(row_count: int, oldest: EventInfo | None) -> list[EventInfo]:
+            page = {"since": since, "until": until, "limit": row_count, "before": oldest.id if oldest else before}
+            return self.get("/events", list[EventInfo], {**page, **filters})
+
+        return collect_pages(read_page, DEFAULT_ROW_LIMIT if limit is None and since is None else limit)
 
     def list_notes(
         self,

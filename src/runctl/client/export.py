@@ -101,7 +101,7 @@ class Export:
 
 def build_file_name(plan: ReadPlan, selection: DataSelection, module: str) -> str:
     """The name shows every way in which the file is less than the module's whole run or dump."""
-    parts = [f"{plan.kind}{plan.number:06d}", module]
+    parts = [plan.kind if plan.number is None else f"{plan.kind}{plan.number:06d}", module]
     if selection.slots is not None:
         label = format_slots(log.slot for log in plan.logs if log.module == module)
         is_short = len(label) <= _MAX_SLOT_LABEL_LENGTH

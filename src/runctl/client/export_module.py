@@ -11,6 +11,8 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from runctl.api.schemas.data import PlannedLog, ReadPlan
 from runctl.archive.disk import sync_and_evict
 from runctl.archive.hdf5_writer import Hdf5Writer
@@ -56,15 +58,7 @@ class ModuleExport:
         batch_size = math.ceil(len(logs) / _BATCH_COUNT)
         batches = [logs[index : index + batch_size] for index in range(0, len(logs), batch_size)]
         with contextlib.closing(Hdf5Writer(path)) as writer, ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            writer.set_attributes(
-                {
-                    "start_tick": plan.start_tick,
-                    "stop_tick": plan.stop_tick,
-                    "module": module,
-                    f"{plan.kind}_number": plan.number,
-                    plan.kind: json.dumps(plan.record),
-                }
-            )
+            writer.set_attributes(_build_attributes(plan, module))
             try:
                 futures = [executor.submit(self._write_logs, writer, batch) for batch in batches]
                 unfinished = set(futures)
@@ -114,6 +108,17 @@ class ModuleExport:
             yield page
             # The controller locates every requested log, including those for which the page has no space.
             range_count = min(_MAX_RANGES_PER_READ, 2 * len(page))
+
+
+def _build_attributes(plan: ReadPlan, module: str) -> dict[str, object]:
+    attributes: dict[str, object] = {"start_tick": plan.start_tick, "stop_tick": plan.stop_tick, "module": module}
+    if plan.kind != "range":
+        return attributes | {f"{plan.kind}_number": plan.number, plan.kind: json.dumps(plan.record)}
+    for kind in ("run", "dump"):
+        records = plan.record[f"{kind}s"]
+        attributes[f"{kind}s"] = json.dumps(records)
+        attributes[f"{kind}_numbers"] = np.array([record["number"] for record in records], np.int64)
+    return attributes
 
 
 def _summarize_block(block: Block) -> WrittenBlock:

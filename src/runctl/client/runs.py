@@ -23,9 +23,12 @@ from runctl.api.schemas.runs import (
     RunResult,
     StartRunRequest,
     StoredRecord,
+    TagChoice,
+    TagRunRequest,
     UptimeReport,
 )
 from runctl.client.base import ClientBase, build_command
+from runctl.client.paging import collect_pages
 from runctl.model.control import DEFAULT_RUN_TYPE, RunRecord
 from runctl.model.health import format_slots
 
@@ -165,9 +168,25 @@ class RunMethods(ClientBase):
         limit: int | None = None,
         before: int | None = None,
         search: str | None = None,
+        tag: TagChoice | None = None,
+        run_type: str | None = None,
+        start_tick: int | None = None,
+        end_tick: int | None = None,
     ) -> list[RunInfo]:
-        filters = {"partition": partition, "before": before, "search": search}
-        return self.get("/runs", list[RunInfo], {"limit": limit, **filters})
+        """Return the latest `limit` runs that match every filter and overlap the tick range, oldest first."""
+        filters = {"partition": partition, "search": search, "tag": tag, "run_type": run_type}
+        ticks = {"start_tick": start_tick, "end_tick": end_tick}
+
+        def read_page(row_count: int, oldest: RunInfo | None) -> list[RunInfo]:
+            page = {"limit": row_count, "before": oldest.number if oldest else before}
+            return self.get("/runs", list[RunInfo], {**page, **filters, **ticks})
+
+        return collect_pages(read_page, limit)
+
+    def tag_run(self, number: int, tag: TagChoice, reason: str, *, request_id: str | None = None) -> RunInfo:
+        """A `tag` of "none" removes the run's tag."""
+        body = build_command(TagRunRequest, request_id, run_number=number, tag=tag, reason=reason)
+        return self.post("/runs/tag", RunInfo, body)
 
     def get_run(self, number: int) -> RunDescription:
         return self.get(f"/runs/{number}", RunDescription)

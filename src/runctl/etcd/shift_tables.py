@@ -1,5 +1,7 @@
 """The tables of shift work: command results, tokens, control locks, the logbook, alarms and configuration files."""
 
+from typing import Literal
+
 from msgspec import Struct
 
 from runctl.etcd.keys import HISTORY_PREFIX, STATE_PREFIX, Table
@@ -34,6 +36,12 @@ class LogbookRecord(Struct, frozen=True, kw_only=True):
     run_number: int | None
 
 
+class RunTagRecord(Struct, frozen=True):
+    tag: Literal["good", "bad"]
+    reason: str
+    operator: str
+
+
 class ConfigRecord(Struct, frozen=True, kw_only=True):
     generation: int
     time: float
@@ -59,6 +67,8 @@ TOKENS = Table(STATE_PREFIX + "tokens", dict[str, TokenRecord])
 LOCKS = Table(STATE_PREFIX + "locks/", LockRecord)
 # Keyed like EVENTS.
 LOGBOOK = Table(HISTORY_PREFIX + "logbook/", LogbookRecord)
+# Keyed by run number.
+RUN_TAGS = Table(HISTORY_PREFIX + "run-tags/", RunTagRecord)
 # Both are keyed by generation. A file is UTF-8 text, compressed with zlib.
 CONFIGS = Table(HISTORY_PREFIX + "configs/", ConfigRecord)
 CONFIG_FILES = Table(HISTORY_PREFIX + "config-files/", bytes)

@@ -31,6 +31,15 @@ class FileState(StrEnum):
     WITHDRAWN = "withdrawn"
 
 
+class OffsiteCopy(Struct, frozen=True, gc=False):
+    """An operator's statement that a file has been copied off site."""
+
+    location: str
+    operator: str
+    # In seconds since the Unix epoch.
+    time: float
+
+
 class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     """One immutable HDF5 file, which holds every log record in its ranges."""
 
@@ -45,6 +54,7 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     run_numbers: tuple[int, ...] = ()
     dump_numbers: tuple[int, ...] = ()
     state: FileState = FileState.STORED
+    offsite_copy: OffsiteCopy | None = None
 
     @property
     def end_tick(self) -> Tick:

@@ -8,7 +8,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from runctl.model.archive import ArchiveFile, FileRange
+from runctl.model.archive import ArchiveFile, FileRange, OffsiteCopy
 from runctl.model.blocks import Block, LogRange
 from runctl.model.chunks import Blob
 from runctl.model.gaps import Gap
@@ -168,3 +168,14 @@ class ReleaseArchiveFiles(Request[ReleasedFiles]):
     operator: str
     reason: str
     is_dry_run: bool = False
+    # Also release the files of real dumps that have no recorded off-site copy.
+    is_forced: bool = False
+
+
+class MarkedFiles(Message):
+    names: list[str]
+
+
+class MarkFilesCopied(Request[MarkedFiles]):
+    selection: FileSelection
+    copy: OffsiteCopy

@@ -16,7 +16,14 @@ from runctl.api.context import ApiContext, Context
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnavailableError
 from runctl.api.read_plans import build_read_plan
 from runctl.api.read_queues import ReadQueues
-from runctl.api.schemas.data import DataSelection, LogPosition, PlannedLog, ReadPlan, VerificationReport
+from runctl.api.schemas.data import (
+    BINARY_MEDIA_TYPE,
+    DataSelection,
+    LogPosition,
+    PlannedLog,
+    ReadPlan,
+    VerificationReport,
+)
 from runctl.api.targets import parse_slots_argument
 from runctl.archive.following import SavedTickWatcher
 from runctl.archive.source import MAX_LOGS_PER_READ, DataSource, LostRangeError, ReadAhead, ReleasedRangeError, SavedLog
@@ -32,7 +39,6 @@ router = APIRouter()
 
 _PAGE_BYTES = 4 * 2**20
 _VERIFIED_LOG_CONCURRENCY = 12
-_BINARY_MEDIA_TYPE = "application/octet-stream"
 
 SelectionQuery = Annotated[DataSelection, Query()]
 _TICK_QUERY = Query(ge=0, le=MAX_TICK)
@@ -76,7 +82,7 @@ async def get_log_position(
     return LogPosition(stream=log_stream, tick=start_tick)
 
 
-@router.get("/slots/{slot}/log", response_class=Response, responses={200: {"content": {_BINARY_MEDIA_TYPE: {}}}})
+@router.get("/slots/{slot}/log", response_class=Response, responses={200: {"content": {BINARY_MEDIA_TYPE: {}}}})
 async def read_log(
     context: Context,
     _: Viewer,
@@ -105,10 +111,10 @@ async def read_log(
     if log and include_pending and not blocks:
         pending = clip_ranges(log.layout.pending, start_tick, end_tick)[:1]
         blocks = [build_gap_block(slot, log_range.stream, Gap(*ticks, GapReason.PENDING)) for ticks in pending]
-    return Response(b"".join(encode_blocks(blocks)), media_type=_BINARY_MEDIA_TYPE)
+    return Response(b"".join(encode_blocks(blocks)), media_type=BINARY_MEDIA_TYPE)
 
 
-@router.get("/data", response_class=Response, responses={200: {"content": {_BINARY_MEDIA_TYPE: {}}}})
+@router.get("/data", response_class=Response, responses={200: {"content": {BINARY_MEDIA_TYPE: {}}}})
 async def read_logs(
     context: Context,
     _: Viewer,
@@ -129,7 +135,7 @@ async def read_logs(
         ranges[0] = ranges[0]._replace(start_tick=resume_tick)
     async with context.get_service(ReadQueues).log_reads.admit_read():
         blocks = await _read_page(await _open_logs(context, ranges), ranges)
-    return Response(b"".join(encode_blocks(blocks)), media_type=_BINARY_MEDIA_TYPE)
+    return Response(b"".join(encode_blocks(blocks)), media_type=BINARY_MEDIA_TYPE)
 
 
 def _check_end_tick(context: ApiContext, end_tick: Tick) -> None:

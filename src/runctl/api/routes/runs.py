@@ -6,11 +6,13 @@ from typing import Annotated
 from fastapi import APIRouter, Depends
 from pydantic import Field
 
-from runctl.api.auth import Viewer
+from runctl.api.auth import Operator, Viewer
+from runctl.api.commands import Decision, commit_command
 from runctl.api.context import ApiContext, Context
 from runctl.api.errors import BadInputError, TooLargeError
 from runctl.api.gap_groups import group_gaps
 from runctl.api.run_registry import RunRegistry, read_control, read_numbered_record, read_snapshot
+from runctl.api.run_tags import add_tag, read_tags
 from runctl.api.run_views import (
     build_exclusion_info,
     build_partition_info,
@@ -19,6 +21,7 @@ from runctl.api.run_views import (
     omit_max_tick,
 )
 from runctl.api.schemas.base import NormalizedName
+from runctl.api.schemas.events import MAX_ROW_LIMIT
 from runctl.api.schemas.runs import (
     GapGroup,
     GapInfo,
@@ -27,10 +30,13 @@ from runctl.api.schemas.runs import (
     RunDescription,
     RunInfo,
     StoredRecord,
+    TagChoice,
+    TagRunRequest,
     UptimeReport,
 )
 from runctl.api.search import RecordQuery
 from runctl.api.targets import parse_slots_argument, resolve_partition
+from runctl.etcd.shift_tables import RUN_TAGS, RunTagRecord
 from runctl.model.control import CaptureRecord
 from runctl.model.gaps import clip_gaps
 from runctl.model.identifiers import SlotId
@@ -62,19 +68,57 @@ async def list_runs(
     _: Viewer,
     selection: RecordQuery,
     partition: NormalizedName | None = None,
+    tag: TagChoice | None = None,
+    run_type: NormalizedName | None = None,
+    start_tick: QueryTick = MIN_TICK,
+    end_tick: QueryTick = MAX_TICK,
 ) -> list[RunInfo]:
-    """List all runs, or the latest `limit`, oldest first. The read is linearizable."""
+    """List all matching runs, or the latest `limit`, oldest first. The read is linearizable.
+
+    A run matches `start_tick` and `end_tick` if it overlaps that range.
+    """
+    if start_tick > end_tick:
+        raise BadInputError(f"start_tick={start_tick} is after end_tick={end_tick}")
     runs = await context.get_service(RunRegistry).list_runs()
     if partition is not None:
         # A partition that has left the configuration still has its runs.
         if not any(run.partition == partition for run in runs):
             partition = resolve_partition(context.spec, partition).name
         runs = [run for run in runs if run.partition == partition]
-    runs = selection.select_records(runs)
+    runs = [
+        run
+        for run in runs
+        if run_type in (None, run.settings.run_type) and start_tick < run.stop_tick and run.start_tick < end_tick
+    ]
+    tags = await read_tags(context, runs if tag or selection.search else selection.select_records(runs))
+    if tag:
+        runs = [run for run in runs if tag == (tags[run.number].tag if run.number in tags else "none")]
+    runs = selection.select_records(runs, {number: f"{item.tag} {item.reason}" for number, item in tags.items()})
+    if len(runs) > MAX_ROW_LIMIT:
+        raise TooLargeError(f"{len(runs)} runs exceed the limit of {MAX_ROW_LIMIT}; page with `limit` and `before`")
     snapshot = await read_snapshot(context, runs)
     return await asyncio.to_thread(
-        lambda: [build_run_info(context.spec, run, snapshot.iterate_missing(run)) for run in runs]
+        lambda: [add_tag(build_run_info(context.spec, run, snapshot.iterate_missing(run)), tags) for run in runs]
     )
+
+
+@router.post("/runs/tag")
+async def tag_run(context: Context, principal: Operator, request: TagRunRequest) -> RunInfo:
+    """Tag a run as good or bad, or remove its tag. The event log keeps the earlier tags."""
+
+    async def decide_tag() -> Decision[RunInfo]:
+        run = await read_numbered_record(context, RUNS, request.run_number)
+        info = build_run_info(context.spec, run, (await read_snapshot(context, [run])).iterate_missing(run))
+        key = RUN_TAGS.build_key(run.number)
+        if request.tag == "none":
+            message = f"removed the tag of run {run.number}: {request.reason}"
+            return Decision(info, message, deletes=[key], event_run_number=run.number)
+        record = RunTagRecord(request.tag, request.reason, principal.name)
+        message = f"tagged run {run.number} as {request.tag}: {request.reason}"
+        puts = {key: RUN_TAGS.encode(record)}
+        return Decision(add_tag(info, {run.number: record}), message, puts=puts, event_run_number=run.number)
+
+    return await commit_command(context, principal, "run_tagged", request, RunInfo, decide_tag)
 
 
 @router.get("/runs/{number}")
@@ -83,7 +127,7 @@ async def describe_run(context: Context, _: Viewer, number: RecordNumber) -> Run
     run = await read_numbered_record(context, RUNS, number)
     missing = list((await read_snapshot(context, [run])).iterate_missing(run))
     return RunDescription(
-        **dict(build_run_info(context.spec, run, missing)),
+        **dict(add_tag(build_run_info(context.spec, run, missing), await read_tags(context, [run]))),
         modules=list(list_record_modules(run)),
         pauses=[(start, omit_max_tick(stop)) for start, stop in run.pauses],
         exclusions=list(map(build_exclusion_info, run.exclusions)),

@@ -1,9 +1,11 @@
 """Bodies of the file catalogue's endpoints."""
 
+from datetime import datetime
+
 from pydantic import Field
 
 from runctl.api.schemas.base import JsonTick, NonBlankText, RequestModel, ResponseModel
-from runctl.api.schemas.runs import RecordNumber
+from runctl.api.schemas.runs import MAX_COMMENT_LENGTH, RecordNumber
 from runctl.model.identifiers import Stream
 
 MAX_RELEASE_TARGETS = 5000
@@ -13,6 +15,12 @@ class FileCopyInfo(ResponseModel):
     server: str
     path: str
     is_reachable: bool
+
+
+class OffsiteCopyInfo(ResponseModel):
+    location: str
+    operator: str
+    time: datetime
 
 
 class FileInfo(ResponseModel):
@@ -26,14 +34,31 @@ class FileInfo(ResponseModel):
     size_bytes: int
     sha256: str
     copies: list[FileCopyInfo]
+    offsite_copy: OffsiteCopyInfo | None = None
 
 
-class ReleaseRequest(RequestModel):
+class FilesRequest(RequestModel):
+    """Selects the named files, and all files of the runs and dumps."""
+
     names: list[str] = Field([], max_length=MAX_RELEASE_TARGETS)
     runs: list[RecordNumber] = Field([], max_length=MAX_RELEASE_TARGETS)
     dumps: list[RecordNumber] = Field([], max_length=MAX_RELEASE_TARGETS)
+
+
+class MarkCopiedRequest(FilesRequest):
+    location: NonBlankText = Field(max_length=MAX_COMMENT_LENGTH)
+
+
+class MarkCopiedResult(ResponseModel):
+    marked: list[str]
+
+
+class ReleaseRequest(FilesRequest):
+    """Without `force`, it is refused if a file of a real dump has no recorded off-site copy."""
+
     reason: NonBlankText
     dry_run: bool = False
+    force: bool = False
 
 
 class ReleaseResult(ResponseModel):
@@ -41,3 +66,10 @@ class ReleaseResult(ResponseModel):
     released_bytes: int
     # The selected files that were not released, each with the reason.
     kept: dict[str, str]
+
+
+class DownloadReport(ResponseModel):
+    files: list[str]
+    size_bytes: int
+    # It is less than `size_bytes` by what the output directory already held.
+    transferred_bytes: int

@@ -7,9 +7,11 @@ from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import TickRange, subtract_ranges
 
+BINARY_MEDIA_TYPE = "application/octet-stream"
+
 
 class DataSelection(RequestModel):
-    """One run or one dump, and filters that narrow it."""
+    """One run, one dump, or else all runs and dumps between both ticks; and filters that narrow it."""
 
     run: int | None = None
     dump: int | None = None
@@ -31,17 +33,18 @@ class PlannedLog(ResponseModel):
     slot: SlotId
     module: str
     stream: Stream
-    # The paused, excluded and pending ranges. Every other tick is saved, and is read from the log.
+    # The paused, excluded, unrequested and pending ranges. Every other tick is saved, and is read from the log.
     masked_gaps: list[PlannedGap]
 
 
 class ReadPlan(ResponseModel):
-    kind: Literal["run", "dump"]
-    number: int
+    kind: Literal["run", "dump", "range"]
+    # A range has no number, and its `record` has the lists `runs` and `dumps`.
+    number: int | None
     record: dict[str, Any]
     start_tick: JsonTick
     stop_tick: JsonTick
-    # False if the run or dump may still grow past `stop_tick`.
+    # False if the selection may still grow past `stop_tick`.
     is_final: bool
     logs: list[PlannedLog]
 

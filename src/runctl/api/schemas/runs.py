@@ -1,7 +1,7 @@
 """Partitions, runs, exclusions, gaps and uptime."""
 
 from datetime import datetime
-from typing import Annotated
+from typing import Annotated, Literal
 
 from pydantic import Field
 
@@ -27,6 +27,7 @@ MAX_COMMENT_LENGTH = 1000
 
 RecordNumber = Annotated[int, Field(ge=1, lt=2**63)]
 RunDuration = Annotated[float, Field(ge=MIN_RUN_DURATION_S, le=MAX_RUN_DURATION_S)]
+TagChoice = Literal["good", "bad", "none"]
 
 
 class PartitionRequest(CommandRequest):
@@ -85,6 +86,14 @@ class ExcludeRequest(IncludeRequest):
     applies_to_dumps: bool = True
 
 
+class TagRunRequest(CommandRequest):
+    """`none` removes the run's tag."""
+
+    run_number: RecordNumber
+    tag: TagChoice
+    reason: NonBlankText = Field(max_length=MAX_COMMENT_LENGTH)
+
+
 class RunSettingsInfo(ResponseModel):
     run_type: str
     is_raw: bool
@@ -138,6 +147,10 @@ class RunInfo(RunSettingsInfo):
     config_generation: int
     config_changes: list[ConfigChangeInfo] = []
     software_version: str
+    # Only a listing, a description and the result of tagging have the tag.
+    tag: Literal["good", "bad"] | None = None
+    tag_reason: str = ""
+    tagged_by: str = ""
 
 
 class RunResult(RunInfo):

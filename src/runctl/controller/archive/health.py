@@ -86,7 +86,7 @@ class ArchiveHealth:
                 key="surface_filling",
                 health=Health.HEALTHY,
                 cause=f"the archivers have only {free_bytes / 1e6:,.0f} MB free",
-                remedy="copy files off site (`runctl get files`), then free them with `runctl release`",
+                remedy="copy files off site (`runctl download`), then free them with `runctl release`",
             )
         if self._pool.has_all_inventories():
             yield from self._list_missing_copies()
@@ -107,7 +107,7 @@ class ArchiveHealth:
                 key="archive_file_lost",
                 health=Health.AT_RISK,
                 cause=f"no intact copy remains of {format_names(lost_names)}",
-                remedy="use the off-site copy if there is one, and give the file up with `runctl release NAME`",
+                remedy="use the off-site copy if there is one, and give the file up with `runctl release NAME --force`",
                 subjects=tuple(lost_names[-_MAX_SUBJECT_COUNT:]),
             )
         replica_count = self._context.spec.replica_count

@@ -44,6 +44,7 @@ class Span(NamedTuple):
     slots: frozenset[SlotId]
     is_dump: bool
     number: int
+    is_drill: bool = False
 
 
 class LogBacklog(NamedTuple):
@@ -75,12 +76,15 @@ class PlannedFile(NamedTuple):
 
 def build_spans(record: CaptureRecord) -> list[Span]:
     pauses = () if isinstance(record, DumpRecord) else record.pauses
+    is_drill = isinstance(record, DumpRecord) and record.is_drill
     spans = []
     for stream in Stream:
         if groups := tuple(group for group in record.slot_groups if stream in list_group_streams(record, group)):
             for ticks in subtract_ranges([(record.start_tick, record.stop_tick)], pauses):
                 spans.append(
-                    Span(*ticks, stream, _collect_slots(groups), isinstance(record, DumpRecord), record.number)
+                    Span(
+                        *ticks, stream, _collect_slots(groups), isinstance(record, DumpRecord), record.number, is_drill
+                    )
                 )
     return spans
 

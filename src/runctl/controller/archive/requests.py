@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import zlib
+from collections.abc import AsyncIterator
 
 from msgspec.structs import replace
 
@@ -14,6 +16,7 @@ from runctl.controller.context import ActiveContext
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
+from runctl.model.health import format_names
 from runctl.model.schedule import compute_max_lookback_s
 from runctl.model.ticks import MIN_TICK, TickRange, subtract_ranges, to_seconds
 from runctl.protocol.archive import (
@@ -23,6 +26,8 @@ from runctl.protocol.archive import (
     FileSelection,
     GetArchiveFiles,
     LocateArchivedTick,
+    MarkedFiles,
+    MarkFilesCopied,
     ReleaseArchiveFiles,
     ReleasedFiles,
     TickLocation,
@@ -55,6 +60,7 @@ class CatalogueService:
         context.router.add(LocateArchivedTick, self._locate_tick)
         context.router.add(GetArchiveFiles, self._list_files)
         context.router.add(ReleaseArchiveFiles, self._release_files)
+        context.router.add(MarkFilesCopied, self._mark_files_copied)
 
     async def _locate_tick(self, _: Connection, request: LocateArchivedTick) -> TickLocation:
         await self._catalogue.loaded.wait()
@@ -78,7 +84,9 @@ class CatalogueService:
             copies.append(
                 CopyLocation(node.server.name, node.address, f"{view.report.directory}/{file.name}", view.is_current)
             )
-        return FileLocation(file, copies)
+        # Readers try the first copy first, so the order spreads the files over their holders.
+        first_index = zlib.crc32(file.name.encode()) % max(1, len(copies))
+        return FileLocation(file, copies[first_index:] + copies[:first_index])
 
     async def _select_spans(self, selection: FileSelection) -> list[Span]:
         records = [("run", number, RUNS.build_key(number)) for number in sorted(set(selection.run_numbers))]
@@ -110,29 +118,71 @@ class CatalogueService:
             await asyncio.sleep(0)
         return selected
 
-    async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
+    async def _select_files_to_change(self, selection: FileSelection) -> list[ArchiveFile]:
+        """Call this with the catalogue's lock."""
+        spans = await self._select_spans(selection)
+        archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
+        for span in spans:
+            self._check_archived(span, archived)
+            await asyncio.sleep(0)
+        return [file for _, file in sorted((await self._select_files(selection)).items())]
+
+    async def _wait_until_writable(self) -> None:
         await self._catalogue.loaded.wait()
         if not self._context.is_store_reachable:
-            raise RefusedError("etcd has no quorum, so no file can be released; try again later", "unavailable")
+            raise RefusedError(
+                "etcd has no quorum, so the file catalogue cannot change; try again later", "unavailable"
+            )
+
+    async def _iterate_committed_names(self, files: list[ArchiveFile]) -> AsyncIterator[str]:
+        """Commit `files`, and yield the names in each transaction as text."""
+        for index in range(0, len(files), KEYS_PER_TRANSACTION):
+            batch = {file.name: file for file in files[index : index + KEYS_PER_TRANSACTION]}
+            await self._catalogue.commit_files(batch)
+            yield ", ".join(batch)
+
+    async def _mark_files_copied(self, _: Connection, request: MarkFilesCopied) -> MarkedFiles:
+        await self._wait_until_writable()
         async with self._catalogue.lock:
-            spans = await self._select_spans(request.selection)
-            archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
-            for span in spans:
-                self._check_archived(span, archived)
-                await asyncio.sleep(0)
+            selected = await self._select_files_to_change(request.selection)
+            files = [replace(file, offsite_copy=request.copy) for file in selected if file.state is FileState.STORED]
+            async for names in self._iterate_committed_names(files):
+                message = f"{names} copied to {request.copy.location}"
+                self._context.record_event("files_copied", message, actor=request.copy.operator)
+            return MarkedFiles([file.name for file in files])
+
+    async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
+        await self._wait_until_writable()
+        async with self._catalogue.lock:
             result = ReleasedFiles([], {})
-            for name, file in sorted((await self._select_files(request.selection)).items()):
-                if reason := self._find_reason_to_keep(file, request.selection):
-                    result.kept[name] = reason
+            uncopied_names = []
+            for file in await self._select_files_to_change(request.selection):
+                spans = list_overlapping_spans(file, self._history.spans)
+                reason = _describe_unselected_span(file, spans, request.selection)
+                if not reason and self._lacks_offsite_copy(file, spans):
+                    uncopied_names.append(file.name)
+                if reason := reason or self._describe_lookback_hold(file):
+                    result.kept[file.name] = reason
                 elif file.state is not FileState.WITHDRAWN:
-                    result.released.append(replace(file, state=self._losses.choose_release_state(name)))
+                    result.released.append(replace(file, state=self._losses.choose_release_state(file.name)))
                 await asyncio.sleep(0)
-            for index in range(0, 0 if request.is_dry_run else len(result.released), KEYS_PER_TRANSACTION):
-                batch = {file.name: file for file in result.released[index : index + KEYS_PER_TRANSACTION]}
-                await self._catalogue.commit_files(batch)
-                message = f"released {', '.join(batch)}: {request.reason}"
+            if uncopied_names and not request.is_forced:
+                raise RefusedError(
+                    f"no off-site copy is recorded of the real dump data in {format_names(uncopied_names)}; "
+                    "use `runctl download` and `runctl mark-copied`, or --force to delete the only copies"
+                )
+            note = " (forced, without a recorded off-site copy)" if uncopied_names else ""
+            async for names in self._iterate_committed_names([] if request.is_dry_run else result.released):
+                message = f"released {names}: {request.reason}{note}"
                 self._context.record_event("files_released", message, actor=request.operator)
             return result
+
+    def _lacks_offsite_copy(self, file: ArchiveFile, spans: list[Span]) -> bool:
+        """A dump without a record, as after the restore of an older backup, counts as real."""
+        has_real_dump = any(span.is_dump and not span.is_drill for span in spans) or any(
+            self._history.get_spans(DUMPS.build_key(number)) is None for number in file.dump_numbers
+        )
+        return has_real_dump and file.state is FileState.STORED and file.offsite_copy is None
 
     def _check_archived(self, span: Span, archived: dict[LogId, list[TickRange]]) -> None:
         """Refuse to release a run or dump to which files will still be added."""
@@ -140,7 +190,7 @@ class CatalogueService:
         if (
             DUMPS.build_key(span.number) if span.is_dump else RUNS.build_key(span.number)
         ) in self._history.unsettled_keys:
-            raise RefusedError(f"{label} has not ended, or has pending ticks; wait, or release its files by name")
+            raise RefusedError(f"{label} has not ended, or has pending ticks; wait, or give its files by name")
         for slot in sorted(span.slots):
             log = (slot, span.stream)
             start_tick = max(span.start_tick, self._copies.trimmed_ticks.get(log, MIN_TICK))
@@ -151,11 +201,7 @@ class CatalogueService:
                     f"slot {slot} of {label} is not archived yet; see `runctl get storage`, and try again"
                 )
 
-    def _find_reason_to_keep(self, file: ArchiveFile, selection: FileSelection) -> str:
-        if file.name not in selection.names:
-            for span in list_overlapping_spans(file, self._history.spans):
-                if span.number not in (selection.dump_numbers if span.is_dump else selection.run_numbers):
-                    return f"it also holds {_describe_span(span)}; release both together, or release it by name"
+    def _describe_lookback_hold(self, file: ArchiveFile) -> str:
         spec = self._context.spec
         present_tick = self._context.clock.get_present_tick() or file.stop_tick
         remaining_s = compute_max_lookback_s(spec) - to_seconds(present_tick - file.stop_tick)
@@ -163,6 +209,13 @@ class CatalogueService:
         if remaining_s > 0 and any(slot and slot.dump_stream is file.stream for slot in slots):
             return f"the look-back of a late alert can reach it for another {math.ceil(remaining_s)} s"
         return ""
+
+
+def _describe_unselected_span(file: ArchiveFile, spans: list[Span], selection: FileSelection) -> str:
+    for span in () if file.name in selection.names else spans:
+        if span.number not in (selection.dump_numbers if span.is_dump else selection.run_numbers):
+            return f"it also holds {_describe_span(span)}; release both together, or release it by name"
+    return ""
 
 
 def _describe_span(span: Span) -> str:

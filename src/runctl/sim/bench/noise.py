@@ -23,7 +23,7 @@ def _audit_and_release_files(experiment: Experiment) -> list[str]:
     names = [file.name for file in experiment.client.list_files()]
     violations = audit_cluster(experiment.cluster).violations
     if names:
-        experiment.client.release_files("audited by the noise benchmark", names=names)
+        experiment.client.release_files("audited by the noise benchmark", names=names, force=True)
     return list(map(str, violations))
 
 

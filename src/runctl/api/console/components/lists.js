@@ -106,7 +106,7 @@ export function LoadedList({ title, prefix = "", resource, rows = resource.value
  * API pages forward (`isAscending`).
  */
 export function PagedList({ title, prefix = "", path, filters = {}, isAscending = false, intervalMs, ...options }) {
-  const { id, actions, columns, getKey, emptyText } = options;
+  const { id, actions, children, columns, getKey, emptyText } = options;
   const search = getParameter(`${prefix}search`);
   // The last key of each earlier page.
   const cursors = getParameter(`${prefix}pages`).split(" ").filter(Boolean);
@@ -127,6 +127,7 @@ export function PagedList({ title, prefix = "", path, filters = {}, isAscending 
   `;
   return html`
     <${Panel} id=${id} title=${title} resources=${[resource]} actions=${controls}>
+      ${children}
       <${Table}
         rows=${rows?.slice(0, PAGE_SIZE)}
         columns=${columns}

@@ -81,7 +81,9 @@ class Endpoint {
   async #fetchReply(path, options) {
     const response = await fetch(`${this.origin}/api/v1${path}`, options);
     const isPartial = response.headers.has(PARTIAL_HEADER);
-    return { origin: this.origin, status: response.status, isPartial, body: await response.json() };
+    const isBinary = response.headers.get("Content-Type") === "application/octet-stream";
+    const body = await (isBinary ? response.arrayBuffer() : response.json());
+    return { origin: this.origin, status: response.status, isPartial, body };
   }
 }
 

@@ -1,6 +1,7 @@
 // The run queues, the run registry, and one run.
 
 import { CommandButton } from "../commands/button.js";
+import { buildTagCommand } from "../commands/data.js";
 import {
   buildClearQueueCommand,
   buildConfigureCommand,
@@ -12,11 +13,12 @@ import {
 } from "../commands/runs.js";
 import { Badge, Panel } from "../components/basic.js";
 import { Details } from "../components/details.js";
+import { Filters, readFilters } from "../components/filters.js";
 import { PagedList } from "../components/lists.js";
 import { Table } from "../components/table.js";
 import { renderLink } from "../components/values.js";
 import { getPresentTimeMs, getScaledInterval, getScaledResource } from "../core/cluster.js";
-import { convertTickToTime, formatDuration } from "../core/format.js";
+import { convertTickToTime, convertTimeToTick, formatDuration } from "../core/format.js";
 import { html } from "../core/view.js";
 import { Events, Logbook } from "../panels/events.js";
 import { Gaps } from "../panels/gaps.js";
@@ -29,6 +31,20 @@ function getLengthS(run) {
 
 const renderType = (run) => [run.run_type, " ", run.is_raw && html`<${Badge} text="raw" severity="notice" />`];
 
+const renderTag = ({ tag, tag_reason: reason }) =>
+  tag && html`<span title=${reason}><${Badge} text=${tag} severity=${tag === "good" ? "ok" : "critical"} /></span>`;
+
+function parseTime(text) {
+  const timeMs = Date.parse(`${text}Z`);
+  return timeMs >= 0 ? convertTimeToTick(timeMs) : undefined;
+}
+
+const RUN_FILTERS = [
+  { name: "tag", label: "Tag", options: ["good", "bad", "none"] },
+  { name: "run_type", label: "Run type", size: 12 },
+  { name: "start_tick", label: "From (UTC)", type: "datetime-local", parse: parseTime },
+  { name: "end_tick", label: "To (UTC)", type: "datetime-local", parse: parseTime },
+];
 const TYPE_COLUMN = { name: "type", width: 1.4, render: renderType };
 const COMMENT_COLUMN = {
   name: "comment",
@@ -44,6 +60,7 @@ const RUN_COLUMNS = [
   { name: "length", width: 1.1, render: (run) => formatDuration(getLengthS(run)) },
   "lost_ticks",
   "pending_ticks",
+  { name: "tag", width: 0.7, render: renderTag },
   { name: "operator", width: 1.3 },
   COMMENT_COLUMN,
 ];
@@ -91,8 +108,11 @@ export const RunsPage = () => html`
     intervalMs=${getScaledInterval()}
     columns=${RUN_COLUMNS}
     getKey=${(run) => run.number}
+    filters=${readFilters(RUN_FILTERS)}
     emptyText="No runs."
-  />
+  >
+    <${Filters} filters=${RUN_FILTERS} />
+  <//>
 `;
 
 const adaptFields = ({ number, start_time: startTime, ...run }) => ({
@@ -105,8 +125,9 @@ const adaptFields = ({ number, start_time: startTime, ...run }) => ({
 export function RunPage({ name }) {
   const resource = getScaledResource(`/runs/${encodeURIComponent(name)}`);
   const filters = { run: name };
+  const actions = resource.value && html`<${CommandButton} command=${buildTagCommand(resource.value.number)} />`;
   return html`
-    <${Details} title="Run ${name}" resource=${resource} adaptFields=${adaptFields} />
+    <${Details} title="Run ${name}" resource=${resource} actions=${actions} adaptFields=${adaptFields} />
     ${
       resource.value &&
       html`

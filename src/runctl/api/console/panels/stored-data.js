@@ -1,15 +1,18 @@
 // The archive files, and the verification of a run or dump.
 
-import { Badge, Button, Panel, Placeholder } from "../components/basic.js";
+import { CommandButton } from "../commands/button.js";
+import { buildMarkCopiedCommand } from "../commands/data.js";
+import { Badge, Button, Panel, Placeholder, UserText } from "../components/basic.js";
 import { PagedList } from "../components/lists.js";
 import { FieldList, renderLink } from "../components/values.js";
 import { api, buildPath } from "../core/api.js";
 import { SCAN_INTERVAL_MS } from "../core/cluster.js";
-import { formatSlots, sumValues } from "../core/format.js";
+import { formatDateTime, formatSlots, sumValues } from "../core/format.js";
 import { html, useLayoutEffect, useState } from "../core/view.js";
 import { rewordError } from "../core/wording.js";
+import { DownloadButton } from "./download.js";
 
-const SLOTS_PER_VERIFICATION = 100;
+const SLOTS_PER_VERIFICATION = 600;
 const VERIFICATION_TIMEOUT_MS = 86_400_000;
 const SUMMED_FIELDS = ["fragment_count", "payload_bytes", "lost_ticks", "pending_ticks", "released_ticks"];
 
@@ -25,12 +28,32 @@ function renderFile({ name, sha256, copies }) {
 const renderCopies = ({ copies }) =>
   copies.map((copy) => html`<p>${renderLink("servers", copy.server)}${!copy.is_reachable && " (unreachable)"}</p>`);
 
+const renderOffsiteCopy = ({ offsite_copy: copy }) =>
+  copy && html`<span title="${copy.operator}, ${formatDateTime(copy.time)}"><${UserText}>${copy.location}<//></span>`;
+
+const renderActions = (file) => html`
+  <div class="row">
+    <${DownloadButton} file=${file} />
+    <${CommandButton} command=${buildMarkCopiedCommand("Mark copied", file.name, { names: [file.name] })} />
+  </div>
+`;
+
+/** `filters` has the number of one run or dump, or is empty. */
+const renderMarkAllButtons = (filters = {}) =>
+  Object.entries(filters).map(([noun, number]) => {
+    const selection = { [`${noun}s`]: [Number(number)] };
+    const command = buildMarkCopiedCommand("Mark all copied", `all files of ${noun} ${number}`, selection);
+    return html`<${CommandButton} command=${command} />`;
+  });
+
 const FILE_COLUMNS = [
-  { name: "name", width: 4, render: renderFile },
+  { name: "name", width: 3.4, render: renderFile },
   ...["stream", "slots", "start_tick", "stop_tick", "size_bytes"],
   { name: "run_numbers", label: "Runs", width: 0.7 },
   { name: "dump_numbers", label: "Dumps", width: 0.7 },
   { name: "copies", width: 1.4, render: renderCopies },
+  { name: "offsite_copy", label: "Copied to", width: 1.2, render: renderOffsiteCopy },
+  { name: "actions", width: 2.8, render: renderActions },
 ];
 
 export const Files = (options) => html`
@@ -43,6 +66,7 @@ export const Files = (options) => html`
     columns=${FILE_COLUMNS}
     getKey=${(file) => file.name}
     emptyText="No files are archived."
+    actions=${renderMarkAllButtons(options.filters)}
     ...${options}
   />
 `;
