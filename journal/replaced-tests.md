@@ -25,6 +25,8 @@ and for the storage and audit unit tests, their names and most changed assertion
 - **A slot that loses both writers waits for their eviction.** When two of three racks fail, the release had new owners within
   0.32 s, or 0.96 s beside a stalling node. Now saving resumes after 4.1 s, which leaves a fresh look-back 0.9 s of headroom. An
   alert whose trigger is older than that would lose data. Replacing only the standby sooner would shorten it without a move.
+- **Logs are rebuilt after capture has resumed.** If etcd is rolled back and every controller has lost its own state too, a settled
+  dump lists none of its losses until the rebuild ends.
 - **Two epochs may save one tick.** The oracle requires that readers get it once, with epochs that never decrease.
 - **The audit compares some losses only with the ring at audit time:** when the next data begins a window, or another writer was
   active. Writers now read out of order, so the front-end's ledger no longer dates a loss. The oracle compares every loss with
@@ -60,4 +62,5 @@ They now reach the agents too, and both seeds pass with the same limits.
 | A controller that had been cut off for 3 s evicted the writers that it heard last. | `test_rack_detection.py` |
 | Committed `alert_late` ticks kept that reason until the dump ended, although a timely window had arrived. | `test_loss_reasons.py` |
 | Losses that the controller decided before the writer's report were always `ring_overrun`. | `test_frontend_faults.py` |
+| Health left `degraded` for one report interval when a front-end's clock returned from more than a ring behind. | `test_frontend_faults.py` on other seeds |
 | The alarm for small losses omitted the slots whose loss was not committed yet. | `test_health_outcomes.py` |

@@ -108,6 +108,9 @@ def test_settled_dump_keeps_its_overrun_when_the_store_and_the_controllers_forge
         # The writers capture under their old leases until the recovery ends.
         while world.read_slot_record(SLOT).epoch == 1:
             await wait_until_capturing(world, operator)
+        async with asyncio.timeout(3):
+            while world.read_slot_record(SLOT).leases[0].writer is None:
+                await asyncio.sleep(0.01)
         expected_loss = Gap(delayed_alert.start_tick, first_dump.start_tick, GapReason.RING_OVERRUN)
         await check_losses(world, operator, read_last_dump(world), [expected_loss])
 

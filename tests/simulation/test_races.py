@@ -45,6 +45,8 @@ async def race_grant_and_log_commit(world, operator, grant_delay_s, log_delay_s)
         await operator.controller.call(MoveSlots([1], None, "operator"))
         await asyncio.sleep(2 * COMMIT_DELAY_S)
     assert world.read_slot_record(1).owner != record.owner
+    # The log's commit can be behind the one that retires the old lease.
+    await asyncio.sleep(COMMIT_DELAY_S)
     assert world.read_slot_record(1).logs[Stream.REDUCED].final_tick > record.logs[Stream.REDUCED].final_tick
 
 

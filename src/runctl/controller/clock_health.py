@@ -51,7 +51,13 @@ def _list_repeated_tick_conditions(context: ActiveContext, now: float) -> Iterat
     if (present_tick := context.clock.get_present_tick()) is None:
         return
     max_tick, errors = present_tick + to_ticks(MAX_SAVED_LEAD_S), context.clock.latest_errors
-    leading = {address for address, (time, ticks) in errors.items() if ticks > 0 and now - time < MAX_SAMPLE_AGE_S}
+    # Writers still save from a front-end that leads by less than its ring.
+    max_lead_ticks = to_ticks(context.spec.ring_depth_s)
+    leading = {
+        address
+        for address, (time, ticks) in errors.items()
+        if 0 < ticks < max_lead_ticks and now - time < MAX_SAMPLE_AGE_S
+    }
     slots = {
         spec
         for report in context.progress.reports.values()
