@@ -77,14 +77,19 @@ class WriterMonitor:
         has_schedule = report.message.schedule_version >= self._requests.find_version(self._progress.get_expiry_time())
         is_current = report.get_epoch(slot) >= lease.epoch and has_schedule
         is_queued = progress is not None and any(log.queued for log in progress.streams)
+        is_at_fault = not is_current or self._is_resource_working(progress, lease, selector)
+        # Slow storage stalls only the writer that has appends pending, so the other merely seems to do better.
+        is_waiting_for_storage = (
+            state is CaptureState.STORAGE_UNREACHABLE and not is_at_fault and lease.role is not Role.OUTGOING
+        )
         return WriterStatus(
             must_leave=must_leave,
             is_current=is_current,
             is_working=state in WORKING_STATES,
             is_saving=is_current and progress is not None and state in WORKING_STATES,
-            is_at_fault=not is_current or self._is_resource_working(progress, lease, selector),
+            is_at_fault=is_at_fault,
             has_only_copy=is_queued and progress is not None and progress.ring_headroom_s < STALL_TIMEOUT_S,
-            earliest_failure_time=member.return_time,
+            earliest_failure_time=membership.clock.time if is_waiting_for_storage else member.return_time,
         )
 
     def _is_resource_working(self, progress: SlotProgress | None, lease: Lease, selector: NodesetSelector) -> bool:
