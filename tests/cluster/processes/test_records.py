@@ -92,13 +92,16 @@ def test_a_failure_while_no_controller_runs_is_recorded_afterwards(cluster, tmp_
     assert len(list_failure_events(cluster, "unseen-0")) == 1
 
 
-def test_a_lost_server_is_an_absence_until_the_replica_has_moved(cluster):
-    replicas, number = start_run_with(cluster, build_follower("mover", required=True, placement={"rack": "r4"}))
+def test_a_lost_server_is_an_absence_until_the_replica_has_moved(cluster, tmp_path):
+    mover = build_gated_follower("mover", tmp_path / "gate") | {"placement": {"rack": "r4"}}
+    replicas, number = start_run_with(cluster, mover)
     server = replicas["mover-0"].server
     cluster.inject_fault("power-loss", f"server/{server}")
     start_time = time.monotonic()
+    (tmp_path / "gate").unlink()
     wait_until(lambda: cluster.client.get_run(number).process_failures)
     assert [absence.end_tick for absence in cluster.client.get_run(number).process_absences] == [None]
+    (tmp_path / "gate").touch()
     wait_for_replica(cluster, "mover-0", lambda replica: replica.server != server and replica.run_number == number)
     expected_duration_s = time.monotonic() - start_time
     cluster.restore(f"server/{server}")

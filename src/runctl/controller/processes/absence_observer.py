@@ -7,12 +7,14 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from runctl.controller.context import ActiveContext
+from runctl.controller.processes.lost_servers import is_responsive
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.membership import Member
 from runctl.etcd.keys import SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.model.control import ProcessAbsence
 from runctl.model.identifiers import NodeKind
+from runctl.model.processes import ReplicaRecord
 from runctl.model.ticks import Tick, to_ticks
 from runctl.protocol.processes import FailureReport, ProcessState, ProcessStatus
 from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, Observation, list_requirements
@@ -33,7 +35,7 @@ class AbsenceObserver:
         agents.report_listeners.append(lambda statuses: self._observe_replicas(status.name for status in statuses))
         context.membership.change_listeners.append(self._check_member)
         context.mirror.get_view(SPEC).listeners.append(self._request_scan)
-        context.mirror.get_view(REPLICAS).listeners.append(self._request_scan)
+        context.mirror.get_view(REPLICAS).listeners.append(self._observe_placement)
         context.transitions.run_updaters.append(self._update_runs)
 
     def observe_failure(self, failure: FailureReport, send_time: float) -> None:
@@ -46,6 +48,18 @@ class AbsenceObserver:
 
     def _request_scan(self, *_: object) -> None:
         self._needs_scan = True
+
+    def _observe_placement(self, _key: str, old: ReplicaRecord | None, _new: ReplicaRecord | None) -> None:
+        """A replica leaves a lost server before the agent there times out, so its state may never be `unknown`."""
+        self._needs_scan = True
+        if old is None or old.name not in self._tracker.requirements or self._clock_offset is None:
+            return
+        membership, agent = self._context.membership, self._agents.find_agent(old.server)
+        if agent and not is_responsive(membership, agent):
+            time = self._loop.time() - (membership.clock.time - agent.last_heartbeat_time)
+            status = ProcessStatus(name=old.name, kind=NodeKind.DECLARED, server=old.server, state=ProcessState.UNKNOWN)
+            tick = Tick(self._clock_offset + to_ticks(time))
+            self._tracker.add_observation(old.name, Observation(tick, describe_absence(status)))
 
     def _check_member(self, member: Member) -> None:
         self._needs_scan |= member.node.kind is NodeKind.AGENT

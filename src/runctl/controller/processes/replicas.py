@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_live_servers
+from runctl.controller.processes.lost_servers import list_lost_servers, list_responsive_servers
 from runctl.controller.processes.placement import (
     ProcessPlan,
     ProcessSnapshot,
@@ -30,9 +31,6 @@ EPOCHS_PER_TERM = 10**9
 SCAN_INTERVAL_S = 0.25
 # The first placement waits this long for missing agents, so that replicas do not crowd on the first servers to boot.
 BOOT_SETTLE_S = 3.0
-# How long after an agent's timeout its replicas move. While another daemon of the server is alive, they still run.
-AGENT_RESTART_GRACE_S = 2.0
-LIVE_SERVER_GRACE_S = 30.0
 # A replica that was replaced must work for this long before a rollout goes on.
 MIN_READY_S = 1.0
 
@@ -61,6 +59,19 @@ class ReplicaReconciler:
         context.desired_state_senders.append(self._greet_agent)
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._watch_for_lost_servers())
+            await self._reconcile_replicas()
+
+    async def _watch_for_lost_servers(self) -> None:
+        """A server is lost before its agent times out, so no change of membership announces it."""
+        lost_servers: set[str] = set()
+        while True:
+            await asyncio.sleep(self._context.timing.heartbeat_interval_s)
+            if self._agents.replicas and lost_servers != (lost_servers := list_lost_servers(self._context.membership)):
+                self._changed.notify()
+
+    async def _reconcile_replicas(self) -> None:
         while True:
             needs_scan = True
             if self._is_ready_to_place():
@@ -115,18 +126,11 @@ class ReplicaReconciler:
 
     def _build_snapshot(self) -> ProcessSnapshot:
         context = self._context
-        agents = context.membership.list_members(NodeKind.AGENT)
-        live_servers = list_live_servers(context)
-        lost_servers = set()
-        for agent in agents:
-            grace_s = LIVE_SERVER_GRACE_S if agent.node.server.name in live_servers else AGENT_RESTART_GRACE_S
-            if self._clock.time - agent.last_heartbeat_time > context.timing.agent_timeout_s + grace_s:
-                lost_servers.add(agent.node.server.name)
         return ProcessSnapshot(
             spec=context.spec,
             replicas=self._agents.replicas,
-            reachable_servers={agent.node.server.name for agent in agents if agent.is_reachable},
-            lost_servers=lost_servers,
+            reachable_servers=list_responsive_servers(context.membership),
+            lost_servers=list_lost_servers(context.membership),
             draining_servers=context.directives.draining_servers,
             is_dump_in_progress=self._context.control.is_dump_in_progress,
             is_available=lambda name: name not in self._unproven and self._is_working(name),
