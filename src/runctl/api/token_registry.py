@@ -17,7 +17,7 @@ import msgspec
 
 from runctl.api.context import ApiContext
 from runctl.api.errors import UnauthenticatedError
-from runctl.api.schemas.tokens import Principal, Role
+from runctl.api.schemas.tokens import Principal, ReplicaPrincipal, Role
 from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
@@ -90,7 +90,9 @@ class TokenRegistry:
     async def authenticate_token(self, token: str) -> Principal:
         if token.startswith(TOKEN_PREFIX) and (claims := verify_replica_token(self._keys, token)):
             await self._check_replica_epoch(claims)
-            return Principal(name=f"process/{claims.name}", role=Role(claims.role))
+            return ReplicaPrincipal(
+                name=f"process/{claims.name}", role=Role(claims.role), replica=claims.name, epoch=claims.epoch
+            )
         record = self._records.get(compute_token_digest(token)) or await self._look_up_token(token)
         if record is None:
             raise UnauthenticatedError("the token is not valid for this cluster; check the client configuration")

@@ -2,13 +2,27 @@
 
 import asyncio
 import contextlib
+import logging
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
-from runctl.archive.source import DataSource, SavedLog
-from runctl.model.blocks import LogRange
+from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError, SavedLog
+from runctl.log.reader import UnreadableRangeError
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.ticks import MAX_TICK, subtract_ranges
 from runctl.node.signals import Signal
 from runctl.transport.errors import TransportError
 
+logger = logging.getLogger(__name__)
+
+# A batch waits this long for a storage node before it tries another replica.
+REPLICA_TIMEOUT_S = 0.5
 _POLL_INTERVAL_S = 0.2
+# No read of a batch starts once it has this size.
+_BATCH_BYTES = 8 * 2**20
+_BATCH_CONCURRENCY = 32
+
+Logs = Mapping[LogId, SavedLog]
 
 
 class SavedTickWatcher:
@@ -16,7 +30,7 @@ class SavedTickWatcher:
 
     def __init__(self, source: DataSource) -> None:
         self.source = source
-        self._waiters: dict[asyncio.Future[SavedLog], tuple[LogRange, bool]] = {}
+        self._waiters: dict[asyncio.Future[Logs], tuple[list[LogRange], Callable[[Logs], bool]]] = {}
         self._waiter_added = Signal()
 
     async def wait_for_data(
@@ -26,14 +40,26 @@ class SavedTickWatcher:
 
         With `include_pending`, the start may also be pending, if a later tick is saved.
         """
-        future: asyncio.Future[SavedLog] = asyncio.get_running_loop().create_future()
-        self._waiters[future] = log_range, include_pending
-        self._waiter_added.notify()
+        slot, stream, start_tick, _ = log_range
+
+        def has_data(logs: Logs) -> bool:
+            if (log := logs.get((slot, stream))) is None:
+                return False
+            return start_tick < (log.layout.saved_tick if include_pending else log.layout.find_readable_end(start_tick))
+
+        return (await self.wait_for_logs([log_range], has_data, timeout_s)).get((slot, stream))
+
+    async def wait_for_logs(self, ranges: list[LogRange], is_ready: Callable[[Logs], bool], timeout_s: float) -> Logs:
+        """Return at least the logs of `ranges` once `is_ready` accepts them, or none after `timeout_s`."""
+        future: asyncio.Future[Logs] = asyncio.get_running_loop().create_future()
+        if ranges:
+            self._waiters[future] = ranges, is_ready
+            self._waiter_added.notify()
         try:
             await asyncio.wait([future], timeout=timeout_s)
         finally:
-            del self._waiters[future]
-        return future.result() if future.done() else None
+            self._waiters.pop(future, None)
+        return future.result() if future.done() else {}
 
     async def run(self) -> None:
         while True:
@@ -41,12 +67,54 @@ class SavedTickWatcher:
                 await self._waiter_added.wait()
             waiters = dict(self._waiters)
             with contextlib.suppress(TransportError):
-                logs = await self.source.open_logs([log_range for log_range, _ in waiters.values()])
-                for future, ((slot, stream, start_tick, _), include_pending) in waiters.items():
-                    if log := logs.get((slot, stream)):
-                        end_tick = (
-                            log.layout.saved_tick if include_pending else log.layout.find_readable_end(start_tick)
-                        )
-                        if end_tick > start_tick and not future.done():
-                            future.set_result(log)
+                logs = await self.source.open_logs([item for ranges, _ in waiters.values() for item in ranges])
+                for future, (_, is_ready) in waiters.items():
+                    if not future.done() and is_ready(logs):
+                        future.set_result(logs)
             await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+def iterate_readable_ranges(logs: Logs, unread: Iterable[LogRange]) -> Iterator[LogRange]:
+    """Yield the parts of `unread` that can be read now, also those behind a pending or unavailable range."""
+    for slot, stream, start_tick, end_tick in unread:
+        if (log := logs.get((slot, stream))) and start_tick < log.layout.saved_tick:
+            extents = (item for item in log.layout.extents if item.end_tick > max(start_tick, log.layout.trimmed_tick))
+            unavailable = [
+                (item.start_tick, item.end_tick) for item in extents if not log.has_available_replica(item.start_tick)
+            ]
+            unreadable = [*unavailable, *log.layout.pending, (log.layout.saved_tick, MAX_TICK)]
+            for tick_range in subtract_ranges([(start_tick, end_tick)], unreadable):
+                yield LogRange(slot, stream, *tick_range)
+
+
+async def read_batch(logs: Logs, ranges: Iterable[LogRange]) -> list[Block]:
+    """Return a prefix of each of the oldest `ranges`. One that cannot be read is left out, and delays no other."""
+    remaining = sorted(ranges, key=lambda log_range: log_range.start_tick, reverse=True)
+    batch: list[Block] = []
+    byte_count = 0
+
+    async def read_remaining_ranges() -> None:
+        nonlocal byte_count
+        while remaining and byte_count < _BATCH_BYTES:
+            log_range = remaining.pop()
+            blocks = await _read_prefix(logs[log_range.slot, log_range.stream], log_range)
+            batch.extend(blocks)
+            byte_count += sum(block.size_bytes for block in blocks)
+
+    async with asyncio.TaskGroup() as group:
+        for _ in range(min(_BATCH_CONCURRENCY, len(remaining))):
+            group.create_task(read_remaining_ranges())
+    return sorted(batch, key=lambda block: (block.slot, block.start_tick))
+
+
+async def _read_prefix(log: SavedLog, log_range: LogRange) -> list[Block]:
+    slot, stream, start_tick, end_tick = log_range
+    try:
+        return await log.read_blocks(start_tick, end_tick)
+    except LostRangeError as error:
+        return [error.block]
+    except ReleasedRangeError as error:
+        return [build_gap_block(slot, stream, Gap(start_tick, error.end_tick, GapReason.RELEASED))]
+    except (UnreadableRangeError, TransportError) as error:
+        logger.warning("a follower cannot read %s yet: %s", log_range, error)
+        return []

@@ -75,6 +75,8 @@ def format_status(status: ClusterStatus) -> str:
         lines.append(f"  {typer.style(label, fg=_COLORS[condition.health])}: {format_value(condition.cause)}")
         lines.append(f"    remedy: {format_value(condition.remedy)}")
     lines += ["", format_table(status.partitions, ["name", "state", "health", "run_number", "modules"]), ""]
+    if status.followers:
+        lines += [format_table(status.followers, ["name", "slot_count", "lag_s"]), ""]
     exclusions = (
         f"{format_slots(exclusion.slots)} ({exclusion.operator}: {exclusion.reason})" for exclusion in status.exclusions
     )

@@ -9,6 +9,7 @@ from runctl.client.dumps import DumpMethods
 from runctl.client.events import EventMethods
 from runctl.client.locks import LockMethods
 from runctl.client.processes import ProcessMethods
+from runctl.client.replicas import ReplicaMethods
 from runctl.client.runs import RunMethods
 from runctl.client.slots import SlotMethods
 from runctl.client.status import StatusMethods
@@ -27,6 +28,7 @@ class Client(
     EventMethods,
     LockMethods,
     ProcessMethods,
+    ReplicaMethods,
     RunMethods,
     SlotMethods,
     StatusMethods,

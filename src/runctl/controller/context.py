@@ -20,6 +20,7 @@ from runctl.frontend.clock import DetectorClock
 from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.events import Event
+from runctl.model.followers import FollowerStatus
 from runctl.model.health import Condition
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.schedule import Schedule
@@ -73,6 +74,7 @@ class ActiveContext:
         self.requests = RequestIndex(Schedule(), membership.spec)
         self.watchdog = Watchdog(membership.clock)
         self.transitions = TransitionReports()
+        self.follower_statuses: list[FollowerStatus] = []
         # None until the first `publish_schedule` of this term.
         self.schedule: Schedule | None = None
         self.is_store_reachable = True

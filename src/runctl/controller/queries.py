@@ -136,6 +136,7 @@ def build_health_report(context: ActiveContext) -> HealthReport:
         max_unsaved_age_s=max_unsaved_age_s,
         min_ring_headroom_s=min_ring_headroom_s,
         stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
+        followers=context.follower_statuses,
     )
 
 

@@ -31,6 +31,8 @@ class LogReader:
     def __init__(self, peers: PeerPool) -> None:
         self._peers = peers
         self._suspected_until: dict[str, float] = {}
+        # The timeout for each replica but the last.
+        self.failover_timeout_s = READ_TIMEOUT_S
 
     async def read_chunks(
         self, layouts: LogLayoutList, layout: LogLayout, start_tick: Tick, end_tick: Tick, max_bytes: int
@@ -54,9 +56,11 @@ class LogReader:
         )
         failures = []
         for node in nodes:
+            address = layouts.storage_addresses[node]
+            timeout_s = READ_TIMEOUT_S if node == nodes[-1] else self.failover_timeout_s
             try:
-                connection = await self._peers.connect(layouts.storage_addresses[node], CONNECT_TIMEOUT_S)
-                reply = await connection.call(request, READ_TIMEOUT_S)
+                connection = await self._peers.connect(address, min(timeout_s, CONNECT_TIMEOUT_S))
+                reply = await connection.call(request, timeout_s)
             except TransportError as error:
                 self._suspected_until[node] = loop.time() + SUSPICION_S
                 failures.append(f"{node}: {error}")

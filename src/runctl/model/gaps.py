@@ -14,6 +14,8 @@ class GapReason(StrEnum):
     EXCLUDED = "excluded"
     # Appears in views only, for a range whose fate is not known yet. It is never stored in a log.
     PENDING = "pending"
+    # Only a follower of many slots sees this, for data whose archive files were released before it read them.
+    RELEASED = "released"
     RING_OVERRUN = "ring_overrun"
     NO_CAPACITY = "no_capacity"
     FRONTEND_DOWN = "frontend_down"
@@ -23,7 +25,8 @@ class GapReason(StrEnum):
 
     @property
     def is_loss(self) -> bool:
-        return self not in (GapReason.NOT_REQUESTED, GapReason.PAUSED, GapReason.EXCLUDED, GapReason.PENDING)
+        intended = (GapReason.NOT_REQUESTED, GapReason.PAUSED, GapReason.EXCLUDED, GapReason.RELEASED)
+        return self not in intended and self is not GapReason.PENDING
 
     @property
     def may_be_overrun(self) -> bool:

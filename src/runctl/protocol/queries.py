@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from runctl.model.extents import Extent
+from runctl.model.followers import FollowerStatus
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition
 from runctl.model.identifiers import Address, Epoch, SlotId, Stream
@@ -23,6 +24,7 @@ class HealthReport(Message, kw_only=True):
     max_unsaved_age_s: float
     min_ring_headroom_s: float
     stale_write_count: int
+    followers: list[FollowerStatus] = []
 
 
 class GetHealth(Request[HealthReport]):

@@ -3,9 +3,13 @@
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
+from runctl.sdk.hooks import get_replica
+
 if TYPE_CHECKING:
     from runctl.model.blocks import SavedFragment
     from runctl.model.gaps import Gap
+    from runctl.model.identifiers import StreamName
+    from runctl.sdk.slot_follower import SlotFollower
 
 
 def follow_slot(
@@ -17,3 +21,18 @@ def follow_slot(
     from runctl.model.identifiers import Stream
 
     return Client.from_file().follow_slot(slot, Stream(stream), start_tick, pending_timeout_s)
+
+
+def follow_slots(slots: str | None = None, stream: "StreamName" = "reduced") -> "SlotFollower":
+    """Follow this replica's share of `slots`, such as "0-149". The default is the process's partition, or all."""
+    from msgspec.structs import replace
+
+    from runctl.client.replicas import ReplicaMethods
+    from runctl.client.settings import load_client_settings
+    from runctl.sdk.slot_follower import SlotFollower
+
+    replica_index, settings = get_replica().index, load_client_settings()
+    # Each replica prefers another API server, which spreads the data over them.
+    first = replica_index % len(settings.endpoints)
+    settings = replace(settings, endpoints=settings.endpoints[first:] + settings.endpoints[:first])
+    return SlotFollower(ReplicaMethods(settings), slots, stream)

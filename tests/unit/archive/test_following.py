@@ -5,10 +5,12 @@ import itertools
 
 import pytest
 
+from runctl.api.schemas.replicas import FollowRequest
 from runctl.client import data
 from runctl.model.extents import Extent, Replica
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
+from runctl.model.ticks import MAX_TICK
 from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
 from runctl.protocol.storage import LogData, ReadLog
 from tests.support.api_server import CONTROLLER_ADDRESS, ApiHarness
@@ -69,3 +71,14 @@ def test_followed_epochs_never_decrease(harness):
     assert next(follower).epoch == 2
     harness.layouts = itertools.repeat(build_layouts({0: 1, 5: 1}))
     assert next(follower)[:3] == (5, 10, 2)
+
+
+def test_batch_skips_a_pending_range_and_returns_it_once_it_is_saved(harness):
+    def read_start_ticks(unread):
+        blocks = harness.client.read_unread_ranges(FollowRequest(unread={0: unread, 1: unread}, wait_s=5))
+        return [block.start_tick for block in blocks]
+
+    harness.layouts = itertools.repeat(build_layouts({0: 1, 10: 2}, [(5, 10)]))
+    assert read_start_ticks([(0, MAX_TICK)]) == [0, 10]
+    harness.layouts = itertools.repeat(build_layouts({0: 1, 5: 1, 10: 2}))
+    assert read_start_ticks([(5, 10), (15, MAX_TICK)]) == [5]

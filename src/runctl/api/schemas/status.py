@@ -42,6 +42,15 @@ class OpenDump(ResponseModel):
     cancelled_by: str = ""
 
 
+class FollowerInfo(ResponseModel):
+    """`lag_s` is the most seconds of saved data that any one of the replica's slots has after its checkpoint."""
+
+    name: str
+    process: str
+    slot_count: int
+    lag_s: float
+
+
 class ClusterStatus(ResponseModel):
     """`health` is the worst partition's. `reasons` describe the `conditions` that lower it, each after its root cause.
 
@@ -69,6 +78,7 @@ class ClusterStatus(ResponseModel):
     max_unsaved_age_s: float | None = None
     min_ring_headroom_s: float | None = None
     stale_write_count: int | None = None
+    followers: list[FollowerInfo] = []
     unacknowledged_alarm_count: int
 
 

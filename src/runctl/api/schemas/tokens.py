@@ -24,6 +24,13 @@ class Principal(ResponseModel):
     role: Role
 
 
+class ReplicaPrincipal(Principal):
+    """A replica of a declared process."""
+
+    replica: str
+    epoch: int
+
+
 class TokenInfo(Principal):
     created_by: str
     created_time: datetime | None

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from runctl.controller.context import ActiveContext
 from runctl.controller.processes.absence_observer import AbsenceObserver
 from runctl.controller.processes.failures import FailureRecorder
+from runctl.controller.processes.followers import FollowerMonitor
 from runctl.controller.processes.replicas import ReplicaReconciler
 from runctl.controller.processes.transitions import TransitionReconciler
 from runctl.controller.servers.agents import AgentTable
@@ -30,17 +31,21 @@ class ProcessReconciler:
         self._transitions = TransitionReconciler(context, self._agents)
         self._restart = RestartReconciler(context, self._agents)
         self._failures = FailureRecorder(context, self._agents, AbsenceObserver(context, self._agents).observe_failure)
+        self._followers = FollowerMonitor(
+            context.mirror, context.batches, context.membership, context.slots, context.progress
+        )
+        context.follower_statuses = self._followers.statuses
         # Health is asked for far more often than processes change. The key is the spec's and the plan's generation.
         self._conditions: dict[tuple[int, int], list[Condition]] = {}
         self._agents.report_listeners.append(lambda _: self._conditions.clear())
         context.membership.change_listeners.append(lambda _: self._conditions.clear())
-        context.condition_sources.append(self._list_conditions)
+        context.condition_sources += [self._list_conditions, self._followers.list_conditions]
         context.router.add(GetProcesses, QueryThrottle(self._get_processes))
         context.router.add(RestartProcess, self._restart_process)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for reconciler in (self._replicas, self._transitions, self._restart, self._failures):
+            for reconciler in (self._replicas, self._transitions, self._restart, self._failures, self._followers):
                 group.create_task(reconciler.run())
 
     def _list_daemon_statuses(self) -> list[ProcessStatus]:

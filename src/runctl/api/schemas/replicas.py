@@ -1,0 +1,51 @@
+"""Bodies of the endpoints that replicas of declared processes call."""
+
+from itertools import pairwise
+from typing import Annotated
+
+from pydantic import AfterValidator, Field
+
+from runctl.api.schemas.base import JsonTick, RequestModel, ResponseModel, UserText
+from runctl.model.identifiers import SlotId, StreamName
+from runctl.model.ticks import TickRange
+
+MAX_STATE_LENGTH = 200_000
+
+
+def _check_order(ranges: list[TickRange]) -> list[TickRange]:
+    if any(earlier >= later for earlier, later in pairwise(tick for tick_range in ranges for tick in tick_range)):
+        raise ValueError("expected non-empty tick ranges in ascending order that do not touch")
+    return ranges
+
+
+JsonUnreadRanges = dict[SlotId, Annotated[list[tuple[JsonTick, JsonTick]], AfterValidator(_check_order)]]
+
+
+class FollowRequest(RequestModel):
+    stream: StreamName = "reduced"
+    unread: JsonUnreadRanges
+    wait_s: float = Field(default=0.0, ge=0, le=30)
+
+
+class CheckpointRequest(RequestModel):
+    """A replica that has just started sends no `unread` and no `state`."""
+
+    # The slots that the replicas share, in range notation. None means those of the process's partition, or all.
+    slots: str | None = None
+    stream: StreamName = "reduced"
+    unread: JsonUnreadRanges = {}
+    state: str | None = Field(default=None, max_length=MAX_STATE_LENGTH)
+
+
+class CheckpointInfo(ResponseModel):
+    """In the reply to a replica, `unread` lists exactly the slots that it is to follow from now on."""
+
+    unread: JsonUnreadRanges
+    state: str
+
+
+class ReplicaAlarmRequest(RequestModel):
+    """An empty `cause` clears the alarm."""
+
+    cause: UserText = ""
+    remedy: UserText = ""

@@ -1,0 +1,22 @@
+"""Client methods for replicas of declared processes."""
+
+from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, FollowRequest, ReplicaAlarmRequest
+from runctl.client.base import DEFAULT_TIMEOUT_S, ClientBase, quote_segment
+from runctl.model.blocks import Block, decode_blocks
+
+
+class ReplicaMethods(ClientBase):
+    def read_unread_ranges(self, request: FollowRequest) -> list[Block]:
+        """Return saved parts of `request.unread`, by slot and tick. The list is empty if none is within `wait_s`."""
+        content = request.model_dump_json().encode()
+        return list(decode_blocks(self._send_with_failover("POST", "/follow", content, DEFAULT_TIMEOUT_S, True)))
+
+    def save_checkpoint(self, request: CheckpointRequest) -> CheckpointInfo:
+        return self.post("/replica/checkpoint", CheckpointInfo, request, is_idempotent=True)
+
+    def get_checkpoint(self, name: str) -> CheckpointInfo:
+        return self.get(f"/processes/{quote_segment(name)}/checkpoint", CheckpointInfo)
+
+    def set_replica_alarm(self, cause: str, remedy: str = "") -> None:
+        """Raise the alarm `process_alarm/PROCESS` for the calling replica. An empty `cause` clears it."""
+        self.post("/replica/alarm", type(None), ReplicaAlarmRequest(cause=cause, remedy=remedy), is_idempotent=True)

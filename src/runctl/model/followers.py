@@ -1,0 +1,65 @@
+"""Checkpoints of the declared processes that follow slots, and how their replicas share those slots.
+
+Invariant: each followed slot is in at least one checkpoint of its process, because a replica drops a slot only when
+the checkpoint of the slot's assigned replica has it. Any of these positions is safe: an older one only repeats data.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from msgspec import Struct
+
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import MAX_TICK, Tick, TickRange
+
+# For each slot, the ticks that have not been processed, in order. The last range ends at MAX_TICK.
+UnreadRanges = dict[SlotId, list[TickRange]]
+
+
+class Checkpoint(Struct, frozen=True):
+    stream: Stream
+    unread: UnreadRanges
+    # The program's own state, as JSON.
+    state: str
+
+
+class FollowerStatus(Struct, frozen=True):
+    name: str
+    process: str
+    slot_count: int
+    # The most seconds of saved data that any one of its slots has after the checkpoint.
+    lag_s: float
+
+
+def assign_slots(slots: Iterable[SlotId], replica_count: int) -> dict[SlotId, int]:
+    """Return each slot's replica index. Neighbours go to different replicas, so each has a part of every module."""
+    return {slot: position % replica_count for position, slot in enumerate(sorted(slots))}
+
+
+def redistribute_slots(
+    stored: Mapping[int, UnreadRanges],
+    assignment: Mapping[SlotId, int],
+    index: int,
+    reported: UnreadRanges,
+    initial_tick: Tick,
+) -> dict[int, UnreadRanges]:
+    """Return the positions of all replicas after replica `index` has reported its own and has taken its share."""
+    known = {slot: [(initial_tick, MAX_TICK)] for slot in assignment}
+    held_slots = {slot for unread in stored.values() for slot in unread}
+    for unread in (*stored.values(), stored.get(index, {}), reported):
+        known.update(unread)
+    # The first replica to start also holds the others' slots, so that one that starts late misses nothing.
+    own = {
+        slot: known[slot]
+        for slot, assigned_index in assignment.items()
+        if assigned_index == index or slot in stored.get(index, ()) or slot not in held_slots
+    }
+    positions = {**stored, index: own}
+
+    def is_handed_over(slot: SlotId, holder_index: int) -> bool:
+        assigned_index = assignment.get(slot, holder_index)
+        return assigned_index != holder_index and slot in positions.get(assigned_index, ())
+
+    return {
+        holder_index: {slot: ranges for slot, ranges in unread.items() if not is_handed_over(slot, holder_index)}
+        for holder_index, unread in positions.items()
+    }

@@ -1,0 +1,10 @@
+"""The alarm that a replica of a declared process raises about itself."""
+
+from msgspec import Struct
+
+
+class ReplicaAlarm(Struct, frozen=True):
+    # The alarm lapses when the replica gets another epoch.
+    epoch: int
+    cause: str
+    remedy: str

@@ -1,0 +1,67 @@
+"""Checkpoints through a real API server, and the handover of slots between replicas."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnauthenticatedError
+from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest
+from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.store import Transaction
+from runctl.model.followers import assign_slots, redistribute_slots
+from runctl.model.processes import ReplicaRecord
+from runctl.model.ticks import MAX_TICK
+from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
+from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
+
+POSITION = {0: [(5, 10), (20, MAX_TICK)], 12: [(30, MAX_TICK)]}
+
+
+def build_placement(api, epoch):
+    record = ReplicaRecord(process=api.spec.processes[0], index=0, server="s1", epoch=epoch)
+    return Transaction({}, {REPLICAS.build_key("dqm-0"): REPLICAS.encode(record)})
+
+
+def place_replica(api, epoch):
+    api.run_coroutine(api.store.commit(build_placement(api, epoch)))
+    key = read_keys(api.credentials_directory / CLUSTER_KEY_FILE)[0]
+    return api.create_client(sign_replica_token(key, ReplicaClaims("dqm-0", epoch, "viewer")))
+
+
+def test_epoch_that_is_replaced_after_its_authentication_cannot_write(api, monkeypatch):
+    stale, commit = place_replica(api, 1), api.store.commit
+    stale.save_checkpoint(CheckpointRequest(unread=POSITION, state='{"count":1}'))
+
+    async def commit_after_replacement(transaction):
+        await commit(build_placement(api, 2))
+        return await commit(transaction)
+
+    with monkeypatch.context() as patch, pytest.raises(UnauthenticatedError, match="epoch=1"):
+        patch.setattr(api.store, "commit", commit_after_replacement)
+        stale.save_checkpoint(CheckpointRequest(unread={0: [(99, MAX_TICK)]}, state='{"count":2}'))
+    checkpoint = place_replica(api, 2).save_checkpoint(CheckpointRequest())
+    assert (checkpoint.unread, checkpoint.state) == (POSITION, '{"count":1}')
+
+
+def test_bad_checkpoint_requests_are_refused_with_the_cause(api):
+    replica = place_replica(api, 1)
+    with pytest.raises(CommandRefusedError, match="not that of a declared process"):
+        api.client.save_checkpoint(CheckpointRequest())
+    with pytest.raises(NotFoundError, match="the slots are 0-15"):
+        replica.save_checkpoint(CheckpointRequest(slots="100-200"))
+    with pytest.raises(BadInputError, match="ascending order"):
+        replica.post("/replica/checkpoint", CheckpointInfo, b'{"unread": {"0": [["9", "5"]]}}')
+
+
+@given(st.lists(st.tuples(st.integers(0, 3), st.integers(1, 4), st.booleans()), min_size=1))
+def test_no_slot_is_dropped_or_advanced_whatever_replica_counts_the_servers_see(steps):
+    stored, followed, processed_ticks = {}, {}, dict.fromkeys(range(6), 0)
+    for now, (index, replica_count, has_restarted) in enumerate(steps):
+        reported = {slot: [(now, MAX_TICK)] for slot in (() if has_restarted else followed.get(index, ()))}
+        processed_ticks |= dict.fromkeys(reported, now)
+        assignment = assign_slots(range(6), replica_count)
+        stored = redistribute_slots(stored, assignment, index, reported, now)
+        followed[index] = [slot for slot in assignment if assignment[slot] == index]
+        assert stored[index].keys() >= set(followed[index])
+        assert {slot for unread in stored.values() for slot in unread} == set(range(6))
+        assert all(unread[slot][0][0] <= processed_ticks[slot] for unread in stored.values() for slot in unread)
