@@ -36,14 +36,19 @@ def test_interrupted_demo_leaves_no_process_and_no_data(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("name", "expected_lost_leaders"),
-    [("rack-loss", []), ("leader-rack-loss", ["etcd", "controller"]), ("process-kill", [])],
+    ("name", "options", "expected_lost_leaders"),
+    [
+        ("rack-loss", ["--controller-cpu-percent", 10], []),
+        ("leader-rack-loss", [], ["etcd", "controller"]),
+        ("process-kill", [], []),
+    ],
 )
-def test_failover_benchmark_measures_the_orphaned_slots(tmp_path, name, expected_lost_leaders):
-    result, trial = run_bench(tmp_path, name, "--profile", "small", "--set", "dump.duration_s=3")
+def test_failover_benchmark_measures_the_orphaned_slots(tmp_path, name, options, expected_lost_leaders):
+    result, trial = run_bench(tmp_path, name, "--profile", "small", "--set", "dump.duration_s=3", *options)
     assert trial["orphan_moves"] == trial["orphaned_slots"] > 0
     assert trial["lost_leaders"] == expected_lost_leaders
     assert 0 < trial["resume_s"] < 10
+    assert 0 < trial["cluster_cores"] <= result["conditions"]["core_count"] + 1
     assert 0 < trial["peak_unsaved_age_s"] <= 10 - trial["min_ring_headroom_s"] < 10
     assert result["conditions"]["dump_duration_s"] == 3
 
@@ -59,6 +64,7 @@ def test_transitions_benchmark_reports_each_latency(tmp_path):
         (["rack-los"], 2, "did you mean 'rack-loss'"),
         (["rack-loss", "--profile", "huge"], 2, "unknown profile"),
         (["rack-loss", "--duration", "5m"], 2, "only to the noise benchmark"),
+        (["noise", "--controller-cpu-percent", "10"], 2, "only to the failover benchmarks"),
         (
             ["rack-loss", "--set", "dump.duration_s=3000", "--set", "modules.0.frontends.0.raw_bytes_per_s=1000000000"],
             1,

@@ -1,13 +1,14 @@
 import random
 from collections import deque
+from itertools import permutations
 
 import pytest
 
 from runctl.api.schemas.runs import GapInfo
 from runctl.model.ticks import to_seconds, to_ticks
-from runctl.sim.bench.chaos.monitor import Execution
+from runctl.sim.bench.chaos.monitor import Execution, ObservedMove
 from runctl.sim.bench.chaos.resources import Usage, iterate_trends
-from runctl.sim.bench.chaos.schedule import Action, OperatorCommand, Scheduler
+from runctl.sim.bench.chaos.schedule import Action, CompoundFault, OperatorCommand, Scheduler
 from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts, iterate_exceeded_limits
 from runctl.sim.faults import FaultKind, build_fault
 from runctl.sim.processes import SimulatedProcess
@@ -15,7 +16,7 @@ from runctl.sim.profiles import build_profile
 from runctl.sim.validation import validate_document
 
 SPECS = {name: validate_document(build_profile(name))[0] for name in ("small", "lab")}
-KINDS = [*FaultKind, *OperatorCommand]
+KINDS = [*FaultKind, *CompoundFault, *OperatorCommand]
 RACK_READOUTS = "readout-r1-s1-0 readout-r1-s2-0 readout-r1-s3-0"
 
 
@@ -44,6 +45,33 @@ def test_tolerance_limits(profile, field, current, added, expected):
     assert list(iterate_exceeded_limits(SPECS[profile], *impacts)) == expected
 
 
+@pytest.mark.parametrize("field", ["unavailable_nodes", "unreplaced_nodes"])
+@pytest.mark.parametrize(
+    ("node", "expected"),
+    [("storage-r1-s2", []), ("agent-surface-s1", []), ("storage-r2-s1", ["standbys"]), ("agent-r2-s3", ["standbys"])],
+)
+def test_control_outage_may_overlap_the_failures_of_one_rack(field, node, expected):
+    rack = Impact(**{field: frozenset(RACK_READOUTS.split())})
+    for first, second in permutations([Impact(stops_control=True), Impact(frozenset([node]))]):
+        assert list(iterate_exceeded_limits(SPECS["small"], combine_impacts(rack, first), second)) == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "move_time", "expected"),
+    [
+        (Action(FaultKind.PAUSE, "process/readout-r1-s1-0", Impact(frozenset(["readout-r1-s1-0"]))), 103, True),
+        (Action(FaultKind.PAUSE, "process/readout-r1-s1-0", Impact(frozenset(["readout-r1-s1-0"]))), 120, False),
+        (Action(FaultKind.PAUSE, "process/readout-r2-s1-0", Impact(frozenset(["readout-r2-s1-0"]))), 103, False),
+        (Action(CompoundFault.CONTROL_OUTAGE, "pause/controller", Impact(stops_control=True)), 103, False),
+        (Action(OperatorCommand.MOVE, "slots/0,5"), 101, True),
+        (Action(OperatorCommand.MOVE, "slots/5"), 101, False),
+    ],
+)
+def test_only_a_fault_of_the_owner_or_a_command_explains_a_move(action, move_time, expected):
+    move = ObservedMove(0, "r1-s1", move_time, move_time + 0.2)
+    assert Execution(action, start_time=100, end_time=102).explains_move(move, SPECS["small"]) == expected
+
+
 def draw_actions(spec, seed):
     """Each action's impact lasts for the next five draws."""
     scheduler = Scheduler(spec, random.Random(seed), KINDS)
@@ -65,7 +93,7 @@ def test_schedule_is_reproducible_and_has_every_kind(profile):
     assert list(map(str, actions)) == list(map(str, draw_actions(SPECS[profile], seed=1)))
     assert {action.kind for action in actions} == set(KINDS)
     for action in actions:
-        if action.is_fault:
+        if isinstance(action.kind, FaultKind):
             build_fault(action.kind, [action.target], action.options)
 
 

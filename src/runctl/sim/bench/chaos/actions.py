@@ -8,13 +8,15 @@ from runctl.api.errors import CommandRefusedError, NotFoundError, OutcomeUnknown
 from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import parse_slots
-from runctl.sim.bench.chaos.schedule import Action, OperatorCommand
+from runctl.sim.bench.chaos.schedule import Action, CompoundFault, OperatorCommand, choose_long_lived_nodes
 from runctl.sim.bench.experiment import wait_until
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
-from runctl.sim.faults import FaultKind
+from runctl.sim.faults import ALL_SERVERS, FaultKind, list_process_targets
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.properties.alerts import AcknowledgedAlert
+
+KILL_TIME_FRACTION = 0.9
 
 
 def perform_action(cluster: SimulatedCluster, action: Action, alerts: list[AcknowledgedAlert]) -> str:
@@ -25,6 +27,8 @@ def perform_action(cluster: SimulatedCluster, action: Action, alerts: list[Ackno
     try:
         if isinstance(action.kind, FaultKind):
             _inject_fault(cluster, action)
+        elif action.kind is CompoundFault.CONTROL_OUTAGE:
+            _stop_control_plane(cluster, action)
         elif action.kind is OperatorCommand.ALERT:
             alerts.append(_send_alert(cluster))
         else:
@@ -48,10 +52,27 @@ def _inject_fault(cluster: SimulatedCluster, action: Action) -> None:
     cluster.inject_fault(action.kind, action.target, **options)
     time.sleep(action.duration_s)
     if action.kind is FaultKind.FAILING_DISK:
-        # A failed disk stays out of service until an operator restarts its node (S7).
+        # A failed disk stays out of service until an operator restarts its node.
         for node in cluster.spec.list_nodes(NodeKind.STORAGE):
             if node.name in action.impact.unavailable_nodes:
                 cluster.inject_fault(FaultKind.KILL, f"process/{node.name}")
+
+
+def _stop_control_plane(cluster: SimulatedCluster, action: Action) -> None:
+    """Agents restart a killed process at once, so `kill` pauses the processes for the outage and then kills them."""
+    method, _, roles = action.target.partition("/")
+    kinds = list(map(NodeKind, roles.split(",")))
+    targets = list_process_targets(cluster.spec, *kinds)
+    if method == FaultKind.NETWORK_PARTITION:
+        peers = [f"role/{kind}" for kind in kinds]
+        cluster.inject_fault(method, ALL_SERVERS, peers=peers, duration_s=action.duration_s)
+    else:
+        cluster.inject_fault(FaultKind.PAUSE, *targets, duration_s=action.duration_s)
+    time.sleep(action.duration_s * KILL_TIME_FRACTION)
+    if method == FaultKind.KILL:
+        long_lived_targets = {f"process/{name}" for name in choose_long_lived_nodes(cluster.spec)}
+        cluster.inject_fault(method, *set(targets) - long_lived_targets)
+    time.sleep(action.duration_s * (1 - KILL_TIME_FRACTION))
 
 
 def _send_alert(cluster: SimulatedCluster) -> AcknowledgedAlert:

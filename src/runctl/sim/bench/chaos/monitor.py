@@ -9,8 +9,10 @@ from datetime import UTC, datetime, timedelta
 
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.runs import GapInfo
+from runctl.api.schemas.slots import SlotInfo
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
+from runctl.model.names import parse_slots
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import to_seconds
 from runctl.protocol.leases import CaptureState
@@ -19,7 +21,7 @@ from runctl.protocol.processes import ProcessState
 from runctl.protocol.store_members import MemberState
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.audit.report import AuditError, ViolationKind
-from runctl.sim.bench.chaos.schedule import Action
+from runctl.sim.bench.chaos.schedule import Action, OperatorCommand
 from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.faults import HALTING_KINDS, FaultKind
@@ -29,7 +31,24 @@ from runctl.sim.host.frontend_faults import LINK_CHANGE_DELAY_S
 DETECTION_DELAY_S = 0.7
 MAX_OBSERVATION_AGE_S = 1.5
 MAX_FRONTEND_BOOT_S = 5.0
+# The time after the end of an action within which it can still cause a move.
+MAX_MOVE_DELAY_S = 10.0
 _USABLE_DISK_STATES = (DiskState.READY, DiskState.FILLING, DiskState.SLOW)
+
+
+def format_time(monotonic_time: float) -> str:
+    """Return the time of the wall clock, as in the daemons' logs."""
+    return (datetime.now(UTC) - timedelta(seconds=time.monotonic() - monotonic_time)).time().isoformat("milliseconds")
+
+
+@dataclass(frozen=True)
+class ObservedMove:
+    """`slot` left `server` between the two times."""
+
+    slot: int
+    server: str
+    start_time: float
+    end_time: float
 
 
 @dataclass
@@ -59,11 +78,19 @@ class Execution:
             and to_monotonic_time(gap.end_tick) < self.end_time + after_s
         )
 
+    def explains_move(self, move: ObservedMove, spec: ClusterSpec) -> bool:
+        """No failure of a standby, of storage, of a front-end or of the control plane may move a slot."""
+        action = self.action
+        if move.end_time < self.start_time or move.start_time > self.end_time + MAX_MOVE_DELAY_S:
+            return False
+        if action.kind is OperatorCommand.MOVE:
+            return move.slot in parse_slots(action.target.removeprefix("slots/"))
+        servers = {spec.nodes_by_name[name].server.name for name in action.impact.unavailable_nodes}
+        return move.server in servers or action.kind in (OperatorCommand.REBALANCE, OperatorCommand.ROLLING_RESTART)
+
     def __str__(self) -> str:
-        """The time is that of the wall clock, as in the daemons' logs."""
-        start_time = datetime.now(UTC) - timedelta(seconds=time.monotonic() - self.start_time)
         refusal = f" (not confirmed: {self.refusal})" if self.refusal else ""
-        return f"{start_time.time().isoformat('milliseconds')} {self.action}{refusal}"
+        return f"{format_time(self.start_time)} {self.action}{refusal}"
 
 
 @dataclass(frozen=True)
@@ -79,23 +106,31 @@ class RecoveryMonitor:
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster = cluster
         self._observation: Observation | None = None
+        self._slots: list[SlotInfo] = []
+        # The start of the latest observation in which every slot could have lost any one rack.
+        self._protected_time = 0.0
         self.executions: list[Execution] = []
+        self.moves: list[ObservedMove] = []
 
     def get_observation(self) -> Observation | None:
         """Return the latest observation plus the actions that it cannot reflect, or None if there is no recent one."""
-        observation = self._observation
-        if observation is None or time.monotonic() - observation.end_time > MAX_OBSERVATION_AGE_S:
+        observation, now = self._observation, time.monotonic()
+        recent = [item for item in self.executions if item.end_time > self._protected_time - DETECTION_DELAY_S]
+        is_observable = not any(item.action.impact.stops_control and item.end_time > now for item in recent)
+        if observation is None or (is_observable and now - observation.end_time > MAX_OBSERVATION_AGE_S):
             return None
         min_end_time = observation.start_time - DETECTION_DELAY_S
         impacts = [item.action.impact for item in self.executions if item.end_time > min_end_time]
         impacts += [Impact(damaged_nodes=item.action.impact.damaged_nodes) for item in self._list_unrepaired()]
+        for impact in (item.action.impact for item in recent):
+            impacts.append(Impact(unreplaced_nodes=impact.unavailable_nodes))
         return replace(observation, impact=combine_impacts(observation.impact, *impacts))
 
     def observe_cluster(self) -> None:
         client, start_time = self._cluster.client, time.monotonic()
         with contextlib.suppress(UnavailableError):
             status, processes, disks = client.get_status(), client.list_processes(), client.list_storage()
-            members = client.list_store_members()
+            members, slots = client.list_store_members(), client.list_slots()
             names = {process.name for process in processes if process.state is not ProcessState.RUNNING}
             names |= {f"{disk.kind}-{disk.server}" for disk in disks if disk.state not in _USABLE_DISK_STATES}
             names |= {
@@ -108,7 +143,11 @@ class RecoveryMonitor:
             impact = Impact(
                 frozenset(names & self._cluster.spec.nodes_by_name.keys()),
                 affects_frontend=f"slots_{CaptureState.FRONTEND_UNREACHABLE}" in condition_keys,
+                stops_control=not (status.active_controller and status.is_store_available),
             )
+            if "slots_unprotected" not in condition_keys and all(map(self._has_standby_rack, slots)):
+                self._protected_time = start_time
+            self._record_moves(slots)
             self._observation = Observation(
                 start_time,
                 time.monotonic(),
@@ -125,6 +164,16 @@ class RecoveryMonitor:
                 for execution in ended:
                     execution.is_repaired = not kinds.keys() & {ViolationKind.UNDER_REPLICATED, ViolationKind.MISSING}
         return not self._list_unrepaired()
+
+    def _has_standby_rack(self, slot: SlotInfo) -> bool:
+        racks = {self._cluster.spec.servers_by_name[name].rack for name in (slot.server, slot.standby_server) if name}
+        return slot.state == CaptureState.CAPTURING and len(racks) == 2
+
+    def _record_moves(self, slots: list[SlotInfo]) -> None:
+        for old, new in zip(self._slots, slots, strict=False):
+            if self._observation and old.server and new.move_count > old.move_count:
+                self.moves.append(ObservedMove(old.slot, old.server, self._observation.start_time, time.monotonic()))
+        self._slots = slots
 
     def _list_unrepaired(self) -> list[Execution]:
         return [

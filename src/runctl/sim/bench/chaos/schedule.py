@@ -8,7 +8,7 @@ from enum import StrEnum
 
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
-from runctl.sim.bench.chaos.tolerance import DATA_KINDS, Impact, iterate_exceeded_limits
+from runctl.sim.bench.chaos.tolerance import DATA_KINDS, Impact, combine_impacts, iterate_exceeded_limits
 from runctl.sim.faults import (
     DISK_CALL_KINDS,
     DISK_CONTENT_KINDS,
@@ -37,12 +37,17 @@ class OperatorCommand(StrEnum):
     ROLLING_RESTART = "rolling-restart"
 
 
-ActionKind = FaultKind | OperatorCommand
+class CompoundFault(StrEnum):
+    CONTROL_OUTAGE = "control-outage"
+
+
+ActionKind = FaultKind | CompoundFault | OperatorCommand
 
 # The shortest faults end before they are detected, or during the failover.
 DURATION_RANGES_S = ((0.1, 0.8), (0.8, 3.0), (0.8, 3.0), (3.0, 6.0))
 # This fraction outlasts the ring, so that a missing failover causes a loss.
 LONG_FAULT_FRACTION = 0.08
+LONG_CONTROL_OUTAGE_FRACTION = 0.5
 LONG_FAULT_RING_DEPTHS = 1.2
 # Nothing replaces a front-end, so its outage must fit in the headroom of a dump's look-back.
 FRONTEND_HEADROOM_FRACTION = 0.4
@@ -70,7 +75,7 @@ _RESTARTING_KINDS = (
 @dataclass(frozen=True, eq=False)
 class Action:
     kind: ActionKind
-    # As for `sim fault`, or "slots/N,N,...".
+    # As for `sim fault`, "slots/N,N,...", or "FAULT_KIND/ROLE,ROLE" for a control outage.
     target: str
     impact: Impact = field(default_factory=Impact)
     duration_s: float = 0.0
@@ -78,7 +83,7 @@ class Action:
 
     @property
     def is_fault(self) -> bool:
-        return isinstance(self.kind, FaultKind) and self.kind is not FaultKind.SNAPSHOT_DISK
+        return not isinstance(self.kind, OperatorCommand) and self.kind is not FaultKind.SNAPSHOT_DISK
 
     def __str__(self) -> str:
         options = {**self.options, **({"duration_s": self.duration_s} if self.duration_s else {})}
@@ -94,7 +99,7 @@ class Scheduler:
         self._kinds = kinds
         self._pending_kinds: list[ActionKind] = []
         # No action restarts these, so that a leak in any kind of daemon can accumulate for the whole trial.
-        self.long_lived_nodes = _choose_long_lived_nodes(spec)
+        self.long_lived_nodes = choose_long_lived_nodes(spec)
         # The targets whose snapshot is complete. The caller appends to it.
         self.snapshot_targets: list[str] = []
 
@@ -102,12 +107,19 @@ class Scheduler:
         """Return None if the design tolerates no pending kind of action in addition to `current`."""
         if len(set(self._pending_kinds)) <= len(self._kinds) // 4:
             self._pending_kinds += self._generator.sample(self._kinds, len(self._kinds))
+        # Once a control outage is next, the other actions keep to its limits, or else it would never be allowed.
+        reserved = combine_impacts(
+            current, Impact(stops_control=self._pending_kinds[0] is CompoundFault.CONTROL_OUTAGE)
+        )
         for kind in dict.fromkeys(self._pending_kinds):
+            if current.stops_control and not (isinstance(kind, FaultKind) or kind is OperatorCommand.ALERT):
+                continue
             # The scope is fixed first, or else the retries would favor small targets.
-            scope = self._generator.choice(_list_scopes(kind))
+            scopes = _list_scopes(kind)
+            scope = "rack" if current.stops_control and "rack" in scopes else self._generator.choice(scopes)
             for _ in range(MAX_DRAW_COUNT):
                 target = self._draw_target(kind, scope, leader_nodes, declared_names)
-                if target and self._is_allowed(action := self._build_action(kind, target), current):
+                if target and self._is_allowed(action := self._build_action(kind, target), reserved):
                     self._pending_kinds.remove(kind)
                     return action
         return None
@@ -129,6 +141,11 @@ class Scheduler:
                 targets = [f"slots/{','.join(map(str, slots))}"]
             case "all":
                 targets = [scope]
+            case "control":
+                methods = FaultKind.PAUSE, FaultKind.KILL, *{FaultKind.NETWORK_PARTITION}.intersection(self._kinds)
+                targets = [
+                    f"{method}/{roles}" for method in methods for roles in ("controller", "etcd", "controller,etcd")
+                ]
             case "first-rack":
                 targets = [f"rack/{spec.servers[0].rack}"]
             case "snapshot":
@@ -160,9 +177,11 @@ class Scheduler:
             frozenset(node.name for node in nodes if not keeps_service),
             frozenset(node.name for node in nodes if damages_data and node.kind in DATA_KINDS),
             affects_frontend=target.startswith("module/") and not keeps_service,
+            stops_control=kind is CompoundFault.CONTROL_OUTAGE,
         )
+        long_fraction = LONG_CONTROL_OUTAGE_FRACTION if impact.stops_control else LONG_FAULT_FRACTION
         duration_s = generator.uniform(*generator.choice(DURATION_RANGES_S))
-        if generator.random() < LONG_FAULT_FRACTION or kind is OperatorCommand.ROLLING_RESTART:
+        if generator.random() < long_fraction or kind is OperatorCommand.ROLLING_RESTART:
             duration_s = LONG_FAULT_RING_DEPTHS * spec.ring_depth_s
         # A link that is down loses its data at once, however short the outage is.
         if impact.affects_frontend and kind is not FaultKind.FRONTEND_LINK_DOWN:
@@ -215,6 +234,8 @@ def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
             return ("process",)
         case FaultKind():
             return ("process", "process", "server", "rack")
+        case CompoundFault.CONTROL_OUTAGE:
+            return ("control",)
         case OperatorCommand.EXCLUDE | OperatorCommand.MOVE:
             return ("slots",)
         case OperatorCommand.ALERT | OperatorCommand.REBALANCE:
@@ -240,7 +261,7 @@ def _list_target_nodes(spec: ClusterSpec, target: str) -> list[NodeSpec]:
     return [spec.nodes_by_name[name]] if scope == "process" and name in spec.nodes_by_name else []
 
 
-def _choose_long_lived_nodes(spec: ClusterSpec) -> set[str]:
+def choose_long_lived_nodes(spec: ClusterSpec) -> set[str]:
     """Return one node of each kind, from few racks, because those racks can no longer lose power."""
     nodes = spec.nodes_by_name.values()
     kind_counts = Counter(rack for rack, _ in {(node.server.rack, node.kind) for node in nodes})

@@ -18,6 +18,10 @@ class Impact:
     # Their copies are destroyed or damaged, and not repaired yet.
     damaged_nodes: frozenset[str] = frozenset()
     affects_frontend: bool = False
+    # No controller can change a lease.
+    stops_control: bool = False
+    # They may work again, but a lease may still name an incarnation or a boot ID of theirs that has ended.
+    unreplaced_nodes: frozenset[str] = frozenset()
 
 
 def combine_impacts(*impacts: Impact) -> Impact:
@@ -25,6 +29,8 @@ def combine_impacts(*impacts: Impact) -> Impact:
         frozenset(name for impact in impacts for name in impact.unavailable_nodes),
         frozenset(name for impact in impacts for name in impact.damaged_nodes),
         any(impact.affects_frontend for impact in impacts),
+        any(impact.stops_control for impact in impacts),
+        frozenset(name for impact in impacts for name in impact.unreplaced_nodes),
     )
 
 
@@ -42,6 +48,24 @@ def iterate_exceeded_limits(spec: ClusterSpec, current: Impact, added: Impact) -
     # Consecutive outages of a front-end could add up to more than its ring holds.
     if current.affects_frontend and added.affects_frontend:
         yield "ring depth"
+    # The standbys and spare storage nodes that were leased in advance cover one rack.
+    if (
+        total.stops_control
+        and (added.stops_control or _list_failed_racks(spec, added))
+        and len(_list_failed_racks(spec, total)) > 1
+    ):
+        yield "standbys"
+
+
+def _list_failed_racks(spec: ClusterSpec, impact: Impact) -> set[str]:
+    """The agent of a readout server counts, because it delivers alerts."""
+    nodes = (spec.nodes_by_name[name] for name in impact.unavailable_nodes | impact.unreplaced_nodes)
+    return {
+        node.server.rack
+        for node in nodes
+        if node.kind is NodeKind.STORAGE
+        or (node.kind in (NodeKind.READOUT, NodeKind.AGENT) and node.server.slot_capacity)
+    }
 
 
 def _are_sufficient(spec: ClusterSpec, kind: NodeKind, nodes: list[NodeSpec]) -> bool:
@@ -60,5 +84,5 @@ def _are_sufficient(spec: ClusterSpec, kind: NodeKind, nodes: list[NodeSpec]) ->
 
 
 def _count_copy_domains(nodes: Iterable[NodeSpec]) -> int:
-    """The copies of a segment are in distinct racks, and those of an archive file are on distinct servers."""
+    """The copies of an extent are in distinct racks, and those of an archive file are on distinct servers."""
     return len({node.server.rack if node.kind is NodeKind.STORAGE else node.server.name for node in nodes})

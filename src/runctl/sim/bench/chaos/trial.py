@@ -16,9 +16,9 @@ from runctl.model.gaps import GapReason
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.bench.chaos import replies
 from runctl.sim.bench.chaos.actions import perform_action
-from runctl.sim.bench.chaos.monitor import Execution, RecoveryMonitor
+from runctl.sim.bench.chaos.monitor import Execution, RecoveryMonitor, format_time
 from runctl.sim.bench.chaos.resources import ResourceSampler, iterate_trends, summarize_trends
-from runctl.sim.bench.chaos.schedule import ActionKind, OperatorCommand, Scheduler
+from runctl.sim.bench.chaos.schedule import ActionKind, CompoundFault, OperatorCommand, Scheduler
 from runctl.sim.bench.experiment import MAX_LOG_LINE_COUNT, Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
@@ -40,7 +40,7 @@ from runctl.sim.properties.evidence import CaptureEvidence
 from runctl.sim.properties.headroom import check_ring_headroom, compute_min_headroom
 from runctl.sim.properties.health import iterate_health_violations, list_outages
 
-MEAN_ACTION_INTERVAL_S = 0.6
+MEAN_ACTION_INTERVAL_S = 0.3
 # These are drawn twice as often as the other kinds.
 FREQUENT_KINDS = (FaultKind.KILL, FaultKind.PAUSE, FaultKind.POWER_LOSS, FaultKind.NETWORK_PARTITION)
 # The clients share the interpreter lock with the schedule, so many more would lower the rate of faults.
@@ -70,7 +70,7 @@ class ChaosTrial:
         self._experiment = experiment
         self._cluster = cluster = experiment.cluster
         self._settings = settings
-        kinds: list[ActionKind] = [*FaultKind, *FREQUENT_KINDS, *OperatorCommand]
+        kinds: list[ActionKind] = [*FaultKind, *FREQUENT_KINDS, *CompoundFault, *OperatorCommand]
         kinds = [kind for kind in kinds if cluster.has_private_network or kind not in NETWORK_KINDS]
         self._scheduler = Scheduler(cluster.spec, settings.generator, kinds)
         self._monitor = RecoveryMonitor(cluster)
@@ -114,7 +114,11 @@ class ChaosTrial:
         violations += check_ring_headroom(extremes.min_ring_headroom_s)
         if extremes.peak_unsaved_age_s >= RESUME_BOUND_S:
             violations.append(f"peak_unsaved_age_s={extremes.peak_unsaved_age_s:.1f} exceeds {RESUME_BOUND_S}")
+        healthy_moves = self._list_healthy_moves()
+        violations += healthy_moves[:MAX_LISTED_VIOLATION_COUNT]
         reply_figures = self._check_replies(evidence, pollers, history)
+        # This feeds the meter of `duplicate_fraction`.
+        list(self._experiment.read_new_saves())
         trends = list(iterate_trends(self._sampler.samples))
         violations += [
             f"{trend.process.name} grew from {trend.initial} to {trend.final}" for trend in trends if not trend.is_flat
@@ -124,6 +128,8 @@ class ChaosTrial:
             **reply_figures,
             "violations": violations + reply_figures["violations"],
             "lost_ticks": str(audit.lost_ticks - excused_ticks),
+            "healthy_moves": len(healthy_moves),
+            "move_count": len(self._monitor.moves),
             "frontend_down_ticks": str(excused_ticks),
             "verified_ticks": str(audit.verified_ticks),
             "run_count": len(cluster.client.list_runs()),
@@ -159,8 +165,10 @@ class ChaosTrial:
             self._start_periodic_task(self._sampler.sample_processes, min_interval_s=1.0, idle_ratio=0.5)
             self._start_periodic_task(self._probe_machine, min_interval_s=0.25, idle_ratio=0)
             while len(self._list_faults()) < self._settings.fault_count:
+                # The wait for a recovery counts toward the interval.
+                next_time = time.monotonic() + self._settings.generator.expovariate(1 / MEAN_ACTION_INTERVAL_S)
                 wait_until(self._try_start_action, "the cluster has recovered enough for another fault")
-                time.sleep(self._settings.generator.expovariate(1 / MEAN_ACTION_INTERVAL_S))
+                time.sleep(max(0.0, next_time - time.monotonic()))
                 if len(self._list_faults()) == self._settings.fault_count:
                     # A fault in progress can still be refused.
                     wait_until(lambda: all(item.end_time < math.inf for item in self._list_faults()), "the faults end")
@@ -216,11 +224,26 @@ class ChaosTrial:
         unexpected = (gap for gap in losses if not any(fault.explains_loss(gap, spec, to_time) for fault in faults))
         return [f"unexpected loss: {gap}" for gap in unexpected]
 
+    def _list_healthy_moves(self) -> list[str]:
+        return [
+            f"slot {move.slot} left the healthy server {move.server} before {format_time(move.end_time)}"
+            for move in self._monitor.moves
+            if not any(item.explains_move(move, self._cluster.spec) for item in self._monitor.executions)
+        ]
+
     def _describe_schedule(self) -> Figures:
         executions, faults = self._monitor.executions, self._list_faults()
         active_counts = [sum(item.start_time <= new.start_time < item.end_time for item in faults) for new in faults]
+        outages = [item for item in faults if item.action.impact.stops_control]
+        rack_faults = [
+            item for item in faults if item.action.target.startswith("rack/") and item.action.impact.unavailable_nodes
+        ]
         return {
             "fault_count": len(faults),
+            "uncontrolled_rack_fault_count": sum(
+                any(outage.start_time < fault.start_time < outage.end_time for outage in outages)
+                for fault in rack_faults
+            ),
             "overlapping_fault_count": sum(count > 1 for count in active_counts),
             "max_concurrent_fault_count": max(active_counts),
             "action_counts": dict(Counter(str(item.action.kind) for item in executions if not item.refusal)),
