@@ -97,6 +97,7 @@ COMMANDS = {
     "sim processes": "sim:list_processes",
     "sim fault": "sim:inject_fault",
     "sim restore": "sim:restore_targets",
+    "sim burst": "sim_burst:inject_burst",
     "sim down": "sim:stop_cluster",
     # Audit, demo and benchmarks
     "demo": "demo:show_demo",

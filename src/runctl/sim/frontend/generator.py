@@ -62,6 +62,10 @@ class StreamGenerator:
         base_size = traffic.bytes_per_s * cell_s / (1 + (factor - 1) * burst_fraction)
         self._base_sizes = _build_size_table(base_size)
         self._burst_sizes = _build_size_table(base_size * factor)
+        self._injected_sizes = [
+            (range(item.start_tick, item.end_tick), _build_size_table(traffic.bytes_per_s * cell_s * item.factor))
+            for item in traffic.injected_bursts
+        ]
 
     def build_chunk(self, start_tick: int, end_tick: int, max_bytes: int) -> Chunk | None:
         """Return the fragments that start in [start_tick, end_tick), up to the one that reaches `max_bytes`."""
@@ -108,6 +112,9 @@ class StreamGenerator:
         cell_ticks = range(start_tick - start_tick % grid_ticks, end_tick, grid_ticks)
         for cell, cell_tick in enumerate(cell_ticks, start_tick // grid_ticks + self._cell_offset):
             sizes = self._burst_sizes if self._burst_cell_count and self._is_in_burst(cell) else base_sizes
+            for ticks, injected_sizes in self._injected_sizes:
+                if cell_tick in ticks:
+                    sizes = injected_sizes
             size = sizes[NOISE[cell % NOISE_PERIOD]]
             if size > max_size:
                 count = -(-size // max_size)

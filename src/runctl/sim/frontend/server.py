@@ -18,7 +18,7 @@ from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.faults import FAULTS_FILE, FaultPeriod, build_faulty_reply, read_fault_periods
 from runctl.sim.frontend.ledger import Seek, SessionWriter, list_session_files
 from runctl.sim.frontend.read_ahead import ReadAheadGenerator
-from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, index_traffic, read_plan
+from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, StreamTraffic, index_traffic, read_plan
 from runctl.transport.connection import Connection, Router
 from runctl.transport.frames import MAX_FRAME_BYTES
 from runctl.transport.tcp import TcpNetwork
@@ -35,13 +35,14 @@ class Rings:
         self._plan = plan
         self._session = session
         self._generators: dict[StreamKey, ReadAheadGenerator] = {}
+        self._traffic: dict[StreamKey, StreamTraffic] = {}
         self._served_ticks: dict[StreamKey, Tick] = {}
         self.add_streams(plan)
 
     def add_streams(self, plan: FrontendPlan) -> None:
         for key, traffic in index_traffic([plan]).items():
-            if key not in self._generators:
-                self._generators[key] = ReadAheadGenerator(traffic)
+            if self._traffic.get(key) != traffic:
+                self._traffic[key], self._generators[key] = traffic, ReadAheadGenerator(traffic)
 
     def read_rings(self, reads: list[RingRead], present_tick: Tick) -> RingData:
         newest_tick = floor_to_grid(present_tick - self._plan.latency_ticks, self._plan.grid_ticks)
@@ -86,23 +87,27 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     history_ticks = 0 if list_session_files(frontend_directory) else plan.ring_depth_ticks
     start_tick = floor_to_grid(clock.get_present_tick() - history_ticks, plan.grid_ticks)
     rings = Rings(plan, SessionWriter(frontend_directory, start_tick))
-    faults_path = frontend_directory / FAULTS_FILE
+    faults_path, plan_path = frontend_directory / FAULTS_FILE, frontend_directory / PLAN_FILE
 
     @lru_cache(1)
     def read_periods(*_file_version: int) -> list[FaultPeriod]:
         return read_fault_periods(frontend_directory)
 
+    @lru_cache(1)
+    def load_plan(*_file_version: int) -> None:
+        rings.add_streams(read_plan(frontend_directory))
+
     def serve_request(_: Connection, request: ReadRings) -> RingData:
+        # The clock is read first, so that no tick is served from a plan that was replaced before that tick.
+        present_tick, plan_status = clock.get_present_tick(), plan_path.stat()
+        load_plan(plan_status.st_ino, plan_status.st_mtime_ns)
         status = faults_path.stat() if faults_path.exists() else None
         periods = read_periods(status.st_ino, status.st_mtime_ns) if status else []
-        return cast(RingData, build_faulty_reply(rings.read_rings, request.reads, periods, clock.get_present_tick()))
+        return cast(RingData, build_faulty_reply(rings.read_rings, request.reads, periods, present_tick))
 
     router.add(ReadRings, serve_request)
     gc.freeze()
-    plan_time = 0
     while True:
-        if plan_time != (plan_time := (frontend_directory / PLAN_FILE).stat().st_mtime_ns):
-            rings.add_streams(read_plan(frontend_directory))
         rings.read_rings([], clock.get_present_tick())
         await asyncio.sleep(LEDGER_INTERVAL_S)
 

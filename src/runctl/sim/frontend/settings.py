@@ -6,11 +6,12 @@ from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from runctl.model.identifiers import Address, SlotId, Stream
 from runctl.model.names import parse_slots
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import ceil_to_grid, to_ticks
+from runctl.model.ticks import Tick, ceil_to_grid, to_ticks
 from runctl.node.files import write_file_atomically
 from runctl.sim.frontend.clock import open_clock
 
@@ -55,6 +56,14 @@ class TrafficSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     traffic_classes: tuple[TrafficClass, ...] = ()
 
 
+class InjectedBurst(Struct, frozen=True, array_like=True):
+    """In [start_tick, end_tick), which is on the grid, the rate is `factor` times the mean rate."""
+
+    start_tick: Tick
+    end_tick: Tick
+    factor: float
+
+
 class StreamTraffic(Struct, frozen=True, kw_only=True):
     """Determines every byte that one stream carries at any tick."""
 
@@ -65,6 +74,7 @@ class StreamTraffic(Struct, frozen=True, kw_only=True):
     bytes_per_s: float
     burst: Burst | None = None
     max_fragment_bytes: int = 2**20
+    injected_bursts: tuple[InjectedBurst, ...] = ()
 
 
 class FrontendPlan(Struct, frozen=True, kw_only=True):
@@ -149,6 +159,12 @@ def prepare_frontends(spec: ClusterSpec, settings: TrafficSettings, directory: P
 
 def write_plans(plans: list[FrontendPlan], directory: Path) -> dict[Address, Path]:
     previous_traffic = index_traffic([read_plan(path.parent) for path in directory.glob(f"*/{PLAN_FILE}")])
+
+    def keep_bursts(traffic: StreamTraffic) -> StreamTraffic:
+        previous = previous_traffic.get((traffic.slot, traffic.stream), traffic)
+        return replace(traffic, injected_bursts=previous.injected_bursts)
+
+    plans = [replace(plan, streams=tuple(map(keep_bursts, plan.streams))) for plan in plans]
     for key, traffic in index_traffic(plans).items():
         if previous_traffic.get(key, traffic) != traffic:
             raise TrafficError(

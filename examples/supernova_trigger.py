@@ -1,0 +1,72 @@
+"""A declared process that sends an alert when many slots' data rates rise together. See docs/triggers.md.
+
+A real trigger decodes the payloads. This one uses only their size, which the simulator's `sim burst` multiplies.
+"""
+
+import math
+
+from runctl.client.client import Client
+from runctl.model.gaps import Gap
+from runctl.model.ticks import TICKS_PER_SECOND, to_seconds, to_ticks
+from runctl.sdk import follow_slots
+
+RATE_WINDOW_S = 0.1
+BASELINE_WINDOW_S = 30.0
+WARM_UP_S = 0.8
+# A slot has a hit when its rate rises above this multiple of its baseline, by more than a few fragments explain.
+HIT_FACTOR = 3.0
+NOISE_BYTES = 2500
+COINCIDENCE_TICKS = to_ticks(0.2)
+COINCIDENCE_FRACTION = 0.25
+MIN_COINCIDENCE_COUNT = 5
+
+
+def find_hit_ticks(averages, fragments):
+    """Update one slot's moving averages, and return the start tick of each fragment that is a hit."""
+    rate, baseline, observed_s = averages
+    hit_ticks = []
+    for fragment in fragments:
+        duration_s = to_seconds(fragment.end_tick - fragment.start_tick)
+        sample, previous_rate = len(fragment.payload) / duration_s, rate
+        rate += (sample - rate) * -math.expm1(-duration_s / RATE_WINDOW_S)
+        if observed_s >= WARM_UP_S:
+            threshold = HIT_FACTOR * baseline + NOISE_BYTES / RATE_WINDOW_S
+            if previous_rate <= threshold < rate:
+                hit_ticks.append(fragment.start_tick)
+            # The limit keeps a burst from raising its own threshold.
+            sample = min(rate, threshold / 2)
+        observed_s = min(observed_s + duration_s, BASELINE_WINDOW_S)
+        baseline += (sample - baseline) * duration_s / observed_s
+    averages[:] = round(rate), round(baseline), round(observed_s, 3)
+    return hit_ticks
+
+
+def main():
+    client, follower = Client.from_file(), follow_slots()
+    # Everything that must survive a restart is in `state`. JSON keys are strings.
+    state = follower.state
+    if not state:
+        state.update(fragment_count=0, payload_bytes=0, averages={}, hit_ticks={}, burst_tick=0)
+    print(f"following {len(follower.slots)} slots after {state['fragment_count']} fragments")
+    for batch in follower:
+        hits = []
+        for slot, records in batch.items():
+            fragments = [record for record in records if not isinstance(record, Gap)]
+            state["fragment_count"] += len(fragments)
+            state["payload_bytes"] += sum(len(fragment.payload) for fragment in fragments)
+            averages = state["averages"].setdefault(str(slot), [0, 0, 0])
+            hits += [(tick, str(slot)) for tick in find_hit_ticks(averages, fragments)]
+        slot_count = len(follower.slots)
+        required_count = min(slot_count, max(MIN_COINCIDENCE_COUNT, COINCIDENCE_FRACTION * slot_count))
+        for tick, slot in sorted(hits):
+            state["hit_ticks"][slot] = tick
+            coincident = [other for other in state["hit_ticks"].values() if abs(other - tick) <= COINCIDENCE_TICKS]
+            if len(coincident) >= required_count and abs(tick - state["burst_tick"]) > TICKS_PER_SECOND:
+                state["burst_tick"] = burst_tick = min(coincident)
+                # Another replica, or a replay after a restart, sends the same ID or else extends the same dump.
+                result = client.send_alert(f"burst-{burst_tick // TICKS_PER_SECOND}", trigger_tick=burst_tick)
+                print(f"burst at tick {burst_tick}: alert {result.disposition}, dump {result.number}")
+
+
+if __name__ == "__main__":
+    main()
