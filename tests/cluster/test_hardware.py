@@ -125,6 +125,16 @@ def test_cut_data_network_under_a_working_control_network_loses_nothing(cluster)
     check_promises(cluster, slots, movable_slots=list_owned_slots(slots, servers))
 
 
+def test_standbys_are_reserved_again_when_the_data_network_of_two_racks_returns(cluster):
+    start_capturing(cluster)
+    cluster.inject_fault("network-partition", "rack/r1", "rack/r2", peers=["network/data"])
+    wait_until(lambda: all(slot.server and slot.server[:2] in ("r3", "r4") for slot in cluster.client.list_slots()))
+    wait_for_capture(cluster)
+    cluster.restore("all")
+    cluster.wait_until_healthy()
+    check_promises(cluster)
+
+
 def test_slots_fail_over_among_cabled_servers(cluster):
     slots = start_dumping(cluster)
     assert are_writers_cabled(cluster)
@@ -141,6 +151,21 @@ def test_slots_fail_over_among_cabled_servers(cluster):
     run_cli(cluster, "rebalance")
     assert are_writers_cabled(cluster)
     assert not any(server.is_rebalance_target for server in cluster.client.list_servers() if server.name.endswith("s1"))
+
+
+def test_cabling_and_data_host_change_in_mid_run(cluster):
+    start_capturing(cluster)
+    initial_config, config = cluster.read_config(), cluster.read_config()
+    for frontend in config["modules"][0]["frontends"]:
+        frontend["placement"]["labels"]["cable"] = "s1"
+    next(iterate_servers(config))["data_host"] = "10.101.1.99"
+    cluster.apply_config(config)
+    wait_until(lambda: are_writers_cabled(cluster, CABLED_SUFFIXES | {"m1": "s1"}))
+    cluster.wait_until_healthy()
+    cluster.apply_config(initial_config)
+    wait_until(lambda: are_writers_cabled(cluster))
+    cluster.wait_until_healthy()
+    check_promises(cluster)
 
 
 def test_simulated_server_reaches_only_the_frontends_that_are_cabled_to_it(cluster):

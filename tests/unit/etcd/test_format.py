@@ -20,7 +20,7 @@ SAMPLE_DIRECTORY = Path(__file__).parent / "samples"
 
 
 def list_tables():
-    packages = map(importlib.import_module, ("runctl.etcd", "runctl.runs", "runctl.controller"))
+    packages = map(importlib.import_module, ("runctl.etcd", "runctl.runs", "runctl.capacity", "runctl.controller"))
     names = [
         item.name for package in packages for item in pkgutil.walk_packages(package.__path__, f"{package.__name__}.")
     ]

@@ -132,7 +132,7 @@ class RecoveryMonitor:
             status, processes, disks = client.get_status(), client.list_processes(), client.list_storage()
             members, slots = client.list_store_members(), client.list_slots()
             names = {process.name for process in processes if process.state is not ProcessState.RUNNING}
-            names |= {f"{disk.kind}-{disk.server}" for disk in disks if disk.state not in _USABLE_DISK_STATES}
+            names |= {f"{disk.kind}-{disk.name}" for disk in disks if disk.state not in _USABLE_DISK_STATES}
             names |= {
                 f"{NodeKind.ETCD}-{member.server}"
                 for member in members
