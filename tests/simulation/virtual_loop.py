@@ -75,6 +75,9 @@ class VirtualLoop(asyncio.BaseEventLoop):
         self._ready.append(handle := Handle(callback, args, context))
         return handle
 
+    # asyncio finalizes asynchronous generators with it.
+    call_soon_threadsafe = call_soon
+
     def call_later(self, delay, callback, *args, context=None):
         heapq.heappush(
             self._timers, (self.now + delay, next(self._timer_indexes), handle := Handle(callback, args, context))
