@@ -64,12 +64,12 @@ class WriterMonitor:
         excess_slots = list_role_slots(self._table, member, Role.OWNER)[compute_slot_capacity(member.node) :]
         server = member.node.server.name
         must_leave = server in draining_servers or slot in excess_slots or not membership.spec.is_cabled(slot, server)
+        # A controller that heard no writer gives all of them one failure timeout to return.
+        timing = membership.timing
+        deadline = membership.isolation_end_time + timing.failure_timeout_s
+        failure_time = max(member.return_time, deadline - timing.eviction_timeout_s)
         # After a partition, TCP can take as long again to deliver the first report.
         if report is None or not report.get_epoch(slot):
-            # A controller that heard no writer gives all of them one failure timeout to return.
-            timing = membership.timing
-            deadline = membership.isolation_end_time + timing.failure_timeout_s
-            failure_time = max(member.return_time, deadline - timing.eviction_timeout_s)
             return WriterStatus(must_leave=must_leave, is_at_fault=True, earliest_failure_time=failure_time)
         progress = report.slots.get(slot)
         state = progress.state if progress else CaptureState.CAPTURING
@@ -89,7 +89,7 @@ class WriterMonitor:
             is_saving=is_current and progress is not None and state in WORKING_STATES,
             is_at_fault=is_at_fault,
             has_only_copy=is_queued and progress is not None and progress.ring_headroom_s < STALL_TIMEOUT_S,
-            earliest_failure_time=membership.clock.time if is_waiting_for_storage else member.return_time,
+            earliest_failure_time=membership.clock.time if is_waiting_for_storage else failure_time,
         )
 
     def _is_resource_working(self, progress: SlotProgress | None, lease: Lease, selector: NodesetSelector) -> bool:
