@@ -34,6 +34,9 @@ class TableView(Generic[ValueT]):
         self.table = table
         self.values: dict[str, ValueT] = {}
         self.revisions: dict[str, int] = {}
+        # If set, a refused commit leaves the values to the watch, and only records the revisions that it saw. This is
+        # for keys that are wrong without the others of their transaction, which the refusal does not return.
+        self.refused_revisions: dict[str, int] | None = None
         # Each is called with the key, the old value and the new value. It must not commit or await.
         self.listeners: list[Callable[[str, ValueT | None, ValueT | None], None]] = []
 
@@ -45,6 +48,8 @@ class TableView(Generic[ValueT]):
 
     def apply_entry(self, entry: Entry) -> None:
         old_value = self.values.get(entry.key)
+        if entry.value is None and self.refused_revisions:
+            self.refused_revisions.pop(entry.key, None)
         if entry.value is None:
             self.values.pop(entry.key, None)
             self.revisions.pop(entry.key, None)
@@ -94,7 +99,7 @@ class Mirror:
     async def commit(self, transaction: Transaction, timeout_s: float = DEFAULT_TIMEOUT_S) -> TransactionResult:
         """Commit, and apply what the result shows without waiting for the watch."""
         result = await self.store.commit(transaction, timeout_s)
-        entries = list(result.current)
+        entries = [entry for entry in result.current if not self._defer_to_watch(entry)]
         if result.outcome is Outcome.APPLIED:
             entries = [Entry(key, value, result.revision) for key, value in transaction.puts.items()]
             entries += [Entry(key, None, result.revision) for key in transaction.deletes]
@@ -104,6 +109,13 @@ class Mirror:
                 self._apply_entry(entry)
         self.changed.notify()
         return result
+
+    def _defer_to_watch(self, entry: Entry) -> bool:
+        for prefix, view in self._views.items():
+            if view.refused_revisions is not None and entry.key.startswith(prefix):
+                view.refused_revisions[entry.key] = entry.revision
+                return True
+        return False
 
     async def catch_up(self, revision: int) -> None:
         """Wait for `revision`. If the watch is late, its member may be dead, and listing again is quicker."""

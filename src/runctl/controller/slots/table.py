@@ -38,6 +38,8 @@ class SlotTable:
         self.slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
         self.extents = LogIndex(mirror.get_view(EXTENTS))
         self.losses = LossIndex(mirror.get_view(LOSSES))
+        # A final tick without its extents would show saved ticks as `not_requested`.
+        self._view.refused_revisions, self.extents.view.refused_revisions = {}, {}
         # Each is called with the old and the new record when a slot's valid leases change.
         self.lease_listeners: list[Callable[[SlotRecord, SlotRecord], None]] = []
         # The same, for any change.
@@ -75,11 +77,12 @@ class SlotTable:
         self.commit_requested.notify()
 
     def is_busy(self, slot: SlotId) -> bool:
-        """A refusal updates the compared keys ahead of the watch, which must then bring the slot's other keys."""
+        """After a refusal, the watch must first bring the slot's newer keys."""
         commit = self._last_commits.get(slot)
         if commit is None or (commit.done() and not commit.cancelled() and commit.result() is Outcome.APPLIED):
             return False
-        return not commit.done() or self._mirror.revision < self._view.get_revision(slot)
+        refused_revision = (self._view.refused_revisions or {}).get(SLOTS.build_key(slot), 0)
+        return not commit.done() or self._mirror.revision < refused_revision
 
     async def wait_for_commits(self, slots: Collection[SlotId]) -> None:
         """Wait until none of `slots` has a commit in flight."""
