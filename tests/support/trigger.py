@@ -60,7 +60,7 @@ def check_dump_of_burst(cluster, start_tick, end_tick):
 def check_every_fragment_was_seen(cluster, replica_count):
     """Stop the run, and compare the totals in the trigger's checkpoints with the logs."""
     finish_captures(cluster)
-    wait_until(lambda: not any(follower.lag_s for follower in cluster.client.get_status().followers))
+    wait_until(lambda: [follower.lag_s for follower in cluster.client.get_status().followers] == [0] * replica_count)
     first_tick = min(run.start_tick for run in cluster.client.list_runs())
     sizes = [
         (len(block.table) // FRAGMENT_ROW.size, len(block.payload))

@@ -9,7 +9,7 @@ from runctl.api.errors import NotFoundError
 from runctl.model.ticks import to_seconds, to_ticks
 from runctl.sim.frontend.bursts import MIN_DELAY_S, inject_burst
 from tests.support.cli import run_cli, run_cli_json
-from tests.support.declared_processes import declare_processes
+from tests.support.declared_processes import declare_processes, wait_for_replicas
 from tests.support.progress import get_present_tick, wait_for_capture
 from tests.support.promises import check_promises, finish_captures
 from tests.support.trigger import (
@@ -85,5 +85,7 @@ def test_followers_hand_over_slots_and_a_stalled_one_is_shown(start_cluster, tmp
     assert {(slot, tick) for line in lines for slot, tick in json.loads(line) if tick < run.stop_tick} == expected
     declare_processes(cluster)
     wait_until(lambda: not client.get_status().followers)
+    declare_processes(cluster, {"name": "recorder", "command": ["sleep", "1000"]})
+    wait_for_replicas(cluster)
     with pytest.raises(NotFoundError):
         client.get_checkpoint("recorder-0")

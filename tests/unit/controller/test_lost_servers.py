@@ -1,0 +1,39 @@
+"""When the replicas of a silent server move."""
+
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from runctl.controller.processes.lost_servers import list_lost_servers
+from runctl.controller.servers.membership import Membership
+from runctl.sim.profiles import build_profile
+from runctl.sim.validation import validate_document
+
+SPEC, _ = validate_document(build_profile("lab"))
+AGENT_ONLY_SERVER = "surface-s30"
+
+
+@pytest.mark.parametrize(
+    ("server", "is_silent", "is_closed", "expected_s"),
+    [
+        ("r1-s1", lambda node: node.server.rack == "r1", False, 1),
+        (AGENT_ONLY_SERVER, lambda node: node.server.name == AGENT_ONLY_SERVER, False, 1),
+        (AGENT_ONLY_SERVER, lambda node: node.server.name == AGENT_ONLY_SERVER, True, 4),
+        ("r1-s1", lambda node: True, False, 4),
+        ("r1-s1", lambda node: node.name == "agent-r1-s1", False, 32),
+    ],
+    ids=["rack", "agent-only server", "agent restart", "isolated controller", "paused agent"],
+)
+def test_silence_after_which_a_server_is_lost(server, is_silent, is_closed, expected_s):
+    membership = Membership(SPEC)
+    for member in membership.members.values():
+        member.incarnation, member.is_alive = 1, not is_silent(member.node)
+        member.connection = SimpleNamespace(is_closed=is_closed)
+    for now in itertools.count(0, 0.25):
+        membership.clock.time = now
+        for member in membership.members.values():
+            member.last_heartbeat_time = now if member.is_alive else 0
+        if server in list_lost_servers(membership) or now > 60:
+            break
+    assert now == pytest.approx(expected_s, abs=0.25)
