@@ -127,6 +127,9 @@ class Scheduler:
     def _is_allowed(self, action: Action, current: Impact) -> bool:
         if action.kind in _RESTARTING_KINDS and action.impact.unavailable_nodes & self.long_lived_nodes:
             return False
+        nodes = action.impact.unavailable_nodes
+        if action.is_fault and action.kind not in DISK_CONTENT_KINDS and nodes and nodes <= current.halted_nodes:
+            return False
         if action.kind is FaultKind.SNAPSHOT_DISK:
             return self._is_allowed(self._build_action(FaultKind.ROLLBACK_DISK, action.target), Impact())
         return not any(iterate_exceeded_limits(self._spec, current, action.impact))
@@ -173,11 +176,13 @@ class Scheduler:
         nodes = _list_target_nodes(spec, target)
         keeps_service = kind in (FaultKind.CLOCK_STEP, FaultKind.SNAPSHOT_DISK, FaultKind.CORRUPT_DISK)
         damages_data = kind in (*_REPLACING_KINDS, FaultKind.CORRUPT_DISK)
+        stays_down = kind in HALTING_KINDS and not _is_instantaneous(kind, target)
         impact = Impact(
             frozenset(node.name for node in nodes if not keeps_service),
             frozenset(node.name for node in nodes if damages_data and node.kind in DATA_KINDS),
             affects_frontend=target.startswith("module/") and not keeps_service,
             stops_control=kind is CompoundFault.CONTROL_OUTAGE,
+            halted_nodes=frozenset(node.name for node in nodes if stays_down),
         )
         long_fraction = LONG_CONTROL_OUTAGE_FRACTION if impact.stops_control else LONG_FAULT_FRACTION
         duration_s = generator.uniform(*generator.choice(DURATION_RANGES_S))

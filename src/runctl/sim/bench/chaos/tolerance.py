@@ -22,6 +22,8 @@ class Impact:
     stops_control: bool = False
     # They may work again, but a lease may still name an incarnation or a boot ID of theirs that has ended.
     unreplaced_nodes: frozenset[str] = frozenset()
+    # Their servers are down, so only a change of their disks' contents has any effect on them.
+    halted_nodes: frozenset[str] = frozenset()
 
 
 def combine_impacts(*impacts: Impact) -> Impact:
@@ -31,6 +33,7 @@ def combine_impacts(*impacts: Impact) -> Impact:
         any(impact.affects_frontend for impact in impacts),
         any(impact.stops_control for impact in impacts),
         frozenset(name for impact in impacts for name in impact.unreplaced_nodes),
+        frozenset(name for impact in impacts for name in impact.halted_nodes),
     )
 
 
