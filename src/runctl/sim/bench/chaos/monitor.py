@@ -106,7 +106,8 @@ class RecoveryMonitor:
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster = cluster
         self._observation: Observation | None = None
-        self._slots: list[SlotInfo] = []
+        # The latest observation of each slot in which it had an owner.
+        self._owned_slots: dict[int, SlotInfo] = {}
         # The start of the latest observation in which every slot could have lost any one rack.
         self._protected_time = 0.0
         self.executions: list[Execution] = []
@@ -170,10 +171,10 @@ class RecoveryMonitor:
         return slot.state == CaptureState.CAPTURING and len(racks) == 2
 
     def _record_moves(self, slots: list[SlotInfo]) -> None:
-        for old, new in zip(self._slots, slots, strict=False):
+        for new in (slot for slot in slots if slot.server):
+            old, self._owned_slots[new.slot] = self._owned_slots.get(new.slot, new), new
             if self._observation and old.server and new.move_count > old.move_count:
                 self.moves.append(ObservedMove(old.slot, old.server, self._observation.start_time, time.monotonic()))
-        self._slots = slots
 
     def _list_unrepaired(self) -> list[Execution]:
         return [
