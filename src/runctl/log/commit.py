@@ -194,8 +194,8 @@ def _classify_losses(
     explanations = [
         *(Gap(*tick_range, GapReason.ALERT_LATE) for tick_range in subtract_ranges(lost, facts.timely)),
         *(Gap(*tick_range, GapReason.STORAGE_LOST) for tick_range in destroyed),
-        Gap(MIN_TICK, no_capacity_tick, GapReason.NO_CAPACITY),
         *(gap for gap in facts.reported_losses if gap.reason is not GapReason.RING_OVERRUN),
+        Gap(MIN_TICK, no_capacity_tick, GapReason.NO_CAPACITY),
         Gap(MIN_TICK, max([MIN_TICK, *(gap.end_tick for gap in facts.reported_losses)]), GapReason.RING_OVERRUN),
         Gap(MIN_TICK, MAX_TICK, facts.default_reason),
     ]

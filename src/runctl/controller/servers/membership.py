@@ -58,7 +58,7 @@ class Membership:
         self.probations: defaultdict[str, ReadmissionBackoff] = defaultdict(ReadmissionBackoff)
         # Called when a member registers, returns, fails or restarts, or its disk changes state.
         self.change_listeners: list[Callable[[Member], None]] = []
-        # When a readout process was last heard after all had counted as down.
+        # When a member last returned while `is_isolated` was true.
         self.isolation_end_time = 0.0
         self._lag_times: dict[str, float] = {}
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
@@ -126,6 +126,12 @@ class Membership:
         """If this is false, it may be this controller that is cut off."""
         members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
+
+    def is_isolated(self) -> bool:
+        """Return whether the members that this controller hears are too few to save anything by themselves."""
+        racks = {member.node.server.rack for member in self.list_members(NodeKind.STORAGE) if member.is_alive}
+        has_writer = any(member.is_alive for member in self.list_members(NodeKind.READOUT))
+        return not has_writer or (len(racks) < self.spec.replica_count and not self.is_majority_reachable())
 
     def is_server_down(self, node: str) -> bool:
         """Return whether every daemon on the server of `node` is silent, while most others are heard."""
@@ -213,8 +219,7 @@ class Membership:
         member.last_heartbeat_time = self.clock.time
         self._detectors[member.node.kind].record_heartbeat(member.node.name, member.last_heartbeat_time)
         if not member.is_alive:
-            kind = member.node.kind
-            if kind is NodeKind.READOUT and not any(other.is_alive for other in self.list_members(kind)):
+            if member.node.kind in CAPTURE_KINDS and self.is_isolated():
                 self.isolation_end_time = self.clock.time
             member.is_alive, member.return_time = True, self.clock.time
             self.alive_nodes[member.node.name] = member.node.server.name

@@ -201,8 +201,8 @@ class LeaseReconciler:
         membership, spec, table = self._membership, self._membership.spec, self._table
         pairs = {slot: self._build_pair(table.get_record(slot), causes.get(slot, {})) for slot in spec.slots_by_id}
         snapshot = self.build_snapshot()
-        # With no candidate at all this controller may be the one that is cut off, so the leases are left alone.
-        if not snapshot.candidates:
+        # This controller may be the one that is cut off, and no move could help, so the leases are left alone.
+        if not snapshot.candidates or membership.is_isolated():
             return
         place_owners(pairs, snapshot, moves)
         self.unreserved_slots = place_standbys(pairs, snapshot)
