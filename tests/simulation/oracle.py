@@ -1,5 +1,6 @@
 """Checks the promises: at every save and every transaction, and against the stored logs at the end."""
 
+import asyncio
 from collections import Counter, defaultdict
 from itertools import pairwise, product
 
@@ -241,9 +242,9 @@ class Oracle:
         records = [*world.read_table(RUNS).values(), *world.read_table(DUMPS).values()]
         layouts = await operator.controller.call(GetLogLayouts())
         assert len(layouts.layouts) == sum(len(slot.streams) for slot in world.spec.slots)
-        for layout in layouts.layouts:
-            await self._check_all_replicas(operator, layout)
-            stored = await self._check_stored_log(operator, layouts, layout)
+        await asyncio.gather(*(self._check_all_replicas(operator, layout) for layout in layouts.layouts))
+        reads = [self._check_stored_log(operator, layouts, layout) for layout in layouts.layouts]
+        for layout, stored in zip(layouts.layouts, await asyncio.gather(*reads), strict=True):
             self.recorder.stored_ranges[layout.slot, layout.stream] = stored
             self._check_late_alerts(layout)
             indexed = [(gap.start_tick, gap.end_tick) for gap in layout.losses]

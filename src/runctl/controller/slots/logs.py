@@ -33,6 +33,8 @@ MAX_COMMIT_INTERVAL_S = 60.0
 COPY_TIMEOUT_S = 30.0
 # The slots that are examined in one iteration of the event loop.
 SLICE_SIZE = 100
+# A cluster with few slots is scanned more often, so that its holes close sooner.
+SCANNED_SLOTS_PER_S = 200
 
 
 class LogReconciler:
@@ -69,9 +71,9 @@ class LogReconciler:
         async with self._group:
             while True:
                 interval_s = self._membership.timing.progress_interval_s
-                await table.commit_requested.wait(interval_s)
+                await table.commit_requested.wait(interval_s / 2)
                 slots = table.due_slots & table.records.keys()
-                if self._clock.time - scan_time >= 2 * interval_s:
+                if self._clock.time - scan_time >= min(2 * interval_s, len(table.records) / SCANNED_SLOTS_PER_S):
                     scan_time, slots = self._clock.time, set(table.records)
                 ring_tick = self._find_ring_tick(0.0)
                 for index, slot in enumerate(sorted(slots), 1):
