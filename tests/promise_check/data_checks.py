@@ -221,7 +221,8 @@ def measure_resume_time(record, fault):
 
 
 def check_resume_times(record):
-    for fault in record["faults"]:
+    """Clients see no progress without a controller. Such a fault outlasts the ring, so `check_losses` judges it."""
+    for fault in [fault for fault in record["faults"] if not fault.get("hides_progress")]:
         if fault["is_tolerated"] and (resume_s := measure_resume_time(record, fault)) > RESUME_LIMIT_S:
             yield f"resume_s={resume_s:.1f} after {fault['name']}, at load_average={fault['load_average']:.0f}"
 

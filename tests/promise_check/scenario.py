@@ -55,6 +55,25 @@ class Scenario:
             self._send_alert("second")
             self._send_alert("first")
 
+    def fail_rack_without_control_plane(self):
+        """An owner's rack fails and an alert arrives while every controller and etcd member is frozen.
+
+        The writers are killed before the outage ends, so ticks that only their queues held become a loss.
+        """
+        rack = f"rack/{self._find_rack(self._choose_slot()['server'])}"
+        processes = self._run_command("sim", "processes")
+        targets = [f"process/{process['name']}" for process in processes if process["kind"] in ("controller", "etcd")]
+        with self._inject_fault("pause", *targets, hides_progress=True):
+            self._run_command("sim", "fault", "power-loss", rack)
+            self._record_fault(f"power-loss {rack} without a control plane", hides_progress=True)
+            self._send_alert("no-control-plane")
+            time.sleep(LONG_FAULT_S)
+            self._record_fault("SIGKILL of every writer", request_time=time.monotonic(), is_tolerated=False)
+            for process in processes:
+                if process["kind"] == "readout" and f"rack/{process['rack']}" != rack:
+                    os.kill(process["pid"], signal.SIGKILL)
+            self._run_command("sim", "restore", rack)
+
     def kill_leaders_before_backfill(self):
         """A new owner, under a new controller, must backfill a range that its predecessor skipped for a drill."""
         pids = self._list_owner_and_leader_pids()
@@ -292,14 +311,14 @@ class Scenario:
         print(f"Injected {name}", file=sys.stderr)
 
     @contextmanager
-    def _inject_fault(self, kind, *targets, options=(), duration_s=SHORT_FAULT_S, is_tolerated=True):
+    def _inject_fault(self, kind, *targets, options=(), duration_s=SHORT_FAULT_S, **fields):
         # The order matters: every loss before a saved tick must be in a list of gaps that is read later.
         slots, gaps = self._client.get_json("/slots"), self._client.get_json("/gaps")
         self._record["checkpoints"].append({"slots": slots, "gaps": gaps})
         request_time = time.monotonic()
         self._run_command("sim", "fault", kind, *targets, *options)
         name = " ".join([kind, targets[0] if len(targets) == 1 else f"{len(targets)} targets", *options])
-        self._record_fault(name, request_time=request_time, is_tolerated=is_tolerated)
+        self._record_fault(name, request_time=request_time, **fields)
         end_time = time.monotonic() + duration_s
         yield
         time.sleep(max(0, end_time - time.monotonic()))
@@ -327,6 +346,7 @@ ALL_STEPS = (
     Scenario.fail_controller_rack,
     Scenario.kill_owner_and_leaders,
     Scenario.pause_owner,
+    Scenario.fail_rack_without_control_plane,
     Scenario.kill_leaders_before_backfill,
     Scenario.partition_owner,
     Scenario.pause_owner_during_backfill,
