@@ -18,28 +18,25 @@ Saves are compared as ranges, not as one saved tick per log, so they may come in
 count. One is a tick that its alert requested with under a tenth of the ring left, which may be `alert_late` anyway. The
 other is a slot that the test allows to lose data, since it resumes at the ring's oldest tick. Chaos exempts no slot.
 
+## Tests that waited for the control plane
+
+The guess was that several existing tests would fail because healing waited for etcd. None that was run did. So
+`test_ring_headroom.py::test_replica_that_fails_without_a_store_quorum_costs_no_lookback` was added to show the case. With
+the segment log it had a headroom of -1.13 s and an exemption. With standbys and nodesets it passes without one.
+
+All simulation tests were run under the rule with the segment log, and 60 cluster tests: those of older stores, spools, full
+storage, run commands and faults, grey failures, cold starts, configuration changes and the archive. The cluster tests'
+least headroom was 1.0 s, for a deliberately late alert, and otherwise 4.6 s. The fault matrix and `tests/lab` were not
+run for this note.
+
 ## Exempt tests
 
-`grep -rn 'HeadroomExemption\.' tests` lists them.
+`grep -rn HeadroomExemption.TESTS_QUEUE tests` lists them. In each, all storage is slower than the headroom allows, so no
+failover helps, and the real detector would lose data.
 
-| Exemption | Test | Least headroom |
-|---|---|---|
-| `WAITS_FOR_CONTROL_PLANE` | `test_ring_headroom.py::test_replica_that_fails_without_a_store_quorum_costs_no_lookback` | -1.13 s |
-| `TESTS_QUEUE` | `test_ring_headroom.py::test_fragment_that_only_the_queue_preserved_fails_the_scenario` | -1.01 s |
-| `TESTS_QUEUE` | `test_compound_faults.py::test_compound_fault_loses_nothing[kill_owner_while_all_disks_are_slow]` | -1.79 s in 40 seeds |
-
-The guess was that several existing tests wait for the control plane. None that was run does: they stop etcd or the
-controllers without also failing a replica, or for less than the ring. So the first row is a new test, which keeps the
-case visible. Its exemption must go when a writer can change replicas without etcd.
-
-In the last row one append takes up to 4 s, and a look-back starts with as little as 2.5 s. No failover design helps there:
-the real detector would lose that look-back.
-
-All simulation tests were run under the rule, and 60 cluster tests: those of older stores, spools, full storage, run
-commands and faults, grey failures, cold starts, configuration changes and the archive. Their least headroom was 1.0 s, for
-a deliberately late alert, and otherwise 4.6 s. The fault matrix and `tests/lab` were not run for this note.
-
-## Limit
-
-A real cluster's trace does not tell a `not_requested` record from data, so a backfilled tick counts as saved when it was
-skipped. The simulation records only fragments, and measures backfills exactly.
+| Test | Fault |
+|---|---|
+| `test_fragment_that_only_the_queue_preserved_fails_the_scenario` | Storage is paused for 3 s of a look-back with 2 s of headroom: -1.01 s. |
+| `test_compound_fault_loses_nothing[kill_owner_while_all_disks_are_slow]` | Appends take up to 4 s, and a look-back has as little as 2.5 s: down to -1.79 s in 40 seeds of the segment log. |
+| `test_syncs_of_7_s_on_every_disk_move_and_lose_nothing` | An append waits for two syncs of 7 s. |
+| `test_storage_syncs_of_7_s_for_40_s_move_no_slot_and_keep_the_end_of_the_run` | The same on a real cluster. |
