@@ -63,4 +63,5 @@ They now reach the agents too, and both seeds pass with the same limits.
 | Committed `alert_late` ticks kept that reason until the dump ended, although a timely window had arrived. | `test_loss_reasons.py` |
 | Losses that the controller decided before the writer's report were always `ring_overrun`. | `test_frontend_faults.py` |
 | Health left `degraded` for one report interval when a front-end's clock returned from more than a ring behind. | `test_frontend_faults.py` on other seeds |
+| A hole stayed pending for over 1 s after it had left the ring, because scans were up to 0.75 s apart. | `test_lookback.py` on other seeds |
 | The alarm for small losses omitted the slots whose loss was not committed yet. | `test_health_outcomes.py` |

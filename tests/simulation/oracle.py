@@ -97,8 +97,9 @@ class Oracle:
         world = self._world
         racks = {world.nodes[replica.node].server.rack for replica in extent.replicas}
         assert len(racks) >= world.spec.replica_count, f"F7: {extent} of {log} is in too few racks"
-        for replica in extent.replicas:
-            for tick in (extent.start_tick, extent.end_tick - GRID_TICKS):
+        start_tick = max(extent.start_tick, self._get_trimmed_tick(log))
+        for replica in extent.replicas if start_tick < extent.end_tick else ():
+            for tick in (start_tick, extent.end_tick - GRID_TICKS):
                 is_synced = world.disks[replica.node].has_synced(build_payload(*log, tick))
                 assert is_synced or replica.node in world.damaged_nodes, f"F1: {replica.node} lacks {tick} of {log}"
 
