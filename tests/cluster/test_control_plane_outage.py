@@ -69,6 +69,17 @@ def test_controllers_that_return_replace_no_live_writer_of_a_storage_server_that
     check_promises(cluster, initial_slots, movable_slots=orphans)
 
 
+def test_controllers_that_hear_only_their_own_servers_change_no_lease_and_no_loss_reason(start_cluster):
+    cluster = start_cluster("small", {"dump.duration_s": 6})
+    initial_slots = start_dumping(cluster)
+    cluster.inject_fault("frontend-link-down", "all", duration_s=0.2)
+    cluster.inject_fault("network-partition", "all", peers=["role/controller"])
+    wait_for_capture(cluster, 18)
+    cluster.restore("all")
+    cluster.wait_until_healthy()
+    check_promises(cluster, initial_slots, loss_reasons={"frontend_down"})
+
+
 def test_rack_lost_in_the_same_second_as_an_alert_that_etcd_never_saw_costs_no_lookback(start_cluster):
     cluster = start_cluster("small", {"dump.duration_s": 8})
     initial_slots = start_capturing(cluster)

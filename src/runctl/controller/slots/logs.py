@@ -157,8 +157,9 @@ class LogReconciler:
             report = progress.find_report(lease.writer)
             age_s = self._clock.time - (report.time if report else self._start_time)
             # A writer that stays silent and cannot be replaced must not keep a loss pending.
-            if age_s < 2 * timing.eviction_timeout_s:
-                max_age_s = max(max_age_s, age_s)
+            if min(age_s, self._clock.time - self._membership.isolation_end_time) < 2 * timing.eviction_timeout_s:
+                # Until it has reported, it may hold any tick in memory, or know why it was lost.
+                max_age_s, queued_tick = max(max_age_s, age_s), queued_tick if report else MIN_TICK
                 for log in report.slots[slot].streams if report and slot in report.slots else ():
                     if log.stream is stream and log.queued:
                         queued_tick = min(queued_tick, log.queued[0][0])
