@@ -159,8 +159,11 @@ def _close_holes(
 
     closable = list_closable_holes(facts, holes)
     uncopied_tick = min([MAX_TICK, *(extent.start_tick for copied, extent in decision.copies if copied is stream)])
-    closed = closable and clip_ranges(closable, MIN_TICK, min(find_fenced_tick(lost_nodes), uncopied_tick))
+    closed = closable and clip_ranges(closable, MIN_TICK, find_fenced_tick(lost_nodes))
     final_tick = min(subtract_ranges(holes, closed)[0][0], uncopied_tick)
+    fence_tick = MIN_TICK if closed == closable else closable[-1][1]
+    # Data that full disks cannot copy holds back the final tick, but not the losses after it.
+    closed = merge_ranges([*clip_ranges(closed, MIN_TICK, final_tick), *intersect_ranges(closed, facts.requested)])
     skipped = merge_ranges([*state.skipped, *closed])
     # A window that etcd learned of late may have requested `alert_late` ticks in time.
     late_losses = [gap for gap in facts.committed_losses if gap.reason is GapReason.ALERT_LATE]
@@ -174,7 +177,7 @@ def _close_holes(
         skipped = subtract_ranges(skipped, facts.requested)
         skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > facts.requestable_tick for _, end in skipped)) :]
     record.logs[stream] = LogState(final_tick, _finalize_epochs(decision, stream, facts, final_tick), tuple(skipped))
-    return MIN_TICK if closed == closable else closable[-1][1]
+    return fence_tick
 
 
 def _finalize_epochs(decision: SlotDecision, stream: Stream, facts: LogFacts, final_tick: Tick) -> Epoch:
