@@ -119,7 +119,7 @@ MUTATIONS = {
         "P2:",
     ),
     "f5_loss_is_committed_without_a_fence": (
-        [(commit._close_holes, "min(find_fenced_tick(lost_nodes), uncopied_tick)", "uncopied_tick")],
+        [(commit._close_holes, "find_fenced_tick(lost_nodes)", "MAX_TICK")],
         outages.recover_ticks_while_all_replicas_are_down,
         "F1:",
     ),
