@@ -132,6 +132,8 @@ class ScriptedCluster(ApiHarness):
             server=servers[0],
             process=f"readout-{servers[0]}-0",
             pid=1,
+            standby_server=servers[1],
+            move_count=0,
             storage_servers=servers[1:],
             saved_ticks={Stream.REDUCED: self._get_present_tick()},
             bytes_per_s={Stream.REDUCED: 15_000.0},

@@ -43,6 +43,7 @@ def serve_check(agent: socket.socket) -> None:
 
 def _run_command(check: CheckCommand, agent: socket.socket) -> str | None:
     set_process_title("check", check.process_name)
+    process_tree.maximize_oom_score()
     os.chdir(check.working_directory)
     os.environ.update(check.environment)
     null = subprocess.DEVNULL

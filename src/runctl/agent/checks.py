@@ -10,6 +10,7 @@ import msgspec
 from runctl.agent.check_process import CheckCommand
 from runctl.agent.fork_server import ForkServer
 from runctl.agent.monitor_protocol import encode_line
+from runctl.model.processes import format_port_variable
 from runctl.model.spec import CheckSpec
 
 FIRST_RETRY_INTERVAL_S = 0.1
@@ -43,9 +44,11 @@ class CheckRunner:
         """Return the cause of the failure, or None if the check passes."""
         try:
             async with asyncio.timeout(self.check.timeout_s):
-                if self.check.tcp_port is None:
+                if (port := self.check.tcp_port) is None:
                     return await self._run_command()
-                _, writer = await asyncio.open_connection(self.host, self.check.tcp_port)
+                if isinstance(port, str):
+                    port = int(self.environment[format_port_variable(port)])
+                _, writer = await asyncio.open_connection(self.host, port)
                 writer.close()
                 return None
         except TimeoutError:

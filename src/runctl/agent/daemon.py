@@ -17,6 +17,8 @@ from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor_protocol import Launch, ProcessIdentity, list_socket_addresses
 from runctl.agent.output import get_output_path, read_output
+from runctl.agent.ports import PortAllocator
+from runctl.agent.reboot import RebootCommand
 from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
@@ -32,9 +34,11 @@ from runctl.protocol.processes import (
     OutputPage,
     ProcessReport,
     ReadOutput,
+    RebootCommandStatus,
     ReplicaAssignment,
     RestartAgent,
     RestartProcess,
+    RunRebootCommand,
     RunStateUpdate,
     SpecVersion,
 )
@@ -72,6 +76,8 @@ class Agent:
         self._spec_version: SpecVersion | None = None
         self._sent_report: ProcessReport | None = None
         self._failure_log = FailureLog()
+        self._ports = PortAllocator(context.node.server.host)
+        self._reboot_command = RebootCommand(context.node.server, get_output_path(settings.server_directory, "reboot"))
         self._spec_changed = Signal()
         self._status_changed = Signal()
         self._exit_requested = asyncio.Event()
@@ -84,6 +90,7 @@ class Agent:
         router.add(FailuresRecorded, lambda _, recorded: self._failure_log.remove_failures(recorded.ids))
         router.add(RestartAgent, lambda *_: self._exit_requested.set())
         router.add(RestartProcess, self._restart_process)
+        router.add(RunRebootCommand, self._run_reboot_command)
         self._link = ControllerLink(context, router)
         self._link.marks = cache.record.marks
         self._link.run_state_cache = cache.record.run_state_cache
@@ -105,6 +112,7 @@ class Agent:
             settings=self._settings,
             server=context.node.server,
             fork_server=self._fork_server,
+            ports=self._ports,
             prepare_launch=self._prepare_launch,
             report_exit=lambda name, pid: self._link.broadcast(NodeExit(name, pid)),
             report_failure=lambda name, cause: self._failure_log.add_failure(
@@ -152,10 +160,10 @@ class Agent:
 
     def _prepare_launch(self, identity: ProcessIdentity) -> Launch:
         if identity.replica:
-            host = self._context.node.server.host
-            environment = build_environment(self._settings, self._cache.spec, host, identity.replica)
+            host, ports = self._context.node.server.host, self._ports.ports_by_replica[identity.name]
+            environment = build_environment(self._settings, self._cache.spec, host, identity.replica, ports)
             client_config = build_client_config(self._settings, self._cache.spec, identity.replica)
-            return Launch(identity=identity, environment=environment, client_config=client_config)
+            return Launch(identity=identity, environment=environment, client_config=client_config, ports=ports)
         if identity.kind is NodeKind.READOUT:
             self._relay.notify()
         record = self._cache.record
@@ -182,6 +190,9 @@ class Agent:
     def _restart_process(self, _: Connection, request: RestartProcess) -> None:
         if process := self._supervisor.processes.get(request.name):
             process.restart(request.pid)
+
+    def _run_reboot_command(self, _: Connection, request: RunRebootCommand) -> RebootCommandStatus:
+        return RebootCommandStatus(self._reboot_command.run_once(self._cache.spec.reboot_command, request.start_time))
 
     async def _read_output(self, _: Connection, request: ReadOutput) -> OutputPage:
         if "/" in request.name:

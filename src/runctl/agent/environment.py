@@ -7,13 +7,15 @@ from pathlib import Path
 import msgspec
 
 from runctl.agent.launcher import CLIENT_CONFIG_FILE, CONTROL_FD, AgentSettings
-from runctl.model.processes import ReplicaRecord
+from runctl.model.processes import ReplicaRecord, format_port_variable
 from runctl.model.spec import ClusterSpec
 from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, read_keys
 from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
 
 
-def build_environment(settings: AgentSettings, spec: ClusterSpec, host: str, replica: ReplicaRecord) -> dict[str, str]:
+def build_environment(
+    settings: AgentSettings, spec: ClusterSpec, host: str, replica: ReplicaRecord, ports: dict[str, int]
+) -> dict[str, str]:
     process = replica.process
     variables = {
         "RUNCTL_CLUSTER": spec.name,
@@ -23,6 +25,7 @@ def build_environment(settings: AgentSettings, spec: ClusterSpec, host: str, rep
         "RUNCTL_REPLICA_INDEX": str(replica.index),
         "RUNCTL_CONFIG": str(settings.get_working_directory(replica.name) / CLIENT_CONFIG_FILE),
         "RUNCTL_EPOCH": str(replica.epoch),
+        **{format_port_variable(name): str(port) for name, port in ports.items()},
     }
     if process.follows_run_state:
         variables["RUNCTL_CONTROL_FD"] = str(CONTROL_FD)

@@ -14,7 +14,9 @@ import time
 from collections.abc import Callable
 
 from runctl import __version__
+from runctl.agent.cgroups import ReplicaCgroup, find_delegated_cgroup
 from runctl.agent.launcher import CONTROL_FD, AgentSettings, is_preloaded_command, run_process
+from runctl.agent.limits import LimitSampler
 from runctl.agent.monitor_protocol import (
     COMMAND_DECODER,
     FollowRunState,
@@ -27,6 +29,7 @@ from runctl.agent.monitor_protocol import (
 from runctl.agent.output import append_output, get_output_path
 from runctl.agent.reaper import run_under_reaper
 from runctl.agent.transition_driver import TransitionDriver, TransitionError
+from runctl.model.spec import LimitsSpec
 from runctl.node import process_tree
 from runctl.node.main import set_process_title
 
@@ -118,6 +121,11 @@ class Monitor:
                 control, self._child_control = socket.socketpair()
                 self._control = LineSocket(control)
                 self._driver = TransitionDriver(identity.replica.process.transition_timeout_s)
+        self._limits = identity.replica.process.limits if identity.replica else LimitsSpec()
+        self._cgroup: ReplicaCgroup | None = None
+        self._sampler: LimitSampler | None = None
+        if self._limits != LimitsSpec():
+            self._set_up_limits(identity.name)
         monitor_pid = os.getpid()
         pid = process_tree.fork_child(lambda: self._run_child(settings, launch, monitor_pid))
         self._status = MonitorStatus(
@@ -126,6 +134,7 @@ class Monitor:
             restart_count=launch.restart_count,
             last_error=launch.last_error,
             software_version=__version__,
+            ports=launch.ports,
         )
         self._signal_fd, wakeup_fd = os.pipe2(os.O_NONBLOCK)
         signal.set_wakeup_fd(wakeup_fd)
@@ -136,6 +145,7 @@ class Monitor:
         self._log_event(f"started with pid={self._status.pid}")
         self._reap_children()
         while process_tree.has_children():
+            self._enforce_limits()
             self._drive_transitions()
             self._send_status()
             if self._kill_time is not None and time.monotonic() >= self._kill_time:
@@ -143,6 +153,26 @@ class Monitor:
                 self._kill_time = time.monotonic() + RETRY_INTERVAL_S
             self._handle_events()
         self._read_output()
+        if self._cgroup:
+            self._cgroup.remove()
+
+    def _set_up_limits(self, name: str) -> None:
+        try:
+            if parent := find_delegated_cgroup():
+                self._cgroup = ReplicaCgroup(parent, name, self._limits)
+                return
+        except OSError as error:
+            append_output(self._output_path, f"runctl: enforcing limits without a cgroup: {error}\n".encode())
+        self._sampler = LimitSampler(self._limits, time.monotonic())
+
+    def _enforce_limits(self) -> None:
+        now = time.monotonic()
+        if self._sampler and now >= self._sampler.sample_time and self._sampler.enforce_limits(now):
+            self._terminate(self._describe_memory_failure())
+            self._kill_time = 0.0
+
+    def _describe_memory_failure(self) -> str:
+        return f"exceeded limits.memory_bytes={self._limits.memory_bytes}"
 
     def _run_child(self, settings: AgentSettings, launch: Launch, monitor_pid: int) -> None:
         os.setpgid(0, 0)
@@ -153,12 +183,16 @@ class Monitor:
         if self._control:
             os.set_inheritable(os.dup2(self._child_control.fileno(), CONTROL_FD), True)
         os.closerange(CONTROL_FD + bool(self._control), os.sysconf("SC_OPEN_MAX"))
+        if launch.identity.replica:
+            process_tree.maximize_oom_score()
+        if self._cgroup:
+            self._cgroup.add_current_process()
         run_process(settings, launch)
 
     def _handle_events(self) -> None:
         now = time.monotonic()
         handlers: dict[int, Callable[[], None]] = {self._signal_fd: self._handle_signals}
-        deadlines = [self._kill_time]
+        deadlines = [self._kill_time, self._sampler.sample_time if self._sampler else None]
         if self._agent:
             handlers[self._agent.socket.fileno()] = self._receive_commands
             if self._agent.unsent:
@@ -247,6 +281,8 @@ class Monitor:
         if not self._status.is_terminating:
             last_line = self._output_tail.decode(errors="replace").strip().rpartition("\n")[2]
             self._status.last_error = f"{description}: {last_line}" if last_line and exit_code > 0 else description
+            if self._cgroup and self._cgroup.has_exceeded_memory():
+                self._status.last_error = self._describe_memory_failure()
             self._status.has_failed = self._status.is_terminating = True
             self._kill_time = 0.0
         self._status.has_exited = True

@@ -47,6 +47,7 @@ class Launch(Struct, tag=True, kw_only=True):
     # For a declared process.
     environment: dict[str, str] = {}
     client_config: bytes = b""
+    ports: dict[str, int] = {}
 
 
 class Terminate(Struct, tag=True):
@@ -71,6 +72,7 @@ class MonitorStatus(Struct, kw_only=True):
     has_failed: bool = False
     run_state: ProcessTarget | None = None
     desired: DesiredRunState | None = None
+    ports: dict[str, int] = {}
 
 
 MonitorCommand = Launch | Terminate | FollowRunState

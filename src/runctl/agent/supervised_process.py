@@ -22,6 +22,7 @@ from runctl.agent.monitor_protocol import (
     Terminate,
     build_socket_address,
 )
+from runctl.agent.ports import PortAllocator
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import DesiredRunState
 from runctl.model.spec import PORT_OFFSETS, CheckSpec, ServerSpec
@@ -46,6 +47,7 @@ class SupervisionContext:
     settings: AgentSettings
     server: ServerSpec
     fork_server: ForkServer
+    ports: PortAllocator
     prepare_launch: Callable[[ProcessIdentity], Launch]
     report_exit: Callable[[str, int], None]
     report_failure: Callable[[str, str], None]
@@ -68,6 +70,7 @@ class SupervisedProcess:
         self._consecutive_failure_count = 0
         self._last_error = ""
         self._removed = Signal()
+        context.ports.ports_by_replica[identity.name] = adopted.ports if adopted else {}
 
     def get_status(self) -> ProcessStatus:
         status, replica = self._status, self.identity.replica
@@ -82,6 +85,7 @@ class SupervisedProcess:
             software_version=status.software_version if status else "",
             epoch=replica.epoch if replica else None,
             run_state=status.run_state if status else None,
+            ports=status.ports if status else {},
         )
 
     def is_working(self) -> bool:
@@ -149,6 +153,8 @@ class SupervisedProcess:
         except ConnectionRefusedError:
             if self.is_removed:
                 raise
+        if replica := self.identity.replica:
+            context.ports.allocate_ports(replica.name, replica.process.ports)
         launch = context.prepare_launch(self.identity)
         launch.restart_count, launch.last_error = self._restart_count, self._last_error
         return await MonitorClient.start(address, context.fork_server, launch)
@@ -164,8 +170,10 @@ class SupervisedProcess:
             self._desired = self._desired or status.desired
             if self.is_removed or status.identity != self.identity:
                 monitor.send_command(Terminate())
+            else:
+                self._context.ports.ports_by_replica[self.identity.name] = status.ports
+                stack.callback(asyncio.create_task(self._run_checks(monitor)).cancel)
             self._is_ready = self._get_readiness_check() is None
-            stack.callback(asyncio.create_task(self._run_checks(monitor)).cancel)
             if self._is_crash_looping:
                 stack.callback(self._loop.call_later(RECOVERED_UPTIME_S, self._end_crash_loop).cancel)
             if self.identity.replica is None:

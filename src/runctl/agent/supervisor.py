@@ -87,5 +87,6 @@ class Supervisor:
     async def _run_process(self, process: SupervisedProcess) -> None:
         await process.run()
         del self.processes[process.identity.name]
+        del self._context.ports.ports_by_replica[process.identity.name]
         self._process_ended.notify()
         self._reconcile()

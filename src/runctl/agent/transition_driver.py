@@ -26,11 +26,13 @@ class TransitionDriver:
         transition, next_state = step
         run_number = next_state.run_number or self.state.run_number
         run = next((run for run in desired.runs if run.number == run_number), None)
+        configuration = next_state.configuration
         request = {
             "transition": transition,
             "partition": desired.partition,
             "run_number": run_number,
-            "run_type": run.run_type if run else None,
+            "run_type": run.run_type if run else configuration and configuration.run_type,
+            "parameters": configuration.parameters if configuration else {},
             "start_tick": str(run.start_tick) if run else None,
             "stop_tick": str(run.stop_tick) if run and run.stop_tick else None,
         }

@@ -30,7 +30,7 @@ async def check_control_lock(
 
 
 async def check_all_control_locks(context: ApiContext, principal: Principal) -> dict[str, int]:
-    """For a command on a server or a process, which may work for any partition."""
+    """For a command that may affect any partition."""
     return await check_control_lock(context, principal, [partition.name for partition in context.spec.partitions])
 
 

@@ -23,7 +23,9 @@ def omit_max_tick(tick: Tick) -> Tick | None:
 
 def build_partition_info(control: ControlRecord, spec: PartitionSpec) -> PartitionInfo:
     record = control.get_partition(spec.name)
-    return PartitionInfo.model_validate(asdict(record) | asdict(spec) | {"queue_digest": record.queue_digest})
+    configuration = record.target.configuration
+    fields = {"queue_digest": record.queue_digest, "configured_run_type": configuration and configuration.run_type}
+    return PartitionInfo.model_validate(asdict(record) | asdict(spec) | fields)
 
 
 def build_run_info(spec: ClusterSpec, run: RunRecord, missing: Iterable[LogGap] = ()) -> RunInfo:

@@ -7,23 +7,39 @@ import typer
 import yaml
 from msgspec.structs import asdict
 
+from runctl.api.schemas.config import ApplyResult
 from runctl.capacity.sizing import compute_sizing, iterate_sizing_warnings
 from runctl.cli.options import GLOBAL_OPTIONS, ConfigFileOption, RequestIdOption, create_client
 from runctl.cli.output import escape_controls, format_bytes, print_json, print_result, print_table
 from runctl.config import build_json_schema, load_config_file, read_config_text
 from runctl.config.document import RoundTripLoader
 
+DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Show the changes without making them.")]
+
 
 def apply_config(
     path: ConfigFileOption,
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Show the changes without making them.")] = False,
+    dry_run: DryRunOption = False,
     request_id: RequestIdOption = None,
 ) -> None:
     """Validate a configuration file and make it the declared state."""
     result = create_client().apply_config(read_config_text(path), str(path), dry_run=dry_run, request_id=request_id)
+    _print_apply_result(result)
+
+
+def roll_back_config(
+    generation: Annotated[int | None, typer.Option(metavar="N", help="Default: the previous generation.")] = None,
+    dry_run: DryRunOption = False,
+    request_id: RequestIdOption = None,
+) -> None:
+    """Return to the previous configuration file."""
+    _print_apply_result(create_client().roll_back_config(generation, dry_run=dry_run, request_id=request_id))
+
+
+def _print_apply_result(result: ApplyResult) -> None:
     if not result.changes:
         summary = f"No changes. The generation is still {result.generation}."
-    elif dry_run:
+    elif result.dry_run:
         summary = f"Dry run: nothing was applied. The generation is still {result.generation}."
     else:
         summary = f"Applied generation {result.generation}."

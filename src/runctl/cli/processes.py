@@ -28,6 +28,14 @@ def list_processes(
     print_table(processes, ["name", "kind", "server", "pid", "state", "run_state", "restart_count", "last_error"])
 
 
+def resolve_process(
+    process: Annotated[str, typer.Argument(help="The name of a declared process.")],
+    port_name: Annotated[str | None, typer.Option("--port", metavar="NAME", help="Only this named port.")] = None,
+) -> None:
+    """List the current addresses of a process's ready replicas."""
+    print_table(create_client().resolve_process(process, port_name), ["replica", "server", "port_name", "host", "port"])
+
+
 def print_logs(
     process: Annotated[str, typer.Argument(help="A name from `runctl get processes`, or agent-SERVER.")],
     follow: Annotated[bool, typer.Option("--follow", "-f", help="Keep printing, also across restarts.")] = False,
@@ -74,8 +82,22 @@ def restart_cluster(
     request_id: RequestIdOption = None,
 ) -> None:
     """Restart every agent and process, one rack at a time, to load new software or credentials."""
+    _follow_restart(create_client().start_rolling_restart(request_id=request_id), wait)
+
+
+def reboot_servers(
+    racks: Annotated[
+        list[str] | None, typer.Option("--rack", metavar="NAME", help="Only this rack. Repeatable.")
+    ] = None,
+    wait: Annotated[bool, typer.Option(help="Wait until the reboot has finished.")] = True,
+    request_id: RequestIdOption = None,
+) -> None:
+    """Drain, reboot and undrain the servers, one rack at a time, with the configured reboot_command."""
+    _follow_restart(create_client().start_rolling_reboot(racks or (), request_id=request_id), wait)
+
+
+def _follow_restart(restart: RollingRestartInfo, wait: bool) -> None:
     client = create_client()
-    restart = client.start_rolling_restart(request_id=request_id)
     printed_text = ""
     while wait and restart.state == "running":
         if (text := _describe_restart(restart)) != printed_text:
@@ -84,27 +106,30 @@ def restart_cluster(
         with contextlib.suppress(UnavailableError):
             restart = client.get_rolling_restart()
     print_result(restart, _describe_restart(restart))
-    if restart.state == "cancelled":
+    if restart.state in ("cancelled", "failed"):
         raise typer.Exit(1)
 
 
 def show_restart() -> None:
-    """Show the progress of the latest rolling restart."""
+    """Show the progress of the latest rolling restart or reboot."""
     restart = create_client().get_rolling_restart()
     print_result(restart, _describe_restart(restart))
 
 
 def cancel_restart(request_id: RequestIdOption = None) -> None:
-    """Stop the rolling restart where it is."""
+    """Stop the rolling restart or reboot where it is."""
     restart = create_client().cancel_rolling_restart(request_id=request_id)
     print_result(restart, _describe_restart(restart))
 
 
 def _describe_restart(restart: RollingRestartInfo) -> str:
     done_count = restart.rack_count - len(restart.remaining_racks)
-    text = f"The rolling restart is {restart.state}: {done_count} of {restart.rack_count} racks are done"
+    noun = "reboot" if restart.is_reboot else "restart"
+    text = f"The rolling {noun} is {restart.state}: {done_count} of {restart.rack_count} racks are done"
     if restart.state == "running" and restart.waiting_for:
         text += f"; waiting for {restart.waiting_for}"
+    if restart.failure:
+        text += f"; {restart.failure}"
     if restart.skipped_servers:
         text += f"; unreachable and not restarted: {format_names(restart.skipped_servers)}"
     return f"{text}."

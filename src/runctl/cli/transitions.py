@@ -1,5 +1,6 @@
 """Commands of the partition state machine, and the run queue."""
 
+import json
 from collections.abc import Callable
 from typing import Annotated
 
@@ -7,28 +8,32 @@ import typer
 
 from runctl.api.schemas.runs import PartitionInfo, RunResult
 from runctl.cli.options import PartitionOption, RequestIdOption, create_client, parse_duration
-from runctl.cli.output import format_table, print_notice, print_result
+from runctl.cli.output import format_table, print_notice, print_result, print_table
 from runctl.cli.runs import RUN_COLUMNS
 from runctl.cli.wait_notice import explain_long_wait
-from runctl.model.control import DEFAULT_RUN_TYPE
 
 _QUEUE_COLUMNS = ["run_type", "is_raw", "duration_s", "rolls_over", "operator", "comment"]
 
 WaitOption = Annotated[bool, typer.Option("--wait/--no-wait", help="Wait until the transition has finished.")]
 RunOption = Annotated[int | None, typer.Option("--run", metavar="N", help="Refuse unless N is the current run.")]
-TypeOption = Annotated[str, typer.Option("--type", metavar="NAME", help="The run type, such as calibration.")]
-RawOption = Annotated[bool, typer.Option("--raw", help="Capture the raw stream too.")]
+TypeOption = Annotated[str | None, typer.Option("--type", metavar="NAME", help="The run type, such as calibration.")]
+RawOption = Annotated[
+    bool | None, typer.Option("--raw/--no-raw", help="Capture the raw stream too. Default: as the type says.")
+]
 CommentOption = Annotated[str, typer.Option(help="Stored in the run registry.")]
 RolloverOption = Annotated[
-    bool, typer.Option(help="When the duration ends and the queue is empty, repeat the run instead of stopping.")
+    bool | None, typer.Option(help="When the duration ends and the queue is empty, repeat the run instead of stopping.")
 ]
 
 
 def configure_partition(
-    partition: PartitionOption = None, request_id: RequestIdOption = None, wait: WaitOption = True
+    run_type: TypeOption = None,
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+    wait: WaitOption = True,
 ) -> None:
     """Make a partition's declared processes ready for a run."""
-    result = create_client().configure_partition(partition, request_id=request_id, wait=wait)
+    result = create_client().configure_partition(partition, run_type=run_type, request_id=request_id, wait=wait)
     print_result(result, f"Partition {result.name} is {result.state}.")
 
 
@@ -41,10 +46,11 @@ def scrap_partition(
 
 
 def start_run(
-    run_type: TypeOption = DEFAULT_RUN_TYPE,
-    is_raw: RawOption = False,
+    run_type: TypeOption = None,
+    is_raw: RawOption = None,
     duration: Annotated[str | None, typer.Option(metavar="D", help="Roll over after, say, 90s or 1h30m.")] = None,
-    rollover: RolloverOption = True,
+    is_untimed: Annotated[bool, typer.Option("--untimed", help="Ignore the run type's duration.")] = False,
+    rollover: RolloverOption = None,
     comment: CommentOption = "",
     from_queue: Annotated[bool, typer.Option("--queued", help="Start the first run of the queue.")] = False,
     partition: PartitionOption = None,
@@ -60,6 +66,7 @@ def start_run(
         rolls_over=rollover,
         comment=comment,
         from_queue=from_queue,
+        is_untimed=is_untimed,
         request_id=request_id,
         wait=wait,
     )
@@ -93,9 +100,9 @@ resume_run = _define_run_command("resume", "Resume the paused run.")
 
 
 def enqueue_run(
-    duration: Annotated[str, typer.Option(metavar="D", help="Such as 90s or 1h30m.")],
-    run_type: TypeOption = DEFAULT_RUN_TYPE,
-    is_raw: RawOption = False,
+    duration: Annotated[str | None, typer.Option(metavar="D", help="Such as 90s. Default: the run type's.")] = None,
+    run_type: TypeOption = None,
+    is_raw: RawOption = None,
     rollover: RolloverOption = False,
     comment: CommentOption = "",
     partition: PartitionOption = None,
@@ -103,11 +110,11 @@ def enqueue_run(
 ) -> None:
     """Queue a timed run. It starts at a rollover, at `run next`, or with `run start --queued`."""
     result = create_client().enqueue_run(
-        parse_duration(duration),
+        None if duration is None else parse_duration(duration),
         partition,
         run_type=run_type,
         is_raw=is_raw,
-        rolls_over=rollover,
+        rolls_over=bool(rollover),
         comment=comment,
         request_id=request_id,
     )
@@ -128,6 +135,14 @@ def clear_queue(partition: PartitionOption = None, request_id: RequestIdOption =
     """Remove every queued run of a partition."""
     result = create_client().clear_queue(partition, request_id=request_id)
     print_result(result, _format_queue(result))
+
+
+def list_run_types() -> None:
+    """List the declared run types with their parameters and defaults."""
+    parameters = ("parameters", lambda run_type: json.dumps(run_type.parameters, ensure_ascii=False))
+    print_table(
+        create_client().list_run_types(), ["name", "is_default", "is_raw", "duration_s", "rolls_over", parameters]
+    )
 
 
 def list_queues() -> None:

@@ -1,6 +1,6 @@
 """Client methods for the configuration file."""
 
-from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion
+from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion, RollbackRequest
 from runctl.client.base import ClientBase, build_command
 
 
@@ -10,6 +10,13 @@ class ConfigMethods(ClientBase):
     ) -> ApplyResult:
         body = build_command(ApplyRequest, request_id, text=text, filename=filename, dry_run=dry_run)
         return self.post("/config", ApplyResult, body)
+
+    def roll_back_config(
+        self, generation: int | None = None, *, dry_run: bool = False, request_id: str | None = None
+    ) -> ApplyResult:
+        """Apply the file of `generation`, by default the one before the current one."""
+        body = build_command(RollbackRequest, request_id, generation=generation, dry_run=dry_run)
+        return self.post("/config/rollback", ApplyResult, body)
 
     def get_config(self, generation: int | None = None) -> ConfigText:
         return self.get("/config", ConfigText, {"generation": generation})

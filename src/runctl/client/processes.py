@@ -1,10 +1,14 @@
 """Client methods for supervised processes."""
 
+from collections.abc import Iterable
+
 from runctl.api.schemas.base import CommandRequest
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
     ProcessInfo,
     ProcessOutput,
+    RebootRequest,
+    ReplicaAddress,
     RestartProcessRequest,
     RollingRestartInfo,
 )
@@ -17,6 +21,10 @@ class ProcessMethods(ClientBase):
 
     def get_process(self, name: str) -> ProcessInfo:
         return self.get(f"/processes/{quote_segment(name)}", ProcessInfo)
+
+    def resolve_process(self, name: str, port_name: str | None = None) -> list[ReplicaAddress]:
+        """Return the addresses of a declared process's ready replicas."""
+        return self.get(f"/processes/{quote_segment(name)}/addresses", list[ReplicaAddress], {"port_name": port_name})
 
     def read_process_output(
         self, name: str, *, cursor: str | None = None, line_count: int = DEFAULT_LINE_COUNT
@@ -34,6 +42,10 @@ class ProcessMethods(ClientBase):
     def start_rolling_restart(self, *, request_id: str | None = None) -> RollingRestartInfo:
         body = build_command(CommandRequest, request_id)
         return self.post("/restart", RollingRestartInfo, body)
+
+    def start_rolling_reboot(self, racks: Iterable[str] = (), *, request_id: str | None = None) -> RollingRestartInfo:
+        """Reboot `racks`, or all. It is followed and cancelled like a rolling restart."""
+        return self.post("/reboot", RollingRestartInfo, build_command(RebootRequest, request_id, racks=list(racks)))
 
     def cancel_rolling_restart(self, *, request_id: str | None = None) -> RollingRestartInfo:
         body = build_command(CommandRequest, request_id)

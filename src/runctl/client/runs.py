@@ -7,6 +7,7 @@ import msgspec
 from runctl.api.errors import OutcomeUnknownError
 from runctl.api.schemas.requests import AbandonRequest, AbandonResult
 from runctl.api.schemas.runs import (
+    ConfigureRequest,
     ExcludeRequest,
     ExclusionInfo,
     ExclusionList,
@@ -21,6 +22,7 @@ from runctl.api.schemas.runs import (
     RunInfo,
     RunRequest,
     RunResult,
+    RunTypeInfo,
     StartRunRequest,
     StoredRecord,
     TagChoice,
@@ -29,7 +31,7 @@ from runctl.api.schemas.runs import (
 )
 from runctl.client.base import ClientBase, build_command
 from runctl.client.paging import collect_pages
-from runctl.model.control import DEFAULT_RUN_TYPE, RunRecord
+from runctl.model.control import RunRecord
 from runctl.model.health import format_slots
 
 # The server bounds the wait, which lasts as long as a dump defers the transition.
@@ -78,10 +80,18 @@ class RunMethods(ClientBase):
     def list_partitions(self) -> list[PartitionInfo]:
         return self.get("/partitions", list[PartitionInfo])
 
+    def list_run_types(self) -> list[RunTypeInfo]:
+        return self.get("/run-types", list[RunTypeInfo])
+
     def configure_partition(
-        self, partition: str | None = None, *, request_id: str | None = None, wait: bool = True
+        self,
+        partition: str | None = None,
+        *,
+        run_type: str | None = None,
+        request_id: str | None = None,
+        wait: bool = True,
     ) -> PartitionInfo:
-        body = build_command(PartitionRequest, request_id, partition=partition)
+        body = build_command(ConfigureRequest, request_id, partition=partition, run_type=run_type)
         return self.post(f"/partitions/configure?wait={wait}", PartitionInfo, body, timeout_s=_TRANSITION_TIMEOUT_S)
 
     def scrap_partition(
@@ -94,10 +104,11 @@ class RunMethods(ClientBase):
         self,
         partition: str | None = None,
         *,
-        run_type: str = DEFAULT_RUN_TYPE,
-        is_raw: bool = False,
+        run_type: str | None = None,
+        is_raw: bool | None = None,
         duration_s: float | None = None,
-        rolls_over: bool = True,
+        is_untimed: bool = False,
+        rolls_over: bool | None = None,
         comment: str = "",
         from_queue: bool = False,
         request_id: str | None = None,
@@ -105,7 +116,13 @@ class RunMethods(ClientBase):
     ) -> RunResult:
         settings = {"run_type": run_type, "is_raw": is_raw, "duration_s": duration_s, "rolls_over": rolls_over}
         body = build_command(
-            StartRunRequest, request_id, partition=partition, comment=comment, from_queue=from_queue, **settings
+            StartRunRequest,
+            request_id,
+            partition=partition,
+            comment=comment,
+            from_queue=from_queue,
+            is_untimed=is_untimed,
+            **settings,
         )
         return _send_transition(self, "start", body, wait)
 
@@ -132,11 +149,11 @@ class RunMethods(ClientBase):
 
     def enqueue_run(
         self,
-        duration_s: float,
+        duration_s: float | None = None,
         partition: str | None = None,
         *,
-        run_type: str = DEFAULT_RUN_TYPE,
-        is_raw: bool = False,
+        run_type: str | None = None,
+        is_raw: bool | None = None,
         rolls_over: bool = False,
         comment: str = "",
         request_id: str | None = None,

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
@@ -13,9 +14,9 @@ from runctl.model.spec import ClusterSpec, NodeSpec
 
 KeyT = TypeVar("KeyT")
 
-_SEPARATELY_COMPARED_FIELDS = ("generation", "servers", "slots", "partitions", "processes")
+_SEPARATELY_COMPARED_FIELDS = ("generation", "servers", "slots", "partitions", "processes", "run_types")
 # Their values may hold secrets, and every viewer can read the changes.
-_CONFIDENTIAL_FIELDS = ("command", "environment", "readiness", "liveness", "alarm_webhook_url")
+_CONFIDENTIAL_FIELDS = ("command", "environment", "readiness", "liveness", "alarm_webhook_url", "reboot_command")
 
 
 def describe_changes(old: ClusterSpec | None, new: ClusterSpec) -> list[str]:
@@ -23,13 +24,26 @@ def describe_changes(old: ClusterSpec | None, new: ClusterSpec) -> list[str]:
     if old is None:
         return [f"cluster {new.name} created with {len(new.servers)} servers and {len(new.slots)} slots"]
     changes = list(_compare_fields(old, new))
-    for noun, field in {"server": "servers", "partition": "partitions", "process": "processes"}.items():
+    fields = {"server": "servers", "partition": "partitions", "process": "processes", "run type": "run_types"}
+    for noun, field in fields.items():
         old_items, new_items = ({item.name: item for item in getattr(spec, field)} for spec in (old, new))
         changes += (f"{noun} {name}{change}" for name, change in _compare_items(old_items, new_items))
     slots_by_change: dict[str, list[SlotId]] = defaultdict(list)
     for slot, change in _compare_items(old.slots_by_id, new.slots_by_id):
         slots_by_change[change].append(slot)
     return changes + [f"slot {format_slots(slots)}{change}" for change, slots in slots_by_change.items()]
+
+
+def list_affected_partitions(old: ClusterSpec, new: ClusterSpec) -> list[str]:
+    """Return every partition of `old`, unless the only changes are to processes that name their partition."""
+    old_processes, new_processes = ({process.name: process for process in spec.processes} for spec in (old, new))
+    partitions = {
+        process.partition
+        for process in (*old.processes, *new.processes)
+        if old_processes.get(process.name) != new_processes.get(process.name)
+    }
+    affects_all = None in partitions or describe_changes(old, replace(new, processes=old.processes))
+    return [partition.name for partition in old.partitions if affects_all or partition.name in partitions]
 
 
 def _compare_items(old: Mapping[KeyT, Struct], new: Mapping[KeyT, Struct]) -> Iterator[tuple[KeyT, str]]:

@@ -4,6 +4,7 @@ Scalars stay strings, and the schema converts them. YAML 1.1's own typing would 
 slot `010` as 8, and the rate `1e9` as text.
 """
 
+import json
 import re
 from dataclasses import dataclass
 from typing import Any
@@ -15,6 +16,7 @@ from runctl.config.errors import ConfigError, KeyPath
 MAX_NESTING_DEPTH = 32
 MAX_EXPANDED_NODE_COUNT = 300_000
 _MERGE_TAG = "tag:yaml.org,2002:merge"
+_JSON_LITERAL_PATTERN = re.compile(r"true|false|-?(0|[1-9][0-9]{0,99})(\.[0-9]+)?([eE][-+]?[0-9]+)?")
 
 
 class _Loader(yaml.CSafeLoader):
@@ -45,6 +47,16 @@ class _NodeSize:
     depth: int = 0
 
 
+def _construct_json(node: yaml.Node) -> Any:
+    if isinstance(node, yaml.MappingNode):
+        return {key.value: _construct_json(value) for key, value in node.value}
+    if not isinstance(node, yaml.ScalarNode):
+        return list(map(_construct_json, node.value))
+    if node.tag.endswith(":null"):
+        return None
+    return json.loads(node.value) if not node.style and _JSON_LITERAL_PATTERN.fullmatch(node.value) else node.value
+
+
 class Document:
     def __init__(self, text: str, filename: str) -> None:
         """Raise ConfigError unless `text` is one well-formed YAML document within the limits."""
@@ -66,6 +78,13 @@ class Document:
 
     def find_line(self, path: KeyPath) -> int:
         """Return the line of the value at `path`, or of its nearest ancestor that exists."""
+        return self._find_node(path)[1]
+
+    def construct_json(self, path: KeyPath) -> Any:
+        """Return a value that no schema types. An unquoted scalar is a number or a boolean if it is one in JSON."""
+        return _construct_json(self._find_node(path)[0])
+
+    def _find_node(self, path: KeyPath) -> tuple[yaml.Node, int]:
         node = self._root
         mark = node.start_mark
         for part in path:
@@ -78,7 +97,7 @@ class Document:
                 mark = key.start_mark
             else:
                 break
-        return int(mark.line) + 1
+        return node, int(mark.line) + 1
 
     def _build_error(self, mark: Any, cause: str) -> ConfigError:
         return ConfigError(self._filename, [(mark.line + 1, cause)])

@@ -38,6 +38,9 @@ def load_config(text: str | bytes, filename: str = "configuration") -> ClusterSp
         # A misspelt key also leaves a key missing, and the misspelling is the better first line.
         report_problems(map(_convert_error, sorted(error.errors(), key=lambda details: details["type"] == "missing")))
         raise
+    for index, run_type in enumerate(config.run_types):
+        if run_type.parameters:
+            run_type.parameters = document.construct_json(("run_types", index, "parameters"))
     report_problems(check_structure(config))
     spec = _resolve_config(config)
     report_problems(check_cluster(config, spec))

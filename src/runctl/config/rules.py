@@ -1,5 +1,7 @@
 """The checks that relate one part of a configuration file to another."""
 
+import json
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -8,6 +10,7 @@ from runctl.config.schema import MAX_PORT, ConfigFile, PlacementSection, RackSec
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
 from runctl.model.names import MAX_SLOT_COUNT, describe_unknown_name, parse_slots
+from runctl.model.processes import format_port_variable
 from runctl.model.spec import (
     ETCD_PEER_PORT_OFFSET,
     ETCD_SUPERVISOR_PORT_OFFSET,
@@ -21,6 +24,8 @@ from runctl.model.timing import derive_timing
 
 MAX_SERVER_COUNT = 5000
 MAX_REPLICA_TOTAL = 50_000
+# A run's parameters are part of the control record.
+MAX_PARAMETER_BYTES = 8192
 
 
 def _iterate_racks(config: ConfigFile) -> Iterator[tuple[KeyPath, RackSection]]:
@@ -48,6 +53,24 @@ def check_structure(config: ConfigFile) -> Iterator[Problem]:
     yield from _check_disks(config)
     yield from _check_slots(config)
     yield from _check_partitions(config)
+    yield from _check_run_types(config)
+
+
+def _check_run_types(config: ConfigFile) -> Iterator[Problem]:
+    run_types = {("run_types", index): run_type for index, run_type in enumerate(config.run_types)}
+    yield from _check_unique("run type", ((path, run_type.name) for path, run_type in run_types.items()))
+    for path, run_type in run_types.items():
+        yield from _check_numbers((*path, "parameters"), run_type.parameters)
+        if len(json.dumps(run_type.parameters, ensure_ascii=False).encode()) > MAX_PARAMETER_BYTES:
+            yield Problem((*path, "parameters"), f"as JSON, they exceed the limit of {MAX_PARAMETER_BYTES} bytes")
+
+
+def _check_numbers(path: KeyPath, value: object) -> Iterator[Problem]:
+    if isinstance(value, dict | list):
+        for key, child in value.items() if isinstance(value, dict) else enumerate(value):
+            yield from _check_numbers((*path, key), child)
+    elif (isinstance(value, float) and math.isinf(value)) or (isinstance(value, int) and abs(value) >= 2**63):
+        yield Problem(path, "the number does not fit in 64 bits; quote it")
 
 
 def _check_unique(noun: str, names: Iterable[tuple[KeyPath, str]]) -> Iterator[Problem]:
@@ -187,6 +210,11 @@ def _check_processes(spec: ClusterSpec) -> Iterator[Problem]:
             yield Problem((*path, "name"), f"the name {process.name!r} belongs to a built-in daemon")
         if process.partition is not None and process.partition not in partition_names:
             yield Problem((*path, "partition"), describe_unknown_name("partition", process.partition, partition_names))
+        if len(set(map(format_port_variable, process.ports))) < len(process.ports):
+            yield Problem((*path, "ports"), "a port name is listed twice; '-' and '_' count as the same character")
+        for key, check in {"readiness": process.readiness, "liveness": process.liveness}.items():
+            if check and isinstance(check.tcp_port, str) and check.tcp_port not in process.ports:
+                yield Problem((*path, key, "tcp_port"), describe_unknown_name("port", check.tcp_port, process.ports))
 
 
 def _check_placements(config: ConfigFile, spec: ClusterSpec) -> Iterator[Problem]:

@@ -6,10 +6,23 @@ import unicodedata
 from pathlib import PurePosixPath
 from typing import Annotated, Any, Literal, Self
 
-from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, WithJsonSchema, model_validator
+from pydantic import (
+    AfterValidator,
+    BaseModel,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    PlainSerializer,
+    ValidatorFunctionWrapHandler,
+    WithJsonSchema,
+    WrapValidator,
+    model_validator,
+)
 
+from runctl.model.control import MAX_RUN_DURATION_S, MIN_RUN_DURATION_S
 from runctl.model.identifiers import Address, StreamName
 from runctl.model.names import parse_slots, validate_name
+from runctl.model.spec import DEFAULT_MIN_READY_S
 
 MAX_PORT = 65535
 MAX_DISK_COUNT = 128
@@ -66,9 +79,25 @@ def _validate_command(arguments: list[str]) -> list[str]:
     return arguments
 
 
+def _validate_port_name(name: str) -> str:
+    if not re.fullmatch(r"[a-z][a-z0-9_-]{0,62}", name):
+        raise ValueError(f"invalid port name {name[:100]!r}: expected a-z, then up to 62 of a-z, 0-9, '_' and '-'")
+    return name
+
+
+def _accept_port_name(value: Any, validate_number: ValidatorFunctionWrapHandler) -> Any:
+    return value if isinstance(value, str) and value[:1].isalpha() else validate_number(value)
+
+
 Name = Annotated[str, AfterValidator(validate_name)]
 Host = Annotated[str, AfterValidator(_validate_host)]
 Port = Annotated[int, Field(ge=1, le=MAX_PORT)]
+PortOrName = Annotated[
+    Port,
+    WrapValidator(_accept_port_name),
+    PlainSerializer(lambda port: port),
+    WithJsonSchema({"type": ["integer", "string"]}),
+]
 Seconds = Annotated[float, Field(gt=0, le=86400)]
 Quantity = Annotated[float, Field(ge=0, le=1e15)]
 ByteCount = Annotated[int, Field(ge=0, le=2**62), BeforeValidator(_expand_exponent)]
@@ -160,11 +189,18 @@ class ResourcesSection(Section):
     memory_bytes: ByteCount = 0
 
 
+class LimitsSection(Section):
+    """The most that one replica may use, with all its descendants."""
+
+    cpus: Annotated[float, Field(ge=0.01, le=10_000)] | None = None
+    memory_bytes: Annotated[int, Field(ge=2**20, le=2**62), BeforeValidator(_expand_exponent)] | None = None
+
+
 class CheckSection(Section):
     """Passes if `command` exits with status 0, or if `tcp_port` accepts a connection."""
 
     command: Command = []
-    tcp_port: Port | None = None
+    tcp_port: PortOrName | None = None
     interval_s: Seconds = 2.0
     timeout_s: Seconds = 2.0
     failure_threshold: int = Field(3, ge=1, le=1_000_000)
@@ -194,6 +230,19 @@ class ProcessSection(Section):
     order: int = Field(0, ge=-1_000_000, le=1_000_000)
     transition_timeout_s: Seconds = 10.0
     termination_timeout_s: Seconds = 5.0
+    limits: LimitsSection = Field(default_factory=LimitsSection)
+    ports: list[Annotated[str, AfterValidator(_validate_port_name)]] = Field([], max_length=32)
+    min_ready_s: float = Field(DEFAULT_MIN_READY_S, ge=0, le=86400)
+
+
+class RunTypeSection(Section):
+    """Processes receive `parameters` at configure. The other keys are defaults for `run start`."""
+
+    name: Name
+    parameters: dict[str, Any] = {}
+    is_raw: bool = False
+    duration_s: Annotated[float, Field(ge=MIN_RUN_DURATION_S, le=MAX_RUN_DURATION_S)] | None = None
+    rolls_over: bool = True
 
 
 class DumpSection(Section):
@@ -228,5 +277,7 @@ class ConfigFile(Section):
     modules: list[ModuleSection] = Field(min_length=1)
     partitions: list[PartitionSection] = []
     processes: list[ProcessSection] = []
+    run_types: list[RunTypeSection] = []
+    reboot_command: Command = []
     alarm_webhook_url: Annotated[str, Field(pattern=r"^https?://[^\s/]\S*$", max_length=2000)] | None = None
     simulation: dict[str, Any] = {}

@@ -183,6 +183,18 @@ class RunReconciler:
             )
             for source, reason in (self._view.get() or ControlRecord()).muted_sources.items()
         ]
+        conditions += (
+            Condition(
+                key=f"queue_blocked/{name}",
+                health=Health.AT_RISK,
+                cause=f"partition {name} has no run, because it cannot configure for the queued one: "
+                f"{partition.configure_failure}",
+                remedy="repair the process, or use `runctl queue clear` and start another run",
+                modules=transitions.get_partition_spec(self._context.spec, name).modules,
+            )
+            for name, partition in (self._view.get() or ControlRecord()).partitions.items()
+            if partition.is_start_pending and partition.configure_failure
+        )
         overdue_time = asyncio.get_running_loop().time() - transitions.SAVE_TIMEOUT_S
         overdue = [tracker for tracker in self._trackers.values() if tracker.start_time < overdue_time]
         if slots := sorted({slot for tracker in overdue for slot in tracker.list_unsaved_slots()}):

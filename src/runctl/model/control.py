@@ -2,6 +2,7 @@
 
 import hashlib
 from enum import StrEnum
+from typing import Any
 
 from msgspec import Struct, json
 
@@ -10,6 +11,8 @@ from runctl.model.schedule import Exclusion, Window
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 
 DEFAULT_RUN_TYPE = "physics"
+MIN_RUN_DURATION_S = 1.0
+MAX_RUN_DURATION_S = 366 * 86400.0
 
 
 class PartitionState(StrEnum):
@@ -72,6 +75,8 @@ class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     partition: str
     state: RunState
     settings: RunSettings
+    # Those of its run type, as the processes received them.
+    parameters: dict[str, Any] = {}
     start_tick: Tick
     # MAX_TICK until a stop takes effect. It never changes afterwards.
     stop_tick: Tick = MAX_TICK
@@ -153,11 +158,20 @@ class DumpRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 CaptureRecord = RunRecord | DumpRecord
 
 
+class RunConfiguration(Struct, frozen=True):
+    """What processes receive at configure."""
+
+    run_type: str
+    parameters: dict[str, Any]
+
+
 class ProcessTarget(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The state that a partition's declared processes must reach: initial, configured, running or paused."""
 
     state: PartitionState = PartitionState.INITIAL
     run_number: RunNumber | None = None
+    # None in the initial state, and if no run types are declared.
+    configuration: RunConfiguration | None = None
 
 
 class PartitionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -171,6 +185,8 @@ class PartitionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The cause of the latest return from configuring to initial.
     configure_failure: str = ""
     queue: tuple[RunSettings, ...] = ()
+    # The first queued run starts as soon as the current one has stopped and the processes are configured for it.
+    is_start_pending: bool = False
 
     @property
     def queue_digest(self) -> str:

@@ -1,6 +1,10 @@
 """Standing instructions of operators that are not part of the configuration file."""
 
+from collections.abc import Container
+from typing import Self
+
 from msgspec import Struct
+from msgspec.structs import replace
 
 
 class Directives(Struct, frozen=True, kw_only=True):
@@ -10,3 +14,10 @@ class Directives(Struct, frozen=True, kw_only=True):
     pending_drains: tuple[str, ...] = ()
     # Storage nodes whose data will not return.
     lost_nodes: tuple[str, ...] = ()
+
+    def remove_drains(self, servers: Container[str]) -> Self:
+        return replace(
+            self,
+            draining_servers=tuple(name for name in self.draining_servers if name not in servers),
+            pending_drains=tuple(name for name in self.pending_drains if name not in servers),
+        )

@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from runctl.model.control import PartitionState, ProcessTarget
 from runctl.model.identifiers import NodeKind, RunNumber
@@ -77,9 +78,19 @@ class RestartRecord(Struct, frozen=True, kw_only=True):
     skipped_servers: tuple[str, ...] = ()
     waiting_for: str = ""
     is_cancelled: bool = False
+    # A reboot has no steps by kind. It drains and reboots each rack in as few batches as are safe.
+    is_reboot: bool = False
+    batch: tuple[str, ...] = ()
+    # The servers of `batch` that no operator had drained, and that the reboot therefore undrains.
+    drained_servers: tuple[str, ...] = ()
+    # Those of the current rack.
+    rebooted_servers: tuple[str, ...] = ()
+    failure: str = ""
 
     @property
     def state(self) -> str:
+        if self.failure:
+            return "failed"
         if self.is_cancelled:
             return "cancelled"
         return "running" if self.remaining_racks else "finished"
@@ -100,17 +111,20 @@ def format_replica_name(process_name: str, index: int) -> str:
     return f"{process_name}-{index}"
 
 
+def format_port_variable(port_name: str) -> str:
+    return f"RUNCTL_PORT_{port_name.upper().replace('-', '_')}"
+
+
 def plan_transition(current: ProcessTarget, target: ProcessTarget) -> tuple[Transition, ProcessTarget] | None:
     """Return the first transition from `current` toward `target` and the state after it, or None at `target`."""
     if current == target:
         return None
-    configured = ProcessTarget(state=PartitionState.CONFIGURED)
     if current.state is PartitionState.INITIAL:
-        return Transition.CONFIGURE, configured
+        return Transition.CONFIGURE, ProcessTarget(state=PartitionState.CONFIGURED, configuration=target.configuration)
     if current.state is PartitionState.CONFIGURED:
-        if target.state is PartitionState.INITIAL:
-            return Transition.SCRAP, target
-        return Transition.START, ProcessTarget(state=PartitionState.RUNNING, run_number=target.run_number)
+        if target.state is PartitionState.INITIAL or target.configuration != current.configuration:
+            return Transition.SCRAP, ProcessTarget()
+        return Transition.START, replace(target, state=PartitionState.RUNNING)
     if current.run_number != target.run_number:
-        return Transition.STOP, configured
+        return Transition.STOP, ProcessTarget(state=PartitionState.CONFIGURED, configuration=current.configuration)
     return (Transition.PAUSE if target.state is PartitionState.PAUSED else Transition.RESUME), target

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from datetime import datetime
 from functools import cached_property
+from typing import Any
 
 from msgspec import Struct
 
@@ -25,6 +26,7 @@ PORT_OFFSETS = {
 ETCD_PEER_PORT_OFFSET = 4
 ETCD_SUPERVISOR_PORT_OFFSET = 7
 DEFAULT_FLUSH_INTERVAL_S = 0.1
+DEFAULT_MIN_READY_S = 10.0
 # The ports of the storage nodes of `disks` follow those of the readout processes. Their count is prime.
 DISK_PORT_OFFSET = 300
 DISK_PORT_COUNT = 293
@@ -135,10 +137,18 @@ class CheckSpec(Struct, frozen=True, kw_only=True):
     """A readiness or liveness check. Exactly one of `command` and `tcp_port` is set."""
 
     command: tuple[str, ...] = ()
-    tcp_port: int | None = None
+    # A number, or one of the process's `ports`.
+    tcp_port: int | str | None = None
     interval_s: float = 2.0
     timeout_s: float = 2.0
     failure_threshold: int = 3
+
+
+class LimitsSpec(Struct, frozen=True, kw_only=True):
+    """For one replica with all its descendants."""
+
+    memory_bytes: int | None = None
+    cpus: float | None = None
 
 
 class ProcessSpec(Struct, frozen=True, kw_only=True):
@@ -159,6 +169,18 @@ class ProcessSpec(Struct, frozen=True, kw_only=True):
     order: int = 0
     transition_timeout_s: float = 10.0
     termination_timeout_s: float = 5.0
+    limits: LimitsSpec = LimitsSpec()
+    ports: tuple[str, ...] = ()
+    min_ready_s: float = DEFAULT_MIN_READY_S
+
+
+class RunTypeSpec(Struct, frozen=True, kw_only=True):
+    name: str
+    parameters: dict[str, Any] = {}
+    # The defaults of `run start`.
+    is_raw: bool = False
+    duration_s: float | None = None
+    rolls_over: bool = True
 
 
 class DumpSpec(Struct, frozen=True, kw_only=True):
@@ -189,11 +211,17 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     slots: tuple[SlotSpec, ...] = ()
     partitions: tuple[PartitionSpec, ...] = ()
     processes: tuple[ProcessSpec, ...] = ()
+    run_types: tuple[RunTypeSpec, ...] = ()
+    reboot_command: tuple[str, ...] = ()
     alarm_webhook_url: str | None = None
 
     @cached_property
     def servers_by_name(self) -> dict[str, ServerSpec]:
         return {server.name: server for server in self.servers}
+
+    @cached_property
+    def run_types_by_name(self) -> dict[str, RunTypeSpec]:
+        return {run_type.name: run_type for run_type in self.run_types}
 
     @cached_property
     def slots_by_id(self) -> dict[SlotId, SlotSpec]:

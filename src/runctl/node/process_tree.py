@@ -7,6 +7,7 @@ import signal
 import sys
 import traceback
 from collections.abc import Callable
+from pathlib import Path
 
 import psutil
 
@@ -57,6 +58,11 @@ def exit_with_parent(parent_pid: int) -> None:
     _prctl(PR_SET_PDEATHSIG, int(signal.SIGKILL), 0, 0, 0)
     if os.getppid() != parent_pid:
         os._exit(1)
+
+
+def maximize_oom_score() -> None:
+    """When memory runs out, the kernel kills this process and its descendants before any daemon."""
+    Path("/proc/self/oom_score_adj").write_text("1000")
 
 
 def open_pidfd(pid: int) -> int:

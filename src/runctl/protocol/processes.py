@@ -35,6 +35,7 @@ class ProcessStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     software_version: str = ""
     epoch: int | None = None
     run_state: ProcessTarget | None = None
+    ports: dict[str, int] = {}
 
 
 class FailureReport(Struct, frozen=True, kw_only=True):
@@ -109,6 +110,21 @@ class ProcessStatusList(Message):
 class GetProcesses(Request[ProcessStatusList]):
     # None means all.
     name: str | None = None
+
+
+class GetReplicas(Request[ProcessStatusList]):
+    process_name: str
+
+
+class RebootCommandStatus(Message):
+    # Empty while the command runs, and after it has succeeded.
+    failure: str
+
+
+class RunRebootCommand(Request[RebootCommandStatus]):
+    """To an agent, which runs `reboot_command` once for each `start_time` of a rolling reboot."""
+
+    start_time: float
 
 
 class OutputPage(Message):

@@ -29,6 +29,7 @@ def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks:
     """
     old_slots, new_slots = old_spec.slots_by_id, change.spec.slots_by_id
     _change_partitions(change, old_spec)
+    _check_queued_types(change)
     if removed := frozenset(old_slots.keys() - new_slots.keys()):
         _remove_slots(change, removed, saved_ticks)
     if added := frozenset(new_slots.keys() - old_slots.keys()):
@@ -41,6 +42,15 @@ def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks:
     if altered:
         _check_slots_idle(change, altered)
     _record_generation(change)
+
+
+def _check_queued_types(change: ControlChange) -> None:
+    for name, partition in change.control.partitions.items() if change.spec.run_types else ():
+        if undeclared := {run.run_type for run in partition.queue} - change.spec.run_types_by_name.keys():
+            raise RefusedError(
+                f"the queue of partition {name} has runs of type {', '.join(sorted(undeclared))}, which run_types "
+                "lacks; declare the type, or use `runctl queue remove`"
+            )
 
 
 def _record_generation(change: ControlChange) -> None:

@@ -5,13 +5,23 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from runctl import __version__
-from runctl.model.control import DeferredAction, PartitionState, ProcessTarget, RunRecord, RunSettings, RunState
+from runctl.model.control import (
+    DeferredAction,
+    PartitionState,
+    ProcessTarget,
+    RunConfiguration,
+    RunRecord,
+    RunSettings,
+    RunState,
+)
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import RunNumber
+from runctl.model.processes import find_followed_partition
 from runctl.model.spec import ClusterSpec, PartitionSpec
 from runctl.model.ticks import MAX_TICK, Tick, ceil_to_grid, clip_ranges, to_ticks
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import build_slot_groups
+from runctl.runs.run_types import find_configuration, resolve_run_type
 from runctl.transport.errors import RefusedError
 
 # These bound the size of the control record.
@@ -37,7 +47,9 @@ def compute_process_timeout(spec: ClusterSpec, name: str) -> float:
             timeouts_by_order[process.order] = max(
                 process.transition_timeout_s, timeouts_by_order.get(process.order, 0)
             )
-    return sum(timeouts_by_order.values()) + PROCESS_REPORT_MARGIN_S if timeouts_by_order else 0.0
+    # A change of run type is a scrap and then a configure.
+    step_count = 2 if spec.run_types else 1
+    return step_count * sum(timeouts_by_order.values()) + PROCESS_REPORT_MARGIN_S if timeouts_by_order else 0.0
 
 
 def describe_degradation(partition: PartitionSpec, conditions: Sequence[Condition]) -> str:
@@ -50,12 +62,15 @@ def describe_degradation(partition: PartitionSpec, conditions: Sequence[Conditio
     return f"partition {partition.name} is degraded: {'; '.join(causes)}" if causes else ""
 
 
-def configure_partition(change: ControlChange, name: str) -> None:
+def configure_partition(change: ControlChange, name: str, run_type: str | None = None) -> None:
     _check_no_run(change, name, "configure")
-    if change.control.get_partition(name).state is PartitionState.INITIAL:
-        target = ProcessTarget(state=PartitionState.CONFIGURED)
+    configuration = find_configuration(change.spec, resolve_run_type(change.spec, run_type).name)
+    target = ProcessTarget(state=PartitionState.CONFIGURED, configuration=configuration)
+    partition = change.control.get_partition(name)
+    if partition.state is PartitionState.INITIAL or partition.target.configuration != configuration:
         change.update_partition(name, target, state=PartitionState.CONFIGURING, configure_failure="")
-        change.add_event("partition_configuring", f"configuring partition {name}")
+        suffix = f" for run type {configuration.run_type}" if configuration else ""
+        change.add_event("partition_configuring", f"configuring partition {name}{suffix}")
 
 
 def finish_configuring(change: ControlChange, name: str, failures: Sequence[str]) -> None:
@@ -65,11 +80,12 @@ def finish_configuring(change: ControlChange, name: str, failures: Sequence[str]
         change.update_partition(name, ProcessTarget(), state=PartitionState.INITIAL, configure_failure=cause)
         change.add_event("configure_failed", f"partition {name} returned to initial: {cause}")
     else:
-        change.update_partition(name, state=PartitionState.CONFIGURED)
+        change.update_partition(name, state=PartitionState.CONFIGURED, configure_failure="")
 
 
 def scrap_partition(change: ControlChange, name: str) -> None:
     _check_no_run(change, name, "scrap")
+    _cancel_pending_start(change, name)
     if change.control.get_partition(name).state is not PartitionState.INITIAL:
         change.update_partition(name, ProcessTarget(), state=PartitionState.INITIAL)
         change.add_event("partition_scrapped", f"scrapped partition {name}")
@@ -88,12 +104,16 @@ def start_run(
     if partition.state is not PartitionState.CONFIGURED:
         cause = partition.configure_failure or f"its state is {partition.state}; repeat the command"
         raise RefusedError(f"cannot start a run: partition {name} is not configured: {cause}", NOT_CONFIGURED)
-    return _open_run(change, name, settings, change.take_tick())
+    if partition.target.configuration != find_configuration(change.spec, settings.run_type):
+        cause = f"partition {name} is not configured for run type {settings.run_type}"
+        raise RefusedError(f"cannot start a run: {cause}; repeat the command", NOT_CONFIGURED)
+    return _open_run(change, name, settings, change.take_tick(), partition.target.configuration)
 
 
 def stop_run(change: ControlChange, name: str, expected_number: int | None) -> RunNumber:
     """A run that is already stopping is left as it is."""
     run = _get_expected_run(change, name, expected_number, "stop")
+    _cancel_pending_start(change, name)
     if run.state is not RunState.STOPPING:
         _request_stop(change, run, "stop", None)
     return run.number
@@ -102,6 +122,7 @@ def stop_run(change: ControlChange, name: str, expected_number: int | None) -> R
 def start_next_run(
     change: ControlChange, name: str, expected_number: int | None, conditions: Sequence[Condition]
 ) -> RunNumber:
+    """Return the new run, or the stopping one if the new run must wait for a configure."""
     run = _get_expected_run(change, name, expected_number, "roll over")
     if run.state is RunState.STOPPING:
         raise RefusedError(
@@ -177,9 +198,13 @@ def compute_due_tick(run: RunRecord, grid_ticks: int) -> Tick:
 
 
 def apply_due_transitions(change: ControlChange, name: str, list_conditions: Callable[[], Sequence[Condition]]) -> None:
-    """Apply a deferred command whose dump has ended, or end a timed run."""
-    run = change.control.get_current_run(name)
-    if run is None or change.present_tick is None:
+    """Apply a deferred command whose dump has ended, end a timed run, or advance a pending start."""
+    if change.present_tick is None:
+        return
+    run, partition = change.control.get_current_run(name), change.control.get_partition(name)
+    if run is None:
+        if partition.is_start_pending:
+            _advance_pending_start(change, name, list_conditions())
         return
     if run.deferred_action:
         if change.must_defer:
@@ -192,8 +217,11 @@ def apply_due_transitions(change: ControlChange, name: str, list_conditions: Cal
     due_tick = compute_due_tick(run, change.spec.grid_ticks)
     if change.present_tick < due_tick:
         return
-    if not run.settings.rolls_over and not change.control.get_partition(name).queue:
+    if not run.settings.rolls_over and not partition.queue:
         _request_stop(change, run, "duration", due_tick)
+    # A required process that is still starting this run would skip the next one.
+    elif partition.finished_sequence < partition.sequence and _has_required_follower(change.spec, name):
+        return
     # A rollover would undo an operator's pause, so it waits for the resume.
     elif run.state is RunState.RUNNING and not _describe_new_run_refusal(change, name, list_conditions()):
         _roll_over_run(change, run, _pop_queue(change, name) or run.settings, "duration", due_tick)
@@ -249,14 +277,41 @@ def _pop_queue(change: ControlChange, name: str) -> RunSettings | None:
     return queue[0]
 
 
+def _has_required_follower(spec: ClusterSpec, name: str) -> bool:
+    return any(
+        process.required and process.replicas and find_followed_partition(spec, process) == name
+        for process in spec.processes
+    )
+
+
+def _cancel_pending_start(change: ControlChange, name: str) -> None:
+    if change.control.get_partition(name).is_start_pending:
+        change.update_partition(name, is_start_pending=False)
+
+
+def _advance_pending_start(change: ControlChange, name: str, conditions: Sequence[Condition]) -> None:
+    """A failed configure is repeated once the failed process is running again."""
+    partition = change.control.get_partition(name)
+    if not partition.queue:
+        _cancel_pending_start(change, name)
+    elif partition.finished_sequence == partition.sequence and not _describe_new_run_refusal(change, name, conditions):
+        configure_partition(change, name, partition.queue[0].run_type)
+        if change.control.get_partition(name).state is PartitionState.CONFIGURED:
+            start_run(change, name, None, conditions)
+        else:
+            change.update_partition(name, configure_failure=partition.configure_failure)
+
+
 def _put_current_run(change: ControlChange, run: RunRecord) -> None:
     state = PartitionState(run.state)
     change.put_record(run)
-    target = ProcessTarget(state=state, run_number=run.number)
+    target = replace(change.control.get_partition(run.partition).target, state=state, run_number=run.number)
     change.update_partition(run.partition, target, state=state, run_number=run.number)
 
 
-def _open_run(change: ControlChange, name: str, settings: RunSettings, start_tick: Tick) -> RunNumber:
+def _open_run(
+    change: ControlChange, name: str, settings: RunSettings, start_tick: Tick, configuration: RunConfiguration | None
+) -> RunNumber:
     spec = change.spec
     modules = get_partition_spec(spec, name).modules
     run = RunRecord(
@@ -264,6 +319,7 @@ def _open_run(change: ControlChange, name: str, settings: RunSettings, start_tic
         partition=name,
         state=RunState.RUNNING,
         settings=settings,
+        parameters=configuration.parameters if configuration else {},
         start_tick=start_tick,
         slot_groups=build_slot_groups(slot for slot in spec.slots if slot.module in modules),
         pretrigger_ticks=ceil_to_grid(to_ticks(spec.dump.pretrigger_s), spec.grid_ticks) + spec.grid_ticks,
@@ -271,6 +327,8 @@ def _open_run(change: ControlChange, name: str, settings: RunSettings, start_tic
         software_version=__version__,
     )
     change.update_control(last_run_number=run.number)
+    target = replace(change.control.get_partition(name).target, configuration=configuration)
+    change.update_partition(name, target, is_start_pending=False)
     _put_current_run(change, run)
     message = f"started {settings.run_type} run {run.number} in partition {name} at tick {start_tick}"
     change.add_event("run_started", message, run_number=run.number)
@@ -297,7 +355,8 @@ def _end_run(change: ControlChange, run: RunRecord, due_tick: Tick | None) -> Ti
     stop_tick = change.take_tick(due_tick, min_tick=run.start_tick + 1)
     pauses = tuple(clip_ranges(run.pauses, run.start_tick, stop_tick))
     change.put_record(replace(run, state=RunState.STOPPING, stop_tick=stop_tick, pauses=pauses, deferred_action=None))
-    change.update_partition(run.partition, ProcessTarget(state=PartitionState.CONFIGURED))
+    target = change.control.get_partition(run.partition).target
+    change.update_partition(run.partition, replace(target, state=PartitionState.CONFIGURED, run_number=None))
     change.add_event("run_stopping", f"run {run.number} ends at tick {stop_tick}", run_number=run.number)
     return stop_tick
 
@@ -305,5 +364,14 @@ def _end_run(change: ControlChange, run: RunRecord, due_tick: Tick | None) -> Ti
 def _roll_over_run(
     change: ControlChange, run: RunRecord, settings: RunSettings, end_reason: str, due_tick: Tick | None
 ) -> RunNumber:
+    partition = change.control.get_partition(run.partition)
+    configuration = find_configuration(change.spec, settings.run_type)
+    if settings.run_type == run.settings.run_type:
+        # A run whose type has left the configuration file repeats with its parameters.
+        configuration = configuration or partition.target.configuration
+    if configuration != partition.target.configuration and _has_required_follower(change.spec, run.partition):
+        change.update_partition(run.partition, queue=(settings, *partition.queue), is_start_pending=True)
+        _request_stop(change, run, end_reason, due_tick)
+        return run.number
     stop_tick = _end_run(change, replace(run, end_reason=end_reason, stopped_by=change.actor), due_tick)
-    return _open_run(change, run.partition, settings, stop_tick)
+    return _open_run(change, run.partition, settings, stop_tick, configuration)

@@ -1,6 +1,18 @@
-"""Run-state hooks and saved fragments for declared processes."""
+"""Run-state hooks, addresses and saved fragments for declared processes."""
 
+from runctl.sdk.addresses import follow_addresses, get_listen_address, resolve_process
 from runctl.sdk.fragments import follow_slot, follow_slots
 from runctl.sdk.hooks import Replica, Run, RunStateHooks, follow_run_state, get_replica
 
-__all__ = ["Replica", "Run", "RunStateHooks", "follow_run_state", "follow_slot", "follow_slots", "get_replica"]
+__all__ = [
+    "Replica",
+    "Run",
+    "RunStateHooks",
+    "follow_addresses",
+    "follow_run_state",
+    "follow_slot",
+    "follow_slots",
+    "get_listen_address",
+    "get_replica",
+    "resolve_process",
+]

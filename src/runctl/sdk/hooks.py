@@ -4,7 +4,8 @@ import json
 import os
 import socket
 import traceback
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Any
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class Run:
     start_tick: int | None
     # None while the run is open.
     stop_tick: int | None
+    parameters: dict[str, Any] = field(default_factory=dict, hash=False)
 
 
 class RunStateHooks:
@@ -32,6 +34,10 @@ class RunStateHooks:
 
     def on_configure(self) -> None:
         """initial -> configured"""
+
+    def on_configure_run_type(self, run_type: str, parameters: dict[str, Any]) -> None:
+        """initial -> configured, if run types are declared"""
+        self.on_configure()
 
     def on_start(self, run: Run) -> None:
         """configured -> running"""
@@ -74,11 +80,14 @@ def follow_run_state(hooks: RunStateHooks) -> None:
 def _call_hook(hooks: RunStateHooks, line: bytes) -> None:
     request = json.loads(line)
     hook = getattr(hooks, f"on_{request['transition']}")
-    if request["run_number"] is None:
+    parameters = request.get("parameters", {})
+    if request["transition"] == "configure" and request["run_type"]:
+        hooks.on_configure_run_type(request["run_type"], parameters)
+    elif request["run_number"] is None:
         hook()
     else:
         start_tick, stop_tick = (request[key] and int(request[key]) for key in ("start_tick", "stop_tick"))
-        hook(Run(request["run_number"], request["partition"], request["run_type"], start_tick, stop_tick))
+        hook(Run(request["run_number"], request["partition"], request["run_type"], start_tick, stop_tick, parameters))
 
 
 def _get_variable(name: str) -> str:

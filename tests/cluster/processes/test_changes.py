@@ -63,7 +63,7 @@ def test_a_replica_leaves_a_lost_or_drained_server_and_its_stale_copy_is_fenced(
 
 
 def test_a_rollout_waits_for_the_dump_and_stops_at_a_broken_version(start_cluster):
-    worker = build_follower("worker", replicas=3)
+    worker = build_follower("worker", replicas=3, min_ready_s=1)
     cluster = start_cluster("small", {"processes": [worker, build_follower("removed")], "dump.duration_s": 4})
     old = wait_for_replicas(cluster)
     initial_slots = start_capturing(cluster)

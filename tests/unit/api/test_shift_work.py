@@ -11,7 +11,7 @@ from runctl.api.schemas.tokens import Role
 from runctl.etcd.keys import EVENTS, build_event_key
 from runctl.etcd.store import Transaction
 from runctl.model.events import Event
-from runctl.protocol.maintenance import CheckDrain
+from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.protocol.queries import MoveSlots, SlotMove, SlotMoveList
 from tests.unit.api.test_run_commands import store_configured_partition
 
@@ -39,12 +39,11 @@ def test_lock_refuses_other_operators_until_a_logged_takeover(api):
     assert day.move_slots([1]).moves
 
 
-@pytest.mark.parametrize("method_name", ["drain_server", "undrain_server", "declare_lost"])
-def test_lock_refuses_maintenance_commands_of_other_operators(api, method_name):
+def test_lock_refuses_a_loss_declaration_of_another_operator(api):
     api.create_user("day-shift", Role.OPERATOR).acquire_lock()
     revision = api.store.revision
     with pytest.raises(CommandRefusedError, match="day-shift has held"):
-        getattr(api.client, method_name)("s2")
+        api.client.declare_lost("s2")
     assert api.store.revision == revision
 
 
@@ -57,17 +56,18 @@ def test_only_the_holder_of_the_lock_cancels_a_rolling_restart(api):
     assert holder.cancel_rolling_restart().state == "cancelled"
 
 
-def test_drain_loses_a_race_with_the_acquisition_of_the_lock(api):
-    holder = api.create_user("day-shift", Role.OPERATOR)
+def test_loss_declaration_loses_a_race_with_the_acquisition_of_the_lock(api):
+    holder = api.create_user("day-shift", Role.EXPERT)
 
     async def acquire_lock_during_check(*_):
         await asyncio.to_thread(holder.acquire_lock)
+        return LossEstimate(nodes=["storage-s2"], slots=[])
 
-    api.router.add(CheckDrain, acquire_lock_during_check)
+    api.router.add(CheckDeclareLost, acquire_lock_during_check)
     with pytest.raises(CommandRefusedError, match="day-shift has held"):
-        api.client.drain_server("s2")
-    holder.drain_server("s2")
-    assert [event.actor for event in holder.list_events(kind="drain_requested")] == ["day-shift"]
+        api.client.declare_lost("s2")
+    holder.declare_lost("s2")
+    assert [event.actor for event in holder.list_events(kind="declared_lost")] == ["day-shift"]
 
 
 def test_exactly_one_of_racing_operators_gets_the_lock(api):

@@ -81,3 +81,10 @@ def test_replicas_that_no_server_can_take_do_not_stall_a_rollout():
     replicas = place_replicas(oversized)
     plan = compute_plan([replace(oversized, command=("new",))], replicas, is_available=replicas.__contains__)
     assert list_moves(plan) == [(0, "a1")]
+
+
+def test_a_halted_rollout_replaces_nothing_and_a_lost_replica_keeps_its_version():
+    replicas, edited = place_replicas(WORKER), replace(WORKER, command=("new",))
+    options = {"reachable_servers": {"a1", "a2", "c1"}, "lost_servers": {"b1"}, "is_available": lambda name: False}
+    plan = compute_plan([edited], replicas, halted_processes={"worker"}, **options)
+    assert [(placement.replica_index, placement.process.command) for placement in plan.placements] == [(1, ("work",))]

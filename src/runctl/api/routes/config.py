@@ -1,9 +1,10 @@
 """Applying the configuration file, and its history."""
 
 import asyncio
+import dataclasses
 import time
 import zlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from fastapi import APIRouter
 from msgspec.structs import replace
@@ -14,11 +15,17 @@ from runctl.api.context import ApiContext, Context
 from runctl.api.control_commands import read_control_for_change
 from runctl.api.errors import CommandRefusedError, NotFoundError, TooLargeError, UnavailableError
 from runctl.api.locks import check_control_lock
-from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion
+from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion, RollbackRequest
 from runctl.api.schemas.tokens import Principal
 from runctl.capacity.sizing import count_excess_slots
 from runctl.config import ConfigError, load_config
-from runctl.config.changes import describe_changes, is_truncated_copy, list_removed_data_nodes, list_unsafe_changes
+from runctl.config.changes import (
+    describe_changes,
+    is_truncated_copy,
+    list_affected_partitions,
+    list_removed_data_nodes,
+    list_unsafe_changes,
+)
 from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
 from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
@@ -58,10 +65,35 @@ async def list_config_versions(context: Context, _: Viewer) -> list[ConfigVersio
 async def apply_config(context: Context, principal: Expert, request: ApplyRequest) -> ApplyResult:
     """Validate a file and make it the declared state, as a whole or not at all."""
     spec = await asyncio.to_thread(load_config, request.text, request.filename)
+    return await _commit_apply(context, principal, request, lambda: _plan_apply(context, principal, request, spec))
 
+
+@router.post("/config/rollback")
+async def roll_back_config(context: Context, principal: Expert, request: RollbackRequest) -> ApplyResult:
+    """Apply the file of an earlier generation, as a new generation."""
+
+    async def plan_rollback() -> Decision[ApplyResult]:
+        current, revision = await context.read_record(SPEC)
+        if not (generation := request.generation or (current.generation - 1 if current else 0)):
+            raise CommandRefusedError("there is no earlier generation; see `runctl config history`")
+        text = (await get_config(context, principal, generation)).text
+        apply = ApplyRequest(text=text, filename=f"generation {generation}", dry_run=request.dry_run)
+        spec = await asyncio.to_thread(load_config, text, apply.filename)
+        decision = await _plan_apply(context, principal, apply, spec, may_be_truncated=False)
+        return dataclasses.replace(decision, compares={**decision.compares, SPEC.build_key(): revision})
+
+    return await _commit_apply(context, principal, request, plan_rollback)
+
+
+async def _commit_apply(
+    context: ApiContext,
+    principal: Principal,
+    request: ApplyRequest | RollbackRequest,
+    plan_apply: Callable[[], Awaitable[Decision[ApplyResult]]],
+) -> ApplyResult:
     async def decide_apply() -> Decision[ApplyResult]:
         try:
-            return await _plan_apply(context, principal, request, spec)
+            return await plan_apply()
         except StoreUnavailableError as error:
             raise UnavailableError(describe_store_outage(error)) from error
         except UnreachableError as error:
@@ -78,7 +110,7 @@ async def _read_text(context: ApiContext, generation: int) -> str:
 
 
 async def _plan_apply(
-    context: ApiContext, principal: Principal, request: ApplyRequest, spec: ClusterSpec
+    context: ApiContext, principal: Principal, request: ApplyRequest, spec: ClusterSpec, may_be_truncated: bool = True
 ) -> Decision[ApplyResult]:
     old_spec, spec_revision = await context.read_record(SPEC)
     changes = describe_changes(old_spec, spec)
@@ -94,7 +126,9 @@ async def _plan_apply(
         return Decision(result, None, compares, puts)
     spec = replace(spec, generation=generation)
     if old_spec:
-        if is_truncated_copy(await _read_text(context, old_generation), old_spec, request.text, spec):
+        if may_be_truncated and is_truncated_copy(
+            await _read_text(context, old_generation), old_spec, request.text, spec
+        ):
             cause = "the file is a truncated copy of the applied one; if that is intended, end it with a comment line"
             raise ConfigError(request.filename, [(request.text.rstrip().count("\n") + 1, cause)])
         transaction = await _plan_transition(context, principal, old_spec, spec)
@@ -133,7 +167,7 @@ async def _plan_transition(
     saved_ticks = {}
     if old_spec.slots_by_id.keys() - spec.slots_by_id.keys():
         saved_ticks = {status.slot: status.saved_ticks for status in (await context.controller.call(GetSlots())).slots}
-    compares = await check_control_lock(context, principal, [partition.name for partition in old_spec.partitions])
+    compares = await check_control_lock(context, principal, list_affected_partitions(old_spec, spec))
     change = ControlChange(control, spec, context.clock.get_present_tick(), principal.name)
     apply_spec_change(change, old_spec, saved_ticks)
     transaction = change.build_transaction(control_revision)

@@ -1,6 +1,7 @@
 """Listing and restarting supervised processes, and reading their output."""
 
 import time
+from collections.abc import Mapping
 from typing import Annotated
 
 from fastapi import APIRouter, Query
@@ -10,20 +11,25 @@ from runctl.api.auth import Expert, Operator, Viewer
 from runctl.api.commands import Decision, commit_command
 from runctl.api.context import ApiContext, Context
 from runctl.api.control_commands import read_control_for_change
-from runctl.api.errors import CommandRefusedError, UnavailableError
-from runctl.api.locks import check_all_control_locks
+from runctl.api.errors import CommandRefusedError, NotFoundError, UnavailableError
+from runctl.api.locks import check_all_control_locks, check_control_lock
 from runctl.api.schemas.base import CommandRequest, NormalizedName
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
     ProcessInfo,
     ProcessOutput,
+    RebootRequest,
+    ReplicaAddress,
     RestartProcessRequest,
     RollingRestartInfo,
 )
+from runctl.api.schemas.tokens import Principal
+from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.process_tables import RESTART
 from runctl.model.identifiers import NodeKind
-from runctl.model.processes import RestartRecord
-from runctl.protocol.processes import GetProcesses, ProcessStatus, ReadOutput, RestartProcess
+from runctl.model.names import describe_unknown_name
+from runctl.model.processes import RestartRecord, list_replica_names
+from runctl.protocol.processes import GetProcesses, GetReplicas, ProcessState, ProcessStatus, ReadOutput, RestartProcess
 from runctl.transport.errors import UnreachableError
 
 router = APIRouter()
@@ -53,6 +59,34 @@ async def list_processes(context: Context, _: Viewer) -> list[ProcessInfo]:
 async def get_process(context: Context, _: Viewer, name: NormalizedName) -> ProcessInfo:
     """Return one process."""
     return _describe_process(await _fetch_status(context, name))
+
+
+@router.get("/processes/{name}/addresses")
+async def resolve_process(
+    context: Context, _: Viewer, name: NormalizedName, port_name: str | None = None
+) -> list[ReplicaAddress]:
+    """List the current addresses of a declared process's ready replicas, in order of index."""
+    spec = context.spec
+    processes = {process.name: process for process in spec.processes}
+    if name not in processes:
+        raise NotFoundError(describe_unknown_name("declared process", name, processes))
+    if port_name not in (None, *processes[name].ports):
+        raise NotFoundError(describe_unknown_name("port", str(port_name), processes[name].ports))
+    return [
+        ReplicaAddress(
+            replica=status.name,
+            index=index,
+            epoch=status.epoch or 0,
+            server=server.name,
+            port_name=key,
+            host=server.host,
+            port=port,
+        )
+        for index, status in enumerate((await context.controller.call(GetReplicas(name))).processes)
+        if status.state is ProcessState.RUNNING and (server := spec.servers_by_name.get(status.server or ""))
+        for key, port in status.ports.items()
+        if port_name in (None, key)
+    ]
 
 
 @router.get("/processes/{name}/logs")
@@ -85,7 +119,11 @@ async def restart_process(
 ) -> ProcessInfo:
     """Restart one process on its server, and return its status before the restart."""
     status = await _fetch_status(context, name)
-    await check_all_control_locks(context, principal)
+    partition = next((spec.partition for spec in context.spec.processes if name in list_replica_names(spec)), None)
+    if partition:
+        await check_control_lock(context, principal, [partition])
+    else:
+        await check_all_control_locks(context, principal)
     control, _ = await read_control_for_change(context)
     if control and control.is_dump_in_progress:
         raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
@@ -107,24 +145,44 @@ async def get_rolling_restart(context: Context, _: Viewer) -> RollingRestartInfo
 @router.post("/restart")
 async def start_rolling_restart(context: Context, principal: Expert, request: CommandRequest) -> RollingRestartInfo:
     """Restart every agent and process, one rack at a time."""
+    return await _start_restart(context, principal, request)
 
+
+@router.post("/reboot")
+async def start_rolling_reboot(context: Context, principal: Expert, request: RebootRequest) -> RollingRestartInfo:
+    """Rack by rack, drain the servers, run `reboot_command` on each, wait for their return and undrain them."""
+    return await _start_restart(context, principal, request)
+
+
+async def _start_restart(context: ApiContext, principal: Principal, request: CommandRequest) -> RollingRestartInfo:
     async def decide_start() -> Decision[RollingRestartInfo]:
         old, revision = await context.read_record(RESTART)
         if old and old.state == "running":
             raise CommandRefusedError(f"{old.operator} has started a rolling restart; see `runctl restart status`")
         compares = await check_all_control_locks(context, principal)
         racks = tuple(dict.fromkeys(server.rack for server in context.spec.servers))
+        if isinstance(request, RebootRequest):
+            if not context.spec.reboot_command:
+                raise CommandRefusedError("the configuration has no reboot_command; add it and use `runctl apply`")
+            if unknown_racks := [rack for rack in request.racks if rack not in racks]:
+                raise NotFoundError(describe_unknown_name("rack", unknown_racks[0], racks))
+            racks = tuple(dict.fromkeys(request.racks)) or racks
         new = RestartRecord(
-            operator=principal.name, start_time=time.time(), rack_count=len(racks), remaining_racks=racks
+            operator=principal.name,
+            start_time=time.time(),
+            rack_count=len(racks),
+            remaining_racks=racks,
+            is_reboot=isinstance(request, RebootRequest),
         )
-        return _build_decision(new, "started a rolling restart", {**compares, RESTART.build_key(): revision})
+        message = f"started a rolling {'reboot' if new.is_reboot else 'restart'}"
+        return _build_decision(new, message, {**compares, RESTART.build_key(): revision})
 
     return await commit_command(context, principal, "restart_started", request, RollingRestartInfo, decide_start)
 
 
 @router.post("/restart/cancel")
 async def cancel_rolling_restart(context: Context, principal: Operator, request: CommandRequest) -> RollingRestartInfo:
-    """Stop the rolling restart where it is."""
+    """Stop the rolling restart or reboot where it is, and undrain the servers that it has drained."""
 
     async def decide_cancellation() -> Decision[RollingRestartInfo]:
         old, revision = await context.read_record(RESTART)
@@ -132,13 +190,20 @@ async def cancel_rolling_restart(context: Context, principal: Operator, request:
             raise CommandRefusedError("no rolling restart is running")
         compares = await check_all_control_locks(context, principal)
         new = replace(old, is_cancelled=True)
-        return _build_decision(new, "cancelled the rolling restart", {**compares, RESTART.build_key(): revision})
+        puts = {}
+        if old.drained_servers:
+            directives, compares[DIRECTIVES.build_key()] = await context.read_record(DIRECTIVES)
+            if directives:
+                puts[DIRECTIVES.build_key()] = DIRECTIVES.encode(directives.remove_drains(old.drained_servers))
+        return _build_decision(new, "cancelled the rolling restart", {**compares, RESTART.build_key(): revision}, puts)
 
     return await commit_command(
         context, principal, "restart_cancelled", request, RollingRestartInfo, decide_cancellation
     )
 
 
-def _build_decision(record: RestartRecord, message: str, compares: dict[str, int]) -> Decision[RollingRestartInfo]:
-    puts = {RESTART.build_key(): RESTART.encode(record)}
+def _build_decision(
+    record: RestartRecord, message: str, compares: dict[str, int], other_puts: Mapping[str, bytes] = {}
+) -> Decision[RollingRestartInfo]:
+    puts = {**other_puts, RESTART.build_key(): RESTART.encode(record)}
     return Decision(RollingRestartInfo.model_validate(record), message, compares, puts)

@@ -40,7 +40,7 @@ def _build_decision(
     request: ServerRequest,
     directives: Directives,
     revision: int,
-    lock_compares: Mapping[str, int],
+    lock_compares: Mapping[str, int] = {},
 ) -> Decision[ResponseT]:
     key = DIRECTIVES.build_key()
     message += f": {request.reason}" if request.reason else ""
@@ -73,7 +73,6 @@ async def drain_server(context: Context, principal: Operator, request: ServerReq
     server = resolve_server(context.spec, request.server).name
 
     async def decide_drain() -> Decision[DrainInfo]:
-        lock_compares = await check_all_control_locks(context, principal)
         old, revision = await _read_directives(context)
         other_servers = [*old.draining_servers, *old.pending_drains]
         response = DrainInfo(
@@ -83,7 +82,7 @@ async def drain_server(context: Context, principal: Operator, request: ServerReq
             return Decision(response)
         await _check_with_controller(context, CheckDrain(server, other_servers))
         new = replace(old, pending_drains=(*old.pending_drains, server))
-        return _build_decision(response, f"requested a drain of server {server}", request, new, revision, lock_compares)
+        return _build_decision(response, f"requested a drain of server {server}", request, new, revision)
 
     return await commit_command(context, principal, "drain_requested", request, DrainInfo, decide_drain)
 
@@ -94,17 +93,12 @@ async def undrain_server(context: Context, principal: Operator, request: ServerR
     server = resolve_server(context.spec, request.server).name
 
     async def decide_undrain() -> Decision[DrainInfo]:
-        lock_compares = await check_all_control_locks(context, principal)
         old, revision = await _read_directives(context)
-        new = replace(
-            old,
-            draining_servers=tuple(name for name in old.draining_servers if name != server),
-            pending_drains=tuple(name for name in old.pending_drains if name != server),
-        )
+        new = old.remove_drains([server])
         response = DrainInfo(server=server, state=DrainState.IN_SERVICE)
         if new == old:
             return Decision(response)
-        return _build_decision(response, f"returned server {server} to service", request, new, revision, lock_compares)
+        return _build_decision(response, f"returned server {server} to service", request, new, revision)
 
     return await commit_command(context, principal, "undrained", request, DrainInfo, decide_undrain)
 

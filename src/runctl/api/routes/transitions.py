@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import hashlib
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from fastapi import APIRouter
+from msgspec.structs import asdict, replace
 
-from runctl.api.auth import Operator
+from runctl.api.auth import Operator, Viewer
 from runctl.api.context import ApiContext, Context
 from runctl.api.control_commands import commit_control_command, get_mirrored_control, wait_for_transition
 from runctl.api.errors import BadInputError, CommandRefusedError, OutcomeUnknownError
@@ -15,6 +17,7 @@ from runctl.api.run_registry import read_numbered_record, read_snapshot
 from runctl.api.run_views import build_partition_info, build_run_info, count_missing_ticks
 from runctl.api.schemas.base import ResponseModel
 from runctl.api.schemas.runs import (
+    ConfigureRequest,
     NextRunRequest,
     PartitionInfo,
     PartitionRequest,
@@ -23,6 +26,7 @@ from runctl.api.schemas.runs import (
     RunInfo,
     RunRequest,
     RunResult,
+    RunTypeInfo,
     StartRunRequest,
 )
 from runctl.api.schemas.tokens import Principal
@@ -34,6 +38,7 @@ from runctl.model.spec import PartitionSpec
 from runctl.protocol.queries import GetHealth
 from runctl.runs import transitions
 from runctl.runs.change import ControlChange
+from runctl.runs.run_types import build_run_settings, get_default_run_type
 from runctl.runs.tables import CONTROL, RUNS
 from runctl.transport.errors import RefusedError, TransportError
 
@@ -58,12 +63,20 @@ class _NotConfiguredError(CommandRefusedError):
     """Unlike a refusal, this is not stored as the result of the request."""
 
 
+@router.get("/run-types")
+async def list_run_types(context: Context, _: Viewer) -> list[RunTypeInfo]:
+    """List the declared run types with their parameters and defaults."""
+    default_name = get_default_run_type(context.spec)
+    return [RunTypeInfo(**asdict(spec), is_default=spec.name == default_name) for spec in context.spec.run_types]
+
+
 @router.post("/partitions/configure")
 async def configure_partition(
-    context: Context, principal: Operator, request: PartitionRequest, wait: bool = True
+    context: Context, principal: Operator, request: ConfigureRequest, wait: bool = True
 ) -> PartitionInfo:
     """Make the partition's declared processes ready for a run. If a required one fails, the response names it."""
-    outcome = await _change_partition(context, principal, "configure", request, transitions.configure_partition)
+    configure = partial(transitions.configure_partition, run_type=request.run_type)
+    outcome = await _change_partition(context, principal, "configure", request, configure)
     partition = await _wait_for_partition(context, outcome) if wait else outcome.partition
     if partition.state is PartitionState.INITIAL and partition.configure_failure:
         raise CommandRefusedError(
@@ -85,11 +98,16 @@ async def scrap_partition(
 @router.post("/queue")
 async def enqueue_run(context: Context, principal: Operator, request: QueueRunRequest) -> PartitionInfo:
     """Append a timed run to the queue. Each rollover starts the first queued run."""
-    settings = _build_settings(request, principal)
-    outcome = await _change_partition(
-        context, principal, "enqueue", request, lambda change, name: transitions.enqueue_run(change, name, settings)
-    )
-    return outcome.partition
+
+    def apply_enqueue(change: ControlChange, name: str) -> None:
+        settings = _build_settings(change, request)
+        if settings.duration_s is None:
+            raise BadInputError(
+                f"a queued run needs --duration, because run type {settings.run_type} has no duration_s"
+            )
+        transitions.enqueue_run(change, name, settings)
+
+    return (await _change_partition(context, principal, "enqueue", request, apply_enqueue)).partition
 
 
 @router.post("/queue/remove")
@@ -113,15 +131,23 @@ async def clear_queue(context: Context, principal: Operator, request: PartitionR
 async def start_run(context: Context, principal: Operator, request: StartRunRequest, wait: bool = True) -> RunResult:
     """Start a run, configuring the partition first if needed."""
     name = resolve_partition(context.spec, request.partition).name
-    settings = _build_settings(request, principal)
-    if request.from_queue and settings != RunSettings(operator=principal.name):
+    given_settings = RunSettings(**request.model_dump(include=set(RunSettings.__struct_fields__), exclude_none=True))
+    if request.is_untimed and (request.duration_s or request.from_queue):
+        raise BadInputError("--untimed cannot be combined with --duration or --queued")
+    if request.from_queue and given_settings != RunSettings():
         raise BadInputError("a queued run has its own settings; omit --type, --raw, --duration and --comment")
-    may_configure = True
+    may_configure, run_type = True, request.run_type
 
     def apply_start(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
+        nonlocal run_type
         transitions.check_queue_digest(change, name, request.queue_digest)
+        settings = None if request.from_queue else _build_settings(change, request)
+        if settings and request.is_untimed:
+            settings = replace(settings, duration_s=None)
+        if request.from_queue and (queue := change.control.get_partition(name).queue):
+            run_type = queue[0].run_type
         try:
-            return transitions.start_run(change, name, None if request.from_queue else settings, conditions)
+            return transitions.start_run(change, name, settings, conditions)
         except RefusedError as error:
             if may_configure and error.code == transitions.NOT_CONFIGURED:
                 raise _NotConfiguredError(error.reason) from error
@@ -133,7 +159,9 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
         configure_id = "configure/" + hashlib.sha256(request.request_id.encode()).hexdigest()
         # If configuring fails, the second attempt stores the refusal with its cause.
         with contextlib.suppress(CommandRefusedError):
-            await configure_partition(context, principal, PartitionRequest(partition=name, request_id=configure_id))
+            await configure_partition(
+                context, principal, ConfigureRequest(partition=name, run_type=run_type, request_id=configure_id)
+            )
         may_configure = False
         outcome = await _change_run(context, principal, "start", request, name, apply_start, needs_health=True)
     return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
@@ -143,7 +171,7 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
 async def start_next_run(
     context: Context, principal: Operator, request: NextRunRequest, wait: bool = True
 ) -> RunResult:
-    """End the current run and start another at the same tick. The response is the new run."""
+    """End the current run and start another, at the same tick unless it needs a configure. Return the new run."""
     name = (await _resolve_run_partition(context, request)).name
 
     def apply_next(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
@@ -151,6 +179,8 @@ async def start_next_run(
         return transitions.start_next_run(change, name, request.run_number, conditions)
 
     outcome = await _change_run(context, principal, "next", request, name, apply_next, needs_health=True)
+    if wait and outcome.run.state is RunState.STOPPING:
+        outcome = await _wait_for_pending_start(context, outcome)
     return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
 
 
@@ -179,8 +209,28 @@ async def resume_run(context: Context, principal: Operator, request: RunRequest,
     return await _change_current_run(context, principal, request, name, transitions.resume_run, wait, needs_health=True)
 
 
-def _build_settings(request: StartRunRequest | QueueRunRequest, principal: Principal) -> RunSettings:
-    return RunSettings(**request.model_dump(include=set(RunSettings.__struct_fields__)), operator=principal.name)
+def _build_settings(change: ControlChange, request: StartRunRequest | QueueRunRequest) -> RunSettings:
+    overrides = request.model_dump(include=set(RunSettings.__struct_fields__))
+    return build_run_settings(change.spec, **overrides, operator=change.actor)
+
+
+async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> _RunOutcome:
+    name = stop.run.partition
+
+    def is_decided(control: ControlRecord) -> bool:
+        partition = control.get_partition(name)
+        return not partition.is_start_pending or bool(partition.configure_failure)
+
+    if await _wait_for_run(context, stop):
+        await wait_for_transition(context, name, is_decided)
+    control = get_mirrored_control(context)
+    partition = control.get_partition(name)
+    for number in range(stop.run.number + 1, control.last_run_number + 1):
+        run, _ = await context.read_record(RUNS, number)
+        if run and run.partition == name:
+            return _RunOutcome(run=build_run_info(context.spec, run), sequence=partition.sequence)
+    cause = partition.configure_failure or "see `runctl get partitions`"
+    raise OutcomeUnknownError(f"the end of run {stop.run.number} is recorded, but no run has followed it: {cause}")
 
 
 async def _resolve_run_partition(context: ApiContext, request: RunRequest) -> PartitionSpec:

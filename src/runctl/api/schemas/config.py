@@ -15,6 +15,13 @@ class ApplyRequest(CommandRequest):
     dry_run: bool = False
 
 
+class RollbackRequest(CommandRequest):
+    """The default `generation` is the one before the current one."""
+
+    generation: int | None = Field(default=None, ge=1, lt=2**63)
+    dry_run: bool = False
+
+
 class ApplyResult(ResponseModel):
     """`generation` is the one in effect after the command, so a dry run does not raise it."""
 

@@ -4,7 +4,7 @@ import base64
 from datetime import datetime
 from typing import Literal, Self
 
-from runctl.api.schemas.base import RequestModel, ResponseModel
+from runctl.api.schemas.base import CommandRequest, NormalizedName, RequestModel, ResponseModel
 from runctl.model.control import PartitionState
 from runctl.model.identifiers import NodeKind
 from runctl.protocol.processes import ProcessState
@@ -25,6 +25,19 @@ class ProcessInfo(ResponseModel):
     epoch: int | None
     run_state: PartitionState | None
     run_number: int | None
+    ports: dict[str, int] = {}
+
+
+class ReplicaAddress(ResponseModel):
+    """One named port of a ready replica."""
+
+    replica: str
+    index: int
+    epoch: int
+    server: str
+    port_name: str
+    host: str
+    port: int
 
 
 class ProcessOutput(ResponseModel):
@@ -50,8 +63,14 @@ class RestartProcessRequest(RequestModel):
     pid: int
 
 
+class RebootRequest(CommandRequest):
+    """An empty `racks` means every rack."""
+
+    racks: list[NormalizedName] = []
+
+
 class RollingRestartInfo(ResponseModel):
-    state: Literal["running", "finished", "cancelled"]
+    state: Literal["running", "finished", "cancelled", "failed"]
     operator: str
     start_time: datetime
     rack_count: int
@@ -59,3 +78,5 @@ class RollingRestartInfo(ResponseModel):
     waiting_for: str
     # The servers whose agent was unreachable when their rack's turn came.
     skipped_servers: list[str]
+    is_reboot: bool = False
+    failure: str = ""

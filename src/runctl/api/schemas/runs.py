@@ -1,7 +1,7 @@
 """Partitions, runs, exclusions, gaps and uptime."""
 
 from datetime import datetime
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from pydantic import Field
 
@@ -16,13 +16,11 @@ from runctl.api.schemas.base import (
     ResponseModel,
     UserText,
 )
-from runctl.model.control import DEFAULT_RUN_TYPE, DeferredAction, PartitionState, RunState
+from runctl.model.control import MAX_RUN_DURATION_S, MIN_RUN_DURATION_S, DeferredAction, PartitionState, RunState
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.names import MAX_SLOT_COUNT
 
-MIN_RUN_DURATION_S = 1.0
-MAX_RUN_DURATION_S = 366 * 86400.0
 MAX_COMMENT_LENGTH = 1000
 
 RecordNumber = Annotated[int, Field(ge=1, lt=2**63)]
@@ -56,22 +54,31 @@ class RemoveQueuedRunRequest(QueueRequest):
     position: int = Field(ge=1)
 
 
-class RunSettingsRequest(PartitionRequest):
-    run_type: Name = DEFAULT_RUN_TYPE
-    is_raw: bool = False
+class ConfigureRequest(PartitionRequest):
+    """The default `run_type` is physics, or else the first declared type."""
+
+    run_type: Name | None = None
+
+
+class RunSettingsRequest(ConfigureRequest):
+    is_raw: bool | None = None
     comment: str = Field(default="", max_length=MAX_COMMENT_LENGTH)
 
 
 class StartRunRequest(QueueRequest, RunSettingsRequest):
-    """With `from_queue`, the settings are those of the first queued run."""
+    """A null setting takes the run type's default. With `from_queue`, all are those of the first queued run."""
 
     duration_s: RunDuration | None = None
-    rolls_over: bool = True
+    # Ignore the duration of the run type.
+    is_untimed: bool = False
+    rolls_over: bool | None = None
     from_queue: bool = False
 
 
 class QueueRunRequest(RunSettingsRequest):
-    duration_s: RunDuration
+    """`duration_s` is required unless the run type has one."""
+
+    duration_s: RunDuration | None = None
     rolls_over: bool = False
 
 
@@ -103,6 +110,15 @@ class RunSettingsInfo(ResponseModel):
     operator: str
 
 
+class RunTypeInfo(ResponseModel):
+    name: str
+    parameters: dict[str, Any]
+    is_raw: bool
+    duration_s: float | None
+    rolls_over: bool
+    is_default: bool
+
+
 class PartitionInfo(ResponseModel):
     name: str
     state: PartitionState
@@ -111,6 +127,9 @@ class PartitionInfo(ResponseModel):
     configure_failure: str
     queue: list[RunSettingsInfo]
     queue_digest: str | None = None
+    configured_run_type: str | None = None
+    # The first queued run starts as soon as the processes are configured for it.
+    is_start_pending: bool = False
 
 
 class ProcessAbsenceInfo(ResponseModel):
@@ -141,6 +160,7 @@ class RunInfo(RunSettingsInfo):
     deferred_action: DeferredAction | None
     end_reason: str
     stopped_by: str
+    parameters: dict[str, Any] = {}
     process_failures: list[str]
     process_absences: list[ProcessAbsenceInfo] = []
     # The generation at the start of the run. `config_changes` lists the later ones.

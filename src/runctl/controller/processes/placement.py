@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from runctl.model.health import format_names
 from runctl.model.processes import ReplicaRecord, format_replica_name, list_replica_names
-from runctl.model.spec import ClusterSpec, PlacementSpec, ProcessSpec, ServerSpec
+from runctl.model.spec import DEFAULT_MIN_READY_S, ClusterSpec, PlacementSpec, ProcessSpec, ServerSpec
 
 # A rollout replaces this fraction of a process's replicas at a time, and at least one.
 ROLLOUT_FRACTION = 0.1
@@ -27,6 +27,8 @@ class ProcessSnapshot:
     lost_servers: Container[str] = ()
     draining_servers: Container[str] = ()
     is_dump_in_progress: bool = False
+    # The processes whose declared version has failed, and so replaces no further replica.
+    halted_processes: Container[str] = ()
     # Whether the named replica works, so that a rollout may take down another one.
     is_available: Callable[[str], bool]
 
@@ -48,7 +50,9 @@ class ProcessPlan:
 
 def build_template(process: ProcessSpec) -> ProcessSpec:
     """Return `process` without the settings that can change while its replicas keep running."""
-    return replace(process, replicas=1, placement=PlacementSpec(), required=False, order=0)
+    return replace(
+        process, replicas=1, placement=PlacementSpec(), required=False, order=0, min_ready_s=DEFAULT_MIN_READY_S
+    )
 
 
 def list_pinned_replicas(
@@ -135,12 +139,16 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
     free_servers = loads.iterate_servers(eligible.values(), template)
     for index, cause in causes.items():
         old = snapshot.replicas.get(format_replica_name(process.name, index))
-        can_stay = old and old.server in eligible and loads.has_room(eligible[old.server], template, old.process)
-        if server := old.server if old and can_stay else next(free_servers, None):
+        version, servers = template, free_servers
+        # Only a step of the rollout changes a replica's version, so a lost server does not spread a bad one.
+        if old and old.process != template and old.server in snapshot.lost_servers:
+            version, servers = old.process, loads.iterate_servers(eligible.values(), old.process)
+        can_stay = old and old.server in eligible and loads.has_room(eligible[old.server], version, old.process)
+        if server := old.server if old and can_stay else next(servers, None):
             if old:
                 loads.processes[old.server].remove(old.process)
-            loads.processes[server].append(template)
-            plan.placements.append(ReplicaPlacement(template, index, server, cause))
+            loads.processes[server].append(version)
+            plan.placements.append(ReplicaPlacement(version, index, server, cause))
 
 
 def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan) -> dict[int, str]:
@@ -168,6 +176,8 @@ def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: Proc
         unavailable = {index for index, name in placed if not snapshot.is_available(name)}
         budget = max(1, int(ROLLOUT_FRACTION * process.replicas)) - len(unavailable)
         for index, cause in outdated.items():
+            if process.name in snapshot.halted_processes and snapshot.replicas[names[index]].process != template:
+                continue
             if index in unavailable or (budget := budget - 1) >= 0:
                 selected[index] = cause
     return selected

@@ -17,7 +17,14 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.names import describe_unknown_name
 from runctl.model.processes import list_replica_names
 from runctl.model.spec import ProcessSpec
-from runctl.protocol.processes import GetProcesses, ProcessState, ProcessStatus, ProcessStatusList, RestartProcess
+from runctl.protocol.processes import (
+    GetProcesses,
+    GetReplicas,
+    ProcessState,
+    ProcessStatus,
+    ProcessStatusList,
+    RestartProcess,
+)
 from runctl.runs.transitions import get_partition_spec
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
@@ -39,8 +46,13 @@ class ProcessReconciler:
         self._conditions: dict[tuple[int, int], list[Condition]] = {}
         self._agents.report_listeners.append(lambda _: self._conditions.clear())
         context.membership.change_listeners.append(lambda _: self._conditions.clear())
-        context.condition_sources += [self._list_conditions, self._followers.list_conditions]
+        context.condition_sources += [
+            self._list_conditions,
+            self._followers.list_conditions,
+            self._replicas.list_conditions,
+        ]
         context.router.add(GetProcesses, QueryThrottle(self._get_processes))
+        context.router.add(GetReplicas, self._get_replicas)
         context.router.add(RestartProcess, self._restart_process)
 
     async def run(self) -> None:
@@ -67,6 +79,15 @@ class ProcessReconciler:
 
     def _get_processes(self, request: GetProcesses) -> ProcessStatusList:
         return ProcessStatusList(self._list_statuses() if request.name is None else [self._get_status(request.name)])
+
+    def _get_replicas(self, _: Connection, request: GetReplicas) -> ProcessStatusList:
+        processes = (process for process in self._context.spec.processes if process.name == request.process_name)
+        statuses = [self._agents.get_replica_status(name) for spec in processes for name in list_replica_names(spec)]
+        # Otherwise a change of controller would look like a restart of every replica.
+        for server in filter(None, (status.server for status in statuses)):
+            if (agent := self._agents.find_agent(server)) and agent.is_alive and not self._agents.has_reported(server):
+                raise RefusedError(f"the agent of server {server} has not reported yet; try again", "unavailable")
+        return ProcessStatusList(statuses)
 
     def _restart_process(self, _: Connection, request: RestartProcess) -> None:
         server = self._get_status(request.name).server

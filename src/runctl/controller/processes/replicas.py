@@ -15,24 +15,25 @@ from runctl.controller.processes.placement import (
     list_pinned_replicas,
     plan_processes,
 )
+from runctl.controller.processes.rollouts import RolloutAssessment, RolloutTracker
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.membership import Member
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.health import format_names
+from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord, find_followed_partition
 from runctl.node.signals import Signal
-from runctl.protocol.processes import ProcessState, ReplicaAssignment
+from runctl.protocol.processes import ProcessState, ProcessStatus, ReplicaAssignment
 
 # Epochs count from the term times this number, so they rise across failovers and restores without being stored.
 EPOCHS_PER_TERM = 10**9
 SCAN_INTERVAL_S = 0.25
 # The first placement waits this long for missing agents, so that replicas do not crowd on the first servers to boot.
 BOOT_SETTLE_S = 3.0
-# A replica that was replaced must work for this long before a rollout goes on.
-MIN_READY_S = 1.0
+# A replica that was replaced must work for this long before another one is moved or replaced.
+MIN_UPTIME_S = 1.0
 
 
 class ReplicaReconciler:
@@ -47,6 +48,9 @@ class ReplicaReconciler:
         self._arrival_time = self._clock.time
         # For each replica placed in this term and not yet proven: its PID, and since when it has worked.
         self._unproven: dict[str, tuple[int | None, float]] = {}
+        self._rollouts = RolloutTracker()
+        self._assessment = RolloutAssessment()
+        agents.report_listeners.append(self._observe_statuses)
         self.planned_generation = 0
         self._view.listeners.append(self._record_change)
         context.mirror.get_view(SPEC).listeners.append(self._changed.notify)
@@ -63,6 +67,21 @@ class ReplicaReconciler:
             group.create_task(self._watch_for_lost_servers())
             await self._reconcile_replicas()
 
+    def list_conditions(self) -> Iterator[Condition]:
+        for process, status in self._assessment.failures.items():
+            yield Condition(
+                key=f"rollout_halted/{process}",
+                health=Health.HEALTHY,
+                cause=f"the rollout of process {process} is halted, because {status.name} failed: {status.last_error}",
+                remedy="return to the previous file with `runctl config rollback`, or apply a corrected one",
+                subjects=(status.name,),
+            )
+
+    def _observe_statuses(self, statuses: list[ProcessStatus]) -> None:
+        """A report may describe a stale copy, so each status is looked up again."""
+        names = (status.name for status in statuses if status.kind is NodeKind.DECLARED)
+        self._rollouts.observe_statuses(map(self._agents.get_replica_status, names), self._clock.time)
+
     async def _watch_for_lost_servers(self) -> None:
         """A server is lost before its agent times out, so no change of membership announces it."""
         lost_servers: set[str] = set()
@@ -76,6 +95,12 @@ class ReplicaReconciler:
             needs_scan = True
             if self._is_ready_to_place():
                 self._track_unproven_replicas()
+                self._assessment = self._rollouts.assess_rollouts(
+                    self._context.spec.processes,
+                    self._agents.replicas,
+                    self._agents.get_replica_status,
+                    self._clock.time,
+                )
                 snapshot = self._build_snapshot()
                 plan = plan_processes(snapshot)
                 with self._context.watchdog.monitor_pass("processes"):
@@ -126,6 +151,7 @@ class ReplicaReconciler:
 
     def _build_snapshot(self) -> ProcessSnapshot:
         context = self._context
+        unproven = {*self._unproven, *self._assessment.unproven_replicas}
         return ProcessSnapshot(
             spec=context.spec,
             replicas=self._agents.replicas,
@@ -133,7 +159,8 @@ class ReplicaReconciler:
             lost_servers=list_lost_servers(context.membership),
             draining_servers=context.directives.draining_servers,
             is_dump_in_progress=self._context.control.is_dump_in_progress,
-            is_available=lambda name: name not in self._unproven and self._is_working(name),
+            halted_processes=self._assessment.failures,
+            is_available=lambda name: name not in unproven and self._is_working(name),
         )
 
     def _is_working(self, name: str) -> bool:
@@ -148,7 +175,7 @@ class ReplicaReconciler:
             )
             if not (self._is_working(name) and has_replayed and status.pid == pid):
                 self._unproven[name] = (status.pid, self._clock.time)
-            elif self._clock.time - ready_time >= MIN_READY_S:
+            elif self._clock.time - ready_time >= MIN_UPTIME_S:
                 del self._unproven[name]
 
     async def _commit_plan(self, plan: ProcessPlan) -> None:

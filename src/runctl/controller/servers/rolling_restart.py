@@ -12,17 +12,19 @@ from msgspec.structs import replace
 
 from runctl.controller.context import ActiveContext
 from runctl.controller.servers.agents import AgentTable
+from runctl.controller.servers.redundancy import find_missing_redundancy
+from runctl.controller.servers.rolling_reboot import RebootSteps
 from runctl.controller.slots.capacity import list_role_slots
+from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.members import fetch_member_reports
 from runctl.etcd.process_tables import RESTART
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.health import format_names, format_slots
+from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import Role
 from runctl.model.processes import RESTART_ORDER, RestartRecord
 from runctl.model.spec import NodeSpec, compute_quorum
 from runctl.node.signals import Signal
-from runctl.protocol.leases import CaptureState
 from runctl.protocol.processes import ProcessState, ProcessStatus, RestartAgent, RestartProcess
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.protocol.store_members import MemberState
@@ -33,7 +35,6 @@ logger = logging.getLogger(__name__)
 
 SCAN_INTERVAL_S = 0.1
 MOVE_TIMEOUT_S = 5.0
-UNSETTLED_STATES = (CaptureState.RECOVERING, CaptureState.STORAGE_UNREACHABLE)
 
 
 class RestartReconciler:
@@ -42,6 +43,7 @@ class RestartReconciler:
         self._agents = agents
         self._peers = PeerPool(context.node.network)
         self._view = context.mirror.get_view(RESTART)
+        self._reboot = RebootSteps(context, agents, self._is_serving)
         self._changed = Signal()
         self._view.listeners.append(self._changed.notify)
 
@@ -49,20 +51,34 @@ class RestartReconciler:
         with contextlib.closing(self._peers):
             while True:
                 record, revision = self._view.get(), self._view.get_revision()
-                if record is None or not record.remaining_racks or record.is_cancelled:
+                if record is None or record.state != "running":
                     await self._changed.wait()
                     continue
-                if (updated := await self._advance_restart(record)) != record:
-                    await self._commit_record(updated, revision)
+                advance = self._reboot.advance_reboot if record.is_reboot else self._advance_restart
+                if (updated := await advance(record)) != record:
+                    await self._commit_record(record, updated, revision)
                 await self._changed.wait(SCAN_INTERVAL_S)
 
-    async def _commit_record(self, record: RestartRecord, revision: int) -> None:
+    async def _commit_record(self, old: RestartRecord, record: RestartRecord, revision: int) -> None:
         if not record.remaining_racks:
             await self._request_moves(RebalanceSlots(record.operator))
         key = RESTART.build_key()
-        result = await self._context.commit(Transaction({key: revision}, {key: RESTART.encode(record)}))
-        if result.outcome is Outcome.APPLIED and not record.remaining_racks:
-            message = f"the rolling restart has finished; skipped servers: {format_names(record.skipped_servers)}"
+        compares, puts = {key: revision}, {key: RESTART.encode(record)}
+        if record.drained_servers != old.drained_servers:
+            directives = self._context.directives.remove_drains(old.drained_servers + record.drained_servers)
+            directives = replace(directives, pending_drains=directives.pending_drains + record.drained_servers)
+            compares[DIRECTIVES.build_key()] = self._context.mirror.get_view(DIRECTIVES).get_revision()
+            puts[DIRECTIVES.build_key()] = DIRECTIVES.encode(directives)
+        if (await self._context.commit(Transaction(compares, puts))).outcome is not Outcome.APPLIED:
+            return
+        if record.failure:
+            self._context.record_event("restart_failed", f"the rolling reboot has failed: {record.failure}")
+        elif old.batch and not record.batch:
+            message = f"servers {format_names(old.batch)} have rebooted"
+            self._context.record_event("servers_rebooted", message, servers=old.batch)
+        elif not record.remaining_racks:
+            noun = "reboot" if record.is_reboot else "restart"
+            message = f"the rolling {noun} has finished; skipped servers: {format_names(record.skipped_servers)}"
             self._context.record_event("restart_finished", message)
 
     async def _advance_restart(self, record: RestartRecord) -> RestartRecord:
@@ -145,8 +161,8 @@ class RestartReconciler:
             return "the end of the dump in progress"
         if any(self._agents.is_reachable(server) and not self._agents.has_reported(server) for server in servers):
             return "the agents' reports"
-        if kind in (NodeKind.READOUT, NodeKind.STORAGE) and (slots := self._list_unsettled_slots()):
-            return f"slots {format_slots(slots)} to be saving"
+        if kind in (NodeKind.AGENT, NodeKind.READOUT, NodeKind.STORAGE) and (cause := find_missing_redundancy(context)):
+            return cause
         nodes = context.spec.list_nodes(kind)
         others = [node for node in nodes if node.server.name not in servers]
         if len(others) == len(nodes):
@@ -167,11 +183,3 @@ class RestartReconciler:
             NodeKind.API: 1,
         }
         return counts.get(kind, 0)
-
-    def _list_unsettled_slots(self) -> list[int]:
-        context = self._context
-        return [
-            slot
-            for slot, record in context.slots.records.items()
-            if context.progress.get_state(slot) in UNSETTLED_STATES or record.find_lease(Role.OUTGOING)
-        ]

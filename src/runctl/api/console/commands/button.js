@@ -5,6 +5,7 @@
 //   fields             The inputs of the dialog (fields.js). Their values are added to `body`.
 //   path, body         What is posted, unless `buildMessage(values, requestId)` returns both.
 //   sendMessage        Replaces the post with failover.
+//   isLoading          The button is disabled, because the dialog lacks its data.
 //   isImmediate        There is no dialog.
 //   isDestructive      The confirming button is red.
 //   isIrrevocable      The cluster cannot refuse an attempt that is on its way.
@@ -25,10 +26,11 @@ export const openCommand = signal(null);
 export function CommandButton({ command, isDisabled = false, needsStatus = true, ...attributes }) {
   if (!canOperate.value) return null;
   const isPending = requests.value.some((request) => request.isPending && request.command.title === command.title);
+  const isBusy = command.isLoading || (command.isImmediate && isPending);
   return html`
     <${Button}
       data-command
-      isDisabled=${isDisabled || (needsStatus && status.isStale) || (command.isImmediate && isPending)}
+      isDisabled=${isDisabled || isBusy || (needsStatus && status.isStale)}
       onClick=${() => (command.isImmediate ? startRequest(command) : (openCommand.value = command))}
       ...${attributes}
       >${command.label}<//

@@ -23,11 +23,12 @@ export const buildSlotsField = (defaultValue, required = true) => ({
 
 export function Field({ field, draft }) {
   const { label, parse, keepsDraft, options, tag = options ? "select" : "input", ...attributes } = field;
+  const renderOption = (option) => html`<option defaultSelected=${option === field.defaultValue}>${option}</option>`;
   return html`
     <label>
       ${label}
       <${tag} autocomplete="off" ...${attributes} defaultValue=${draft ?? attributes.defaultValue}>
-        ${options && ["", ...options].map((option) => html`<option>${option}</option>`)}
+        ${options && ["", ...options].map(renderOption)}
       <//>
     </label>
   `;

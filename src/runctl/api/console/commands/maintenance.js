@@ -33,6 +33,24 @@ export const buildRestartCommand = ({ name, pid }) => ({
 export const CANCEL_RESTART_COMMAND = {
   label: "Cancel restart",
   title: "Cancel the rolling restart",
-  description: "The remaining racks are not restarted.",
+  description: "The remaining racks are not restarted. Servers that a reboot has drained return to service.",
   path: "/restart/cancel",
 };
+
+export const REBOOT_COMMAND = {
+  label: "Reboot servers",
+  title: "Reboot the servers, one rack at a time",
+  description: "Each rack is drained, runs the configured reboot command, and returns to service. A run can go on.",
+  fields: [{ name: "racks", label: "Racks (all if blank)", parse: (text) => text.split(/[\s,]+/).filter(Boolean) }],
+  path: "/reboot",
+  isDestructive: true,
+};
+
+export const buildRollbackCommand = ({ generation, changes }) => ({
+  label: "Roll back",
+  title: `Return to the file of generation ${generation - 1}`,
+  description: `This undoes generation ${generation}: ${changes.join("; ")}`,
+  path: "/config/rollback",
+  body: { generation: generation - 1 },
+  isDestructive: true,
+});

@@ -1,0 +1,71 @@
+"""Limits that a monitor enforces on its descendants by sampling them, which needs neither cgroups nor root."""
+
+import contextlib
+import os
+import re
+import signal
+from pathlib import Path
+
+import psutil
+
+from runctl.model.spec import LimitsSpec
+
+SAMPLE_INTERVAL_S = 0.1
+# Finding new descendants reads every process of the server, so it is done less often.
+TREE_SCAN_INTERVAL_S = 1.0
+
+
+def read_memory_bytes(pid: int, file_name: str, field_pattern: bytes) -> int:
+    content = Path(f"/proc/{pid}/{file_name}").read_bytes()
+    return 1024 * sum(map(int, re.findall(rb"^(?:%b):\s+([0-9]+) kB" % field_pattern, content, re.MULTILINE)))
+
+
+class LimitSampler:
+    """Call `enforce_limits` at `sample_time`."""
+
+    def __init__(self, limits: LimitsSpec, now: float) -> None:
+        self._limits = limits
+        self._processes: list[psutil.Process] = []
+        self._is_throttled = False
+        # The CPU time that the tree has used, and that it may have used by now.
+        self._used_cpu_s = self._allowed_cpu_s = 0.0
+        self._previous_time = self._scan_time = self.sample_time = now
+
+    def enforce_limits(self, now: float) -> bool:
+        """Throttle the tree while it is over `cpus`. Return whether it exceeds `memory_bytes`."""
+        if now >= self._scan_time:
+            self._processes, self._scan_time = psutil.Process().children(recursive=True), now + TREE_SCAN_INTERVAL_S
+        if cpus := self._limits.cpus:
+            self._allowed_cpu_s = min(self._allowed_cpu_s, self._used_cpu_s + cpus * SAMPLE_INTERVAL_S)
+            self._allowed_cpu_s += cpus * (now - self._previous_time)
+            self._used_cpu_s = max(self._used_cpu_s, self._measure_cpu_time())
+            self._set_throttled(self._used_cpu_s > self._allowed_cpu_s)
+        self._previous_time, self.sample_time = now, now + SAMPLE_INTERVAL_S
+        limit = self._limits.memory_bytes
+        return limit is not None and self._measure_memory(False) > limit and self._measure_memory(True) > limit
+
+    def _set_throttled(self, is_throttled: bool) -> None:
+        for process in self._processes if is_throttled or self._is_throttled else ():
+            with contextlib.suppress(psutil.Error):
+                process.send_signal(signal.SIGSTOP if is_throttled else signal.SIGCONT)
+        self._is_throttled = is_throttled
+
+    def _measure_cpu_time(self) -> float:
+        total_s = os.times().children_user + os.times().children_system
+        for process in self._processes:
+            with contextlib.suppress(psutil.Error):
+                times = process.cpu_times()
+                total_s += times.user + times.system + times.children_user + times.children_system
+        return total_s
+
+    def _measure_memory(self, divides_shared_pages: bool) -> int:
+        """Mapped files are reclaimable and do not count. Dividing the pages that forks share walks the page tables."""
+        total_bytes = 0
+        for process in self._processes:
+            size_bytes = 0
+            with contextlib.suppress(OSError):
+                size_bytes = read_memory_bytes(process.pid, "status", b"RssAnon|RssShmem|VmSwap")
+                if divides_shared_pages:
+                    size_bytes = min(size_bytes, read_memory_bytes(process.pid, "smaps_rollup", b"Pss|SwapPss"))
+            total_bytes += size_bytes
+        return total_bytes

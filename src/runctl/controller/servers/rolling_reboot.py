@@ -1,0 +1,125 @@
+"""The steps of a rolling reboot: select a batch of one rack's servers, drain it, run the command, wait, undrain.
+
+The incarnations of a batch are recorded before the command runs, and only those agents are asked to run it. So no
+server reboots twice, whichever controller is active.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator
+
+from msgspec.structs import replace
+
+from runctl.controller.context import ActiveContext
+from runctl.controller.servers.agents import AgentTable
+from runctl.controller.servers.drain import list_hazards
+from runctl.controller.servers.membership import Member
+from runctl.controller.servers.redundancy import find_missing_redundancy
+from runctl.model.health import format_names
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import RestartRecord
+from runctl.protocol.processes import ProcessStatus, RunRebootCommand
+from runctl.transport.errors import TransportError
+
+CALL_TIMEOUT_S = 1.0
+
+
+class RebootSteps:
+    def __init__(
+        self, context: ActiveContext, agents: AgentTable, is_serving: Callable[[ProcessStatus], Awaitable[bool]]
+    ) -> None:
+        self._context = context
+        self._agents = agents
+        self._is_serving = is_serving
+
+    async def advance_reboot(self, record: RestartRecord) -> RestartRecord:
+        """The caller commits the result together with the drains that `drained_servers` implies."""
+        if record.old_instances is not None:
+            return await self._reboot_batch(record, record.old_instances)
+        if blocker := self._find_blocker(record):
+            return replace(record, waiting_for=blocker)
+        if not record.batch:
+            return self._select_batch(record)
+        instances: dict[str, int] = {
+            member.node.name: member.incarnation for member in self._list_members(record) if member.incarnation
+        }
+        return replace(record, old_instances=instances)
+
+    def _list_members(self, record: RestartRecord) -> list[Member]:
+        members = self._context.membership.members.values()
+        return [member for member in members if member.node.server.name in record.batch]
+
+    def _find_blocker(self, record: RestartRecord) -> str | None:
+        context = self._context
+        if context.control.is_dump_in_progress:
+            return "the end of the dump in progress"
+        draining_servers = context.directives.draining_servers
+        for server in filter(context.spec.servers_by_name.__contains__, record.batch):
+            if server in draining_servers:
+                causes = context.list_drain_blockers(server)
+            else:
+                causes = list(list_hazards(context, server, draining_servers)) or ["it is not draining"]
+            if causes:
+                return f"the drain of server {server}: {'; '.join(causes)}"
+            if record.old_instances is None and not self._agents.has_reported(server):
+                return f"the agent of server {server}"
+        return find_missing_redundancy(context)
+
+    def _select_batch(self, record: RestartRecord) -> RestartRecord:
+        context, done = self._context, {*record.rebooted_servers, *record.skipped_servers}
+        rack = record.remaining_racks[0]
+        servers = [server.name for server in context.spec.servers if server.rack == rack and server.name not in done]
+        if not servers:
+            return replace(record, remaining_racks=record.remaining_racks[1:], rebooted_servers=(), waiting_for="")
+        if down := [name for name in servers if not ((agent := self._agents.find_agent(name)) and agent.is_alive)]:
+            return replace(record, skipped_servers=(*record.skipped_servers, *down))
+        requested = {*context.directives.draining_servers, *context.directives.pending_drains}
+        batch: list[str] = []
+        for server in servers:
+            if hazard := next(self._list_batch_hazards(server, batch, requested), None):
+                record = replace(record, waiting_for=f"a safe drain of server {server}: {hazard}")
+            else:
+                batch.append(server)
+        return replace(record, batch=tuple(batch), drained_servers=tuple(sorted(set(batch) - requested)))
+
+    def _list_batch_hazards(self, server: str, batch: list[str], requested: set[str]) -> Iterator[str]:
+        spec, removed = self._context.spec, {server, *batch, *requested}
+        yield from list_hazards(self._context, server, removed)
+        remaining = [other for other in spec.servers if other.name not in removed]
+        candidate = spec.servers_by_name[server]
+        members = [spec.servers_by_name[name] for name in batch]
+        if NodeKind.ARCHIVER in candidate.roles and any(NodeKind.ARCHIVER in other.roles for other in members):
+            yield "another archiver is rebooting"
+        for process in spec.processes:
+            matches = process.placement.matches_server
+            if matches(candidate) and any(map(matches, members)) and not any(map(matches, remaining)):
+                yield f"process {process.name} would have no server"
+
+    async def _reboot_batch(self, record: RestartRecord, old_instances: dict[str, int]) -> RestartRecord:
+        members = self._list_members(record)
+        old = [member for member in members if member.incarnation == old_instances.get(member.node.name, -1)]
+        agents = [member for member in old if member.node.kind is NodeKind.AGENT and member.is_reachable]
+        if agents and (blocker := self._find_blocker(record)):
+            return replace(record, waiting_for=blocker)
+        failures = await asyncio.gather(*(self._run_command(agent, record) for agent in agents))
+        finished = replace(record, batch=(), drained_servers=(), old_instances=None)
+        if failure := next(filter(None, failures), None):
+            return replace(finished, failure=failure)
+        if awaited := [member for member in members if member in old or not await self._has_returned(member)]:
+            servers = sorted({member.node.server.name for member in awaited})
+            return replace(record, waiting_for=f"servers {format_names(servers)} to reboot")
+        return replace(finished, rebooted_servers=record.rebooted_servers + record.batch)
+
+    async def _run_command(self, agent: Member, record: RestartRecord) -> str | None:
+        """Return the cause if the command has failed."""
+        with contextlib.suppress(TransportError):
+            request = RunRebootCommand(record.start_time)
+            status = await self._context.membership.call_member(agent.node.name, request, CALL_TIMEOUT_S)
+            if status.failure:
+                return f"on server {agent.node.server.name}, reboot_command {status.failure}"
+        return None
+
+    async def _has_returned(self, member: Member) -> bool:
+        if member.node.kind is NodeKind.AGENT:
+            return member.is_reachable
+        return await self._is_serving(self._agents.get_daemon_status(member.node))

@@ -1,0 +1,37 @@
+"""The settings and the configuration that a run takes from its type."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from runctl.model.control import DEFAULT_RUN_TYPE, RunConfiguration, RunSettings
+from runctl.model.names import describe_unknown_name
+from runctl.model.spec import ClusterSpec, RunTypeSpec
+from runctl.transport.errors import RefusedError
+
+
+def get_default_run_type(spec: ClusterSpec) -> str:
+    names = spec.run_types_by_name
+    return DEFAULT_RUN_TYPE if DEFAULT_RUN_TYPE in names else next(iter(names), DEFAULT_RUN_TYPE)
+
+
+def resolve_run_type(spec: ClusterSpec, name: str | None) -> RunTypeSpec:
+    """Any name is valid until types are declared."""
+    name = name or get_default_run_type(spec)
+    if spec.run_types and name not in spec.run_types_by_name:
+        raise RefusedError(describe_unknown_name("run type", name, spec.run_types_by_name))
+    return spec.run_types_by_name.get(name) or RunTypeSpec(name=name)
+
+
+def build_run_settings(spec: ClusterSpec, run_type: str | None, **overrides: Any) -> RunSettings:
+    """An override of None leaves the type's default."""
+    declared = resolve_run_type(spec, run_type)
+    defaults = RunSettings(
+        run_type=declared.name, is_raw=declared.is_raw, duration_s=declared.duration_s, rolls_over=declared.rolls_over
+    )
+    return replace(defaults, **{key: value for key, value in overrides.items() if value is not None})
+
+
+def find_configuration(spec: ClusterSpec, run_type: str) -> RunConfiguration | None:
+    declared = spec.run_types_by_name.get(run_type)
+    return RunConfiguration(run_type, declared.parameters) if declared else None
