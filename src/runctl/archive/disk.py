@@ -30,14 +30,11 @@ def sync_and_evict(path: Path) -> None:
 async def compute_sha256(path: Path, limiter: RateLimiter | None = None) -> str:
     digest = hashlib.sha256()
     with path.open("rb", buffering=0) as file:
-
-        def hash_next_bytes() -> int:
-            data = file.read(_HASH_READ_BYTES)
-            digest.update(data)
-            return len(data)
-
-        while byte_count := await asyncio.to_thread(hash_next_bytes):
+        data = await asyncio.to_thread(file.read, _HASH_READ_BYTES)
+        while data:
             if limiter:
-                await limiter.consume_bytes(byte_count)
+                await limiter.consume_bytes(len(data))
+            next_read = asyncio.to_thread(file.read, _HASH_READ_BYTES)
+            data, _ = await asyncio.gather(next_read, asyncio.to_thread(digest.update, data))
         await asyncio.to_thread(os.posix_fadvise, file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     return digest.hexdigest()

@@ -22,8 +22,6 @@ from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick
 
 FORMAT_VERSION = 1
-# The suffix of a file that is not complete yet.
-WRITING_SUFFIX = ".writing"
 _BUFFER_BYTES = 4 * 2**20
 _HDF5_CHUNK_BYTES = 256 * 2**10
 

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 
-from runctl.archive.hdf5_writer import FORMAT_VERSION, WRITING_SUFFIX
-from runctl.model.archive import ArchiveFile
+from runctl.archive.hdf5_writer import FORMAT_VERSION
+from runctl.model.archive import WRITING_SUFFIX, ArchiveFile
 from runctl.model.formats import decode_versioned
 from runctl.node.files import sync_directory, write_file_atomically
 from runctl.protocol.archive import CopyState, FileCopy

@@ -19,6 +19,8 @@ logger = logging.getLogger(__name__)
 
 # Receives the completed fraction, and the payload bytes so far.
 ProgressCallback = Callable[[float, int], None]
+# The signature of `read_logs`.
+LogReader = Callable[[Sequence[LogRange]], list[Block]]
 
 _MIN_SLOTS_PER_REQUEST = 600
 _MAX_VERIFICATION_REQUESTS = 50

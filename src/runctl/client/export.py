@@ -14,10 +14,11 @@ from pathlib import Path
 
 from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.data import DataSelection, ExportReport, ReadPlan
-from runctl.archive.hdf5_writer import WRITING_SUFFIX
-from runctl.client.export_module import LogReader, ModuleExport, WrittenBlock
+from runctl.client.data import LogReader
+from runctl.client.export_progress import WrittenBlock
 from runctl.client.export_workers import run_workers
 from runctl.client.settings import ClientSettings
+from runctl.model.archive import WRITING_SUFFIX
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId
 from runctl.model.ticks import to_ticks
@@ -83,6 +84,8 @@ class Export:
         if len(paths) > 1 and self._total_ticks >= MIN_PARALLEL_TICKS:
             run_workers(self._settings, self._plan, paths, self._record_blocks)
         else:
+            from runctl.client.export_module import ModuleExport
+
             for module, path in paths.items():
                 ModuleExport(self._plan, self._read_logs, self._record_blocks).write_file(module, path)
 

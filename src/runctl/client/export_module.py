@@ -5,18 +5,19 @@ import json
 import math
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 
 from runctl.api.schemas.data import PlannedLog, ReadPlan
 from runctl.archive.disk import sync_and_evict
 from runctl.archive.hdf5_writer import Hdf5Writer
-from runctl.model.blocks import Block, LogRange, build_gap_block, iterate_corrupt_fragments, mark_requested
+from runctl.client.data import LogReader
+from runctl.client.export_progress import BlockReporter, summarize_block
+from runctl.model.blocks import Block, LogRange, build_gap_block, mark_requested
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick
@@ -27,20 +28,6 @@ _BATCH_COUNT = 2 * _THREAD_COUNT
 # Writeback overlaps the transfer, instead of stalling the disk at the end of each file.
 _SYNC_INTERVAL_S = 0.1
 _MAX_RANGES_PER_READ = 128
-
-# Returns a non-empty prefix of the concatenation of the ranges.
-LogReader = Callable[[Sequence[LogRange]], list[Block]]
-
-
-class WrittenBlock(NamedTuple):
-    slot: SlotId
-    tick_count: int
-    payload_bytes: int
-    is_loss: bool
-    corrupt_fragment_count: int
-
-
-BlockReporter = Callable[[list[WrittenBlock]], None]
 
 
 class ModuleExport:
@@ -77,7 +64,7 @@ class ModuleExport:
         for blocks in self._iterate_pages(logs):
             if self._is_cancelled:
                 return
-            summaries = list(map(_summarize_block, blocks))
+            summaries = list(map(summarize_block, blocks))
             with self._lock:
                 for block in blocks:
                     writer.append_block(block)
@@ -119,9 +106,3 @@ def _build_attributes(plan: ReadPlan, module: str) -> dict[str, object]:
         attributes[f"{kind}s"] = json.dumps(records)
         attributes[f"{kind}_numbers"] = np.array([record["number"] for record in records], np.int64)
     return attributes
-
-
-def _summarize_block(block: Block) -> WrittenBlock:
-    is_loss = block.gap_reason is not None and block.gap_reason.is_loss
-    corrupt_count = len(list(iterate_corrupt_fragments(block)))
-    return WrittenBlock(block.slot, block.end_tick - block.start_tick, len(block.payload), is_loss, corrupt_count)

@@ -5,6 +5,7 @@ output, and its exception if it fails. Unlike `multiprocessing`, this does not i
 and a worker whose parent was killed ends at its next write.
 """
 
+import gc
 import os
 import pickle
 import subprocess
@@ -18,8 +19,9 @@ from msgspec.structs import replace
 
 from runctl.api.schemas.data import ReadPlan
 from runctl.client.data import DataMethods
-from runctl.client.export_module import BlockReporter, ModuleExport, WrittenBlock
+from runctl.client.export_progress import BlockReporter, WrittenBlock
 from runctl.client.settings import ClientSettings
+from runctl.node.memory import retain_freed_memory
 
 MAX_WORKER_COUNT = 8
 
@@ -76,6 +78,11 @@ def send_message(message: list[WrittenBlock] | Exception) -> None:
 
 
 def run_job() -> None:
+    from runctl.client.export_module import ModuleExport
+
+    # Collections, including those at exit, then skip the imported objects.
+    gc.freeze()
+    retain_freed_memory()
     settings, plan, module, path = pickle.load(sys.stdin.buffer)
     try:
         ModuleExport(plan, DataMethods(settings).read_logs, send_message).write_file(module, path)

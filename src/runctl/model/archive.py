@@ -11,6 +11,9 @@ from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick, TickRange
 
+# The suffix of a file that is not complete yet.
+WRITING_SUFFIX = ".writing"
+
 # Inclusive pairs of first and last slot.
 SlotRanges = tuple[tuple[int, int], ...]
 
