@@ -144,8 +144,10 @@ class ReplicaReconciler:
         context = self._context
         if context.mirror.get_view(SPEC).get() is None:
             return False
-        servers = [server.name for server in context.spec.servers]
-        awaited_servers = filter(self._agents.is_reachable, servers) if self._agents.replicas else servers
+        awaited_servers = set(context.spec.servers_by_name)
+        if self._agents.replicas:
+            awaited_servers -= list_lost_servers(context.membership)
+            awaited_servers = set(filter(self._agents.is_reachable, awaited_servers))
         is_settled = self._clock.time - self._arrival_time > BOOT_SETTLE_S
         return is_settled or all(map(self._agents.has_reported, awaited_servers))
 
