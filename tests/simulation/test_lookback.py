@@ -153,6 +153,8 @@ def test_alert_fills_every_range_between_many_short_runs_after_a_takeover(monkey
             await settle_runs(world, operator)
             await asyncio.sleep(0.2)
         await hold_fault(world, faults.kill_owner, 0.6)
+        # The move may need the capacity of the restarted process, which has yet to register.
+        await asyncio.sleep(0.05)
         await operator.controller.call(MoveSlots([SLOT], None, "operator"))
         assert len((await read_layout(operator)).pending) == 8
         for trigger_age_s in (1.5, 8.0):
