@@ -65,3 +65,10 @@ They now reach the agents too, and both seeds pass with the same limits.
 | Health left `degraded` for one report interval when a front-end's clock returned from more than a ring behind. | `test_frontend_faults.py` on other seeds |
 | A hole stayed pending for over 1 s after it had left the ring, because scans were up to 0.75 s apart. | `test_lookback.py` on other seeds |
 | The alarm for small losses omitted the slots whose loss was not committed yet. | `test_health_outcomes.py` |
+
+## Open
+
+- After a blackout during which the only front-end's clock is 30 s ahead, the cluster adopts that clock. A run that stops before
+  the clock returns ends in the future, and does not settle within the simulation's 15 s. One of about 4,900 seeds met this.
+- `lose_committed_extent` and `recover_from_replaced_replica` each failed on one of 15 other seeds. The cause is unknown, because
+  a later change gave that seed another course.
