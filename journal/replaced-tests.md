@@ -72,3 +72,4 @@ They now reach the agents too, and both seeds pass with the same limits.
   the clock returns ends in the future, and does not settle within the simulation's 15 s. One of about 4,900 seeds met this.
 - `lose_committed_extent` and `recover_from_replaced_replica` each failed on one of 15 other seeds. The cause is unknown, because
   a later change gave that seed another course.
+- `avoid_slow_disk` saw no `storage_slow` condition within 5 s on one of 15 other seeds.
