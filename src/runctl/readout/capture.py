@@ -121,6 +121,8 @@ class SlotCapture:
         self._merge_peer_reports()
         is_preceded = self.is_preceded
         for stream, writer in self.writers.items():
+            if self.min_priority is not Priority.RUN:
+                writer.discard_batches(self.min_priority)
             request = self._requests[stream]
             unsaved = writer.list_unsaved_ranges(request.list_admitted_ranges(self.min_priority))
             if not unsaved and not writer.resave_ranges:
@@ -159,8 +161,6 @@ class SlotCapture:
         """Record the requested ticks that have left the ring."""
         self._merge_peer_reports()
         for stream, writer in self.writers.items():
-            if self.min_priority is not Priority.RUN:
-                writer.discard_batches(self.min_priority)
             expired = writer.list_unsaved_ranges(clip_ranges(self._requests[stream].ranges, MIN_TICK, oldest_tick))
             if expired and not self.is_preceded:
                 lost = subtract_ranges(expired, writer.list_queued_ranges())
