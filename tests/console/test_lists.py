@@ -7,7 +7,7 @@ from playwright.sync_api import expect
 
 from runctl.model.events import Event
 from runctl.model.identifiers import Stream
-from tests.support.browser import click_button, click_link, find_button, select_page
+from tests.support.browser import click_button, click_link, find_button, select_page, submit_dialog
 
 LARGE_SIZE = {"rack_count": 80, "rack_size": 12, "slot_count": 6000}
 
@@ -40,6 +40,25 @@ def test_large_lists_are_searched_sorted_and_paged(api, page):
     expect(page.locator("#slots tbody tr").first).to_contain_text(re.compile("^4321.*1.1 MB/s"))
     page.get_by_role("searchbox").fill("server:s1")
     expect(slots).to_have_text([str(slot) for slot in range(0, 6000, 960)])
+
+
+def test_runs_are_tagged_and_filtered(api, page):
+    api.put_past_runs(3)
+    click_link(select_page(page, "Runs"), "2")
+    click_button(page, "Tag")
+    page.get_by_role("dialog").get_by_role("combobox").select_option("bad")
+    submit_dialog(page, "Tag", {"Reason": "HV trip"})
+    expect(page.locator("#details")).to_contain_text("HV trip")
+
+    numbers = select_page(page, "Runs").locator("#runs td:first-child")
+    page.get_by_role("combobox").select_option("bad")
+    expect(numbers).to_have_text(["2"])
+    page.get_by_role("combobox").select_option("none")
+    expect(numbers).to_have_text(["3", "1"])
+    page.get_by_label("To (UTC)").fill(f"{api.client.get_run(2).start_time:%Y-%m-%dT%H:%M}")
+    expect(numbers).to_have_text(["1"])
+    page.get_by_label("Run type").fill("absent")
+    expect(page.locator("#runs")).to_contain_text("No runs.")
 
 
 def test_events_are_paged_to_their_beginning(api, page):

@@ -1,5 +1,6 @@
 """Roles, commands and users' text in the console. The tests share one cluster, and each leaves it idle."""
 
+import hashlib
 import re
 
 import pytest
@@ -129,6 +130,12 @@ def test_drill_shows_its_progress_and_is_plotted(cluster, page):
     expect(page.locator("#files")).to_contain_text("Nothing matches.")
     page.get_by_role("searchbox").fill(file.sha256)
     expect(page.locator("#files summary")).to_have_text([file.name])
+    with page.expect_download() as download:
+        click_button(page, "Download")
+    assert download.value.suggested_filename == file.name
+    assert hashlib.sha256(download.value.path().read_bytes()).hexdigest() == file.sha256
+    confirm_command(page, "Mark copied", {"Location": "tape 17"})
+    expect(page.locator("#files tbody")).to_contain_text("tape 17")
 
 
 def test_crew_moves_drains_and_restarts(cluster, page):

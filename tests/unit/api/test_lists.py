@@ -1,11 +1,19 @@
 """Searching and paging lists, and condensing gaps."""
 
+from contextlib import closing
+
+import pytest
+
+from runctl.api import history
+from runctl.api.errors import TooLargeError
 from runctl.api.gap_groups import group_gaps
+from runctl.api.routes import runs
 from runctl.api.schemas.runs import GapInfo
 from runctl.etcd.keys import EVENTS, build_event_key
 from runctl.etcd.store import ABSENT_REVISION, Transaction
 from runctl.model.events import Event
 from runctl.model.ticks import to_seconds, to_ticks
+from tests.support.scripted_cluster import ScriptedCluster
 
 
 def test_paging_returns_each_event_once_although_their_times_are_equal(api):
@@ -53,3 +61,23 @@ def test_gap_groups_keep_faults_apart_and_show_which_continue():
         ("2", 16, 29.5, "frontend_down", True),
         ("0-2", 29.5, 30, "pending", True),
     ]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with closing(ScriptedCluster(tmp_path)) as scripted_cluster:
+        yield scripted_cluster
+
+
+def test_oversized_response_is_refused_and_the_client_pages_instead(cluster, monkeypatch):
+    monkeypatch.setattr(runs, "MAX_ROW_LIMIT", 1000)
+    monkeypatch.setattr(history, "MAX_RESPONSE_BYTES", 600_000)
+    messages = [f"{index:0300}" for index in range(2100)]
+    cluster.put_past_runs(2100)
+    cluster.put_events(Event(time=1e9 + int(text), kind="test", actor="controller", message=text) for text in messages)
+    for path in ("/runs", "/events?since=0"):
+        with pytest.raises(TooLargeError, match="page with"):
+            cluster.client.get_bytes(path)
+    assert [run.number for run in cluster.client.list_runs()] == list(range(1, 2101))
+    assert [run.number for run in cluster.client.list_runs(limit=1500, before=2000)] == list(range(500, 2000))
+    assert [event.message for event in cluster.client.list_events(kind="test", limit=5000)] == messages

@@ -1,4 +1,5 @@
 import asyncio
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -23,7 +24,7 @@ from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.spec import ClusterSpec, ServerSpec
-from runctl.protocol.archive import CopyState, FileCopy, FileSelection, ReleaseArchiveFiles
+from runctl.protocol.archive import CopyState, CopyTask, FileCopy, FileSelection, ReleaseArchiveFiles
 from runctl.transport.connection import Router
 from tests.support.memory_store import MemoryStore
 from tests.support.storage_node import run_in_loop
@@ -318,3 +319,20 @@ async def test_file_at_risk_is_copied_first_or_last(is_repair_first, expected_na
     surface.assigner.is_repair_first = is_repair_first
     surface.assigner.assign_tasks(surface.reconciler.underreplicated_files, surface.reconciler.at_risk_files, 1)
     assert surface.views[1].task.name == expected_name
+
+
+@pytest.mark.parametrize(
+    ("dump_numbers", "is_closed", "unsaved_age_s", "expected"),
+    [((1,), True, 0.1, math.inf), ((), True, 0.1, 1e6), ((1,), False, 0.1, 1e6), ((1,), True, 1.0, 1e6)],
+)
+@run_in_loop
+async def test_only_a_dump_is_archived_without_a_rate_limit_and_only_while_capture_keeps_up(
+    dump_numbers, is_closed, unsaved_age_s, expected
+):
+    surface = Surface()
+    context, view = surface.context, surface.views[0]
+    context.control = SimpleNamespace(dumps={2: SimpleNamespace(is_closed=is_closed)})
+    context.timing = SimpleNamespace(flush_interval_s=0.1)
+    context.progress = SimpleNamespace(reports={0: SimpleNamespace(unsaved_age_s=unsaved_age_s)})
+    view.assign_task(CopyTask(replace(FILE, dump_numbers=dump_numbers), None))
+    assert ArchiverPool(context, set())._build_poll(view, "1.0").max_bytes_per_s == expected

@@ -87,3 +87,13 @@ def test_every_saved_tick_is_planned_exactly_once(windows, saved_ticks, file_byt
             for slot, _, start_tick, end_tick in iterate_log_ranges(Stream.RAW, file.ranges):
                 assert clip_ranges(unassigned[slot], start_tick, end_tick) == [(start_tick, end_tick)]
                 unassigned[slot] = subtract_ranges(unassigned[slot], [(start_tick, end_tick)])
+
+
+def test_large_dump_is_divided_among_the_archivers():
+    def count_files(is_dump, tick_count):
+        planner = FilePlanner([build_span(0, tick_count, is_dump=is_dump)], tick_count, tick_count, 2e9)
+        for slot in SLOTS:
+            planner.add_log(LogBacklog(slot, Stream.RAW, TICKS_PER_SECOND, [(0, tick_count)], [(0, tick_count)], []))
+        return len(planner.list_due_files(archiver_count=4))
+
+    assert [count_files(True, 10**8), count_files(True, 10**6), count_files(False, 10**8)] == [4, 1, 1]

@@ -7,6 +7,7 @@ servers. To time another version, run this file with that version's `python -P`.
 import argparse
 import dataclasses
 import json
+import math
 import resource
 import time
 from collections import Counter
@@ -25,26 +26,32 @@ from runctl.sim.profiles import PROFILES, build_profile
 
 PROFILES_BY_CASE = {"dump": "lab", "run": "large"}
 RACK_SIZES = (3,) * 4
+SLOTS_PER_READOUT_PROCESS = 100
 SAMPLE_INTERVAL_S = 0.01
 ARCHIVE_TIMEOUT_S = 300.0
 MEASURED_KINDS = ("api", "archiver", "controller")
 
 
-def build_config(case: str, slot_count: int | None) -> Document:
+def build_config(case: str, slot_count: int | None, has_all_servers: bool) -> Document:
     profile = PROFILES[PROFILES_BY_CASE[case]]
-    slot_count = slot_count or profile.slot_count
-    profile = dataclasses.replace(
-        profile,
-        rack_sizes=RACK_SIZES,
-        racks_per_row=None,
-        surface_server_count=profile.archiver_count,
-        slot_count=slot_count,
-        slot_capacity=slot_count // 7,
-        etcd_member_count=3,
-        trigger_replica_count=0,
-        monitor_replica_count=0,
-    )
-    return build_profile(profile, {"dump.pretrigger_s": 1, "dump.duration_s": 9})
+    profile = dataclasses.replace(profile, slot_count=slot_count or profile.slot_count)
+    if not has_all_servers:
+        profile = dataclasses.replace(
+            profile,
+            rack_sizes=RACK_SIZES,
+            racks_per_row=None,
+            surface_server_count=profile.archiver_count,
+            slot_capacity=profile.slot_count // 7,
+            etcd_member_count=3,
+            trigger_replica_count=0,
+            monitor_replica_count=0,
+        )
+    config = build_profile(profile, {"dump.pretrigger_s": 1, "dump.duration_s": 9})
+    slots_per_server = profile.slot_count / sum(profile.rack_sizes)
+    for rack in config["sites"][0]["racks"]:
+        for server in rack["servers"]:
+            server["readout_process_count"] = math.ceil(slots_per_server / SLOTS_PER_READOUT_PROCESS)
+    return config
 
 
 def read_cpu_times(cluster: SimulatedCluster) -> dict[str, float]:
@@ -128,10 +135,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--case", choices=PROFILES_BY_CASE, help="the default is both")
     parser.add_argument("--slots", type=int, help="replaces the case's slot count, at the same total rate")
+    parser.add_argument("--all-servers", action="store_true", help="use every server of `lab` and `large`")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="for the cluster's data")
     arguments = parser.parse_args()
     for case in [arguments.case] if arguments.case else PROFILES_BY_CASE:
-        config = build_config(case, arguments.slots)
+        config = build_config(case, arguments.slots, arguments.all_servers)
         with start_experiment(config, arguments.directory, intercept_disk_calls=False) as experiment:
             run_case(experiment, case)
 
