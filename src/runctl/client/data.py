@@ -72,12 +72,14 @@ class DataMethods(ClientBase):
         slots = sorted({log.slot for log in plan.logs})
         batch_size = max(_MIN_SLOTS_PER_REQUEST, len(slots) // _MAX_VERIFICATION_REQUESTS)
         report = VerificationReport()
-        for index in range(0, len(slots), batch_size):
-            batch = slots[index : index + batch_size]
+        batch_count = math.ceil(len(slots) / batch_size)
+        for index in range(batch_count):
+            # Each batch spans all files, so that every archiver reads.
+            batch = slots[index::batch_count]
             parameters = selection.model_dump() | {"slots": format_slots(batch)}
             report.add_report(self.get("/verify", VerificationReport, parameters, timeout_s=_VERIFICATION_TIMEOUT_S))
             if on_progress:
-                on_progress((index + len(batch)) / len(slots), report.payload_bytes)
+                on_progress((index + 1) / batch_count, report.payload_bytes)
         return report
 
     def export_data(

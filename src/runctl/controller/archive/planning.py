@@ -33,6 +33,8 @@ from runctl.runs.coverage import get_group_slots, list_group_streams
 _MIN_REMAINDER_FRACTION = 0.1
 # A dump is not divided among the archivers into files smaller than this.
 _MIN_PARALLEL_FILE_BYTES = 64e6
+# Each log costs an archiver about 1 ms to write or read, so files are also divided down to this many logs.
+_MIN_PARALLEL_LOG_COUNT = 400
 
 
 class Span(NamedTuple):
@@ -164,9 +166,10 @@ class FilePlanner:
             pieces = sorted(self._pieces[key].values())
             total_bytes = sum(byte_count for _, byte_count in pieces)
             if key.stop_tick <= self._settled_tick or total_bytes >= self._file_bytes:
-                file_count = max(1, math.floor(total_bytes / self._file_bytes))
+                part_count = len(pieces) // _MIN_PARALLEL_LOG_COUNT
                 if key.dump_numbers:
-                    file_count = max(file_count, min(archiver_count, int(total_bytes / _MIN_PARALLEL_FILE_BYTES)))
+                    part_count = max(part_count, int(total_bytes / _MIN_PARALLEL_FILE_BYTES))
+                file_count = max(1, math.floor(total_bytes / self._file_bytes), min(archiver_count, part_count))
                 files += _split_pieces(key, pieces, total_bytes / file_count)
         return files
 
