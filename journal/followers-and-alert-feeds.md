@@ -28,13 +28,15 @@ every daemon. That broke the run's record of absences, which began when the agen
 
 ## Measurements
 
-One trial each, on 32 shared cores at a load of 20 to 50. All four replicas and an API server lost power at the burst's start.
+Five trials on `small` and two on `lab`, on 32 shared cores at a load of 20 to 65. All four replicas lost power at the burst's
+start, with an API server or the active controller.
 
 | | `small` | `lab` |
 |---|---|---|
-| The replacements run after | 1.18 s | 1.43 s |
-| The alert is accepted after | 1.89 s | 2.60 s |
-| The same without a fault | 0.29 to 0.43 s | |
+| The replacements run after | 1.10 to 1.27 s | 1.28 and 1.43 s |
+| The alert is accepted after | 1.89 to 2.23 s | 2.23 and 2.60 s |
+| The last replica has found the burst after | 2.8 to 3.8 s | 7.1 and 16.1 s, in a dump that overloaded the machine |
+| The alert without a fault | 0.29 to 0.43 s | |
 
 Following 600 slots at 3 MB/s with four replicas on 14 servers added 0.09 cores to the controller, 0.61 to the three API servers
 together, and 0.94 to the eight storage nodes. The replicas used 0.22. An API server still sends storage one read per slot and
@@ -45,6 +47,8 @@ batch, which is the next thing to merge.
 - The `lab` trial's trigger counted 4,088 fragments too few, after the machine had stalled the controller for 8 s. A unit test
   then reproduced a cause that fits: after a commit with an unknown outcome, a refusal brought a slot's new final tick before
   the watch brought its extents, so readers took saved ticks for `not_requested`. Those keys now change only together.
+- A new controller waited for the reports of the lost rack's agents until they timed out, so four trials took 2.10 to 2.18 s to
+  run the replacements. It no longer waits for a lost server.
 - The example's first threshold, four times the baseline, sent an alert every second at 4 kB/s per slot, where two fragments
   in a row exceed it. It now also requires an excess in bytes.
 
