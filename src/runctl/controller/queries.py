@@ -11,7 +11,7 @@ from runctl.controller.health import list_live_servers
 from runctl.controller.observations import SlotObserver
 from runctl.controller.servers.storage_nodes import list_unreachable_nodes
 from runctl.controller.slot_health import SlotHealth
-from runctl.controller.slots.capacity import list_role_slots
+from runctl.controller.slots.capacity import list_owned_slots
 from runctl.controller.storage.health import list_disk_conditions, list_disks
 from runctl.controller.throttling import QueryThrottle
 from runctl.model.identifiers import FRONTEND_STREAMS, NodeKind, SlotId, Stream
@@ -206,7 +206,7 @@ def list_servers(context: ActiveContext, _request: GetServers) -> ServerStatusLi
 def describe_server(context: ActiveContext, server: ServerSpec, is_live: bool) -> ServerStatus:
     nodes = iterate_server_nodes(server)
     readouts = [context.membership.members[node.name] for node in nodes if node.kind is NodeKind.READOUT]
-    slot_count = sum(len(list_role_slots(context.slots, member, Role.OWNER)) for member in readouts)
+    slot_count = sum(len(list_owned_slots(context.slots, member)) for member in readouts)
     if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
         state = ServerState.DOWN
     elif server.name in context.directives.draining_servers:

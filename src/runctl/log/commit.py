@@ -136,7 +136,9 @@ def list_closable_holes(facts: LogFacts, holes: list[TickRange]) -> list[TickRan
     """Return the prefix of `holes` that no writer can fill any more, as far as data or a loss follows it."""
     unreadable = [(MIN_TICK, facts.expired_tick), *list_gap_ranges(facts.reported_losses)]
     unrequested = subtract_ranges([(MIN_TICK, facts.requestable_tick)], facts.requested)
-    fillable = subtract_ranges(holes, [*unreadable, *unrequested])
+    # The writer may hold an alert that etcd lacks. To skip these ticks now would discard the reason for their loss.
+    unrecorded = subtract_ranges(list_gap_ranges(facts.reported_losses), facts.requested)
+    fillable = subtract_ranges(holes, [*subtract_ranges(unreadable, unrecorded), *unrequested])
     end_tick = min(fillable[0][0] if fillable else MAX_TICK, facts.queued_tick)
     relevant = clip_ranges([*subtract_ranges([(MIN_TICK, MAX_TICK)], holes), *facts.requested], MIN_TICK, end_tick)
     return clip_ranges(holes, MIN_TICK, max([end for _, end in relevant], default=MIN_TICK))

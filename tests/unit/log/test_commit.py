@@ -73,6 +73,14 @@ def test_late_window_turns_skipped_ticks_into_losses():
     assert decision.record.logs[STREAM].skipped == ((0, 10),)
 
 
+def test_reported_loss_that_etcd_does_not_request_stays_pending_while_a_window_can_still_request_it():
+    loss, answers = Gap(10, 20, GapReason.FRONTEND_DOWN), build_answers("ab", STEADY, 20)
+    facts = EXPIRED_HOLE | {"reported_losses": [loss]}
+    assert get_final_tick(decide_log(STEADY, answers, requested=[], **facts)) == 10
+    assert get_final_tick(decide_log(STEADY, answers, requested=[], requestable_tick=20, **facts)) == 30
+    assert decide_log(STEADY, answers, **facts).losses == {STREAM: [loss]}
+
+
 def test_gap_that_depends_on_a_lost_node_is_storage_lost():
     for nodes, expected in [("c", GapReason.STORAGE_LOST), ("bc", GapReason.RING_OVERRUN)]:
         lost_nodes = set("abc") - set(nodes)
@@ -131,6 +139,10 @@ def test_no_decision_hides_data_or_leaves_a_final_tick_unexplained(
     assert all(len(extent.replicas) >= 2 for extent in extents)
     assert sum(extent.end_tick - extent.start_tick for extent in extents) == len(data)
     assert held == data | collect_ticks(list_extent_ranges(extent for _, extent in decision.copies))
+    lost = collect_ticks(list_gap_ranges(decision.losses.get(STREAM, [])))
+    # A loss is above the final tick only if it follows data that must be copied first.
+    assert all(any(extent.end_tick <= tick for _, extent in decision.copies) for tick in lost - gaps)
+    gaps |= lost
     assert not gaps & held and all(tick < min(fenced_tick, expired_tick, queued_tick) for tick in gaps)
-    assert collect_ticks(list_gap_ranges(decision.losses.get(STREAM, []))) == gaps & collect_ticks(requested)
+    assert lost == gaps & collect_ticks(requested)
     assert decision.record.leases == HANDOVER.leases or held == data

@@ -12,7 +12,7 @@ from runctl.controller.context import ActiveContext
 from runctl.controller.health import list_live_servers
 from runctl.controller.processes.placement import describe_pinned_replicas, list_pinned_replicas
 from runctl.controller.servers.storage_nodes import list_storage_nodes
-from runctl.controller.slots.capacity import CapacitySnapshot, list_role_slots
+from runctl.controller.slots.capacity import CapacitySnapshot, list_owned_slots
 from runctl.controller.slots.placement import place_slots
 from runctl.controller.storage.replication import count_writable_domains
 from runctl.etcd.keys import DIRECTIVES
@@ -20,7 +20,6 @@ from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import Role
 from runctl.model.processes import ReplicaRecord
 from runctl.model.spec import compute_quorum, iterate_server_nodes, list_server_nodes
 from runctl.node.signals import Signal
@@ -76,7 +75,7 @@ def _list_readout_hazards(context: ActiveContext, server_name: str, removed_serv
         slot: member.node.server.name
         for member in context.membership.list_members(NodeKind.READOUT)
         if member.node.server.name in removed_servers
-        for slot in list_role_slots(context.slots, member, Role.OWNER)
+        for slot in list_owned_slots(context.slots, member)
         if slot in context.spec.slots_by_id
     }
     if server_name in owners.values():

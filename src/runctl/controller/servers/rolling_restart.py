@@ -14,14 +14,13 @@ from runctl.controller.context import ActiveContext
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.redundancy import find_missing_redundancy
 from runctl.controller.servers.rolling_reboot import RebootSteps
-from runctl.controller.slots.capacity import list_role_slots
+from runctl.controller.slots.capacity import list_owned_slots
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.members import fetch_member_reports
 from runctl.etcd.process_tables import RESTART
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import Role
 from runctl.model.processes import RESTART_ORDER, RestartRecord
 from runctl.model.spec import NodeSpec, compute_quorum
 from runctl.node.signals import Signal
@@ -116,7 +115,7 @@ class RestartReconciler:
         if unknown := [status.name for status in statuses if status.state is ProcessState.UNKNOWN]:
             return replace(record, waiting_for=f"the agents of {format_names(unknown)}")
         members = filter(None, (self._context.membership.members.get(status.name) for status in statuses))
-        slots = sorted(slot for member in members for slot in list_role_slots(self._context.slots, member, Role.OWNER))
+        slots = sorted(slot for member in members for slot in list_owned_slots(self._context.slots, member))
         if slots:
             # Without spare capacity the slots stay, and the ring covers the milliseconds of their owner's restart.
             await self._request_moves(MoveSlots(slots, None, record.operator, excluded_servers=servers))

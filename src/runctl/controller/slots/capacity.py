@@ -8,7 +8,6 @@ from runctl.controller.slots.placement import Candidate, SlotLoad
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.model.identifiers import NodeKind, SlotId
-from runctl.model.leases import Role
 from runctl.model.spec import NodeSpec
 
 # The weight that the mean rate adds to a slot's fixed weight of 1.
@@ -26,10 +25,9 @@ def compute_bandwidth(node: NodeSpec) -> float:
     return (node.server.bandwidth_bytes_per_s or math.inf) / node.server.readout_process_count
 
 
-def list_role_slots(table: SlotTable, member: Member, role: Role) -> list[SlotId]:
-    """Return the slots in which the running incarnation of `member` has `role`."""
-    slots, writer = table.slots_by_node[member.node.name], member.writer
-    return sorted([slot for slot in slots if table.records[slot].find_writer(role) == writer]) if writer else []
+def list_owned_slots(table: SlotTable, member: Member) -> list[SlotId]:
+    """Return the slots that the running incarnation of `member` owns."""
+    return sorted(table.slots_by_owner.get(member.writer, ()))
 
 
 class CapacitySnapshot:
@@ -62,7 +60,7 @@ class CapacitySnapshot:
                 compute_slot_capacity(node),
                 compute_bandwidth(node),
                 membership.is_on_probation(server.name) or is_suspected,
-                [self.build_load(slot) for slot in list_role_slots(table, member, Role.OWNER) if slot in self._slots],
+                [self.build_load(slot) for slot in list_owned_slots(table, member) if slot in self._slots],
                 is_suspected,
                 server.row,
                 NodeKind.ETCD in server.roles,

@@ -18,7 +18,7 @@ from runctl.etcd.store import Outcome, Transaction
 from runctl.model.extents import Extent, list_extent_ranges
 from runctl.model.gaps import Gap, list_gap_ranges
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.leases import LogState, SlotRecord
+from runctl.model.leases import LogState, SlotRecord, Writer
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, subtract_ranges
 from runctl.node.signals import Signal
 
@@ -36,6 +36,7 @@ class SlotTable:
         self.records: dict[SlotId, SlotRecord] = {}
         # The slots for which a readout node has a valid lease, in any role and any of its incarnations.
         self.slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
+        self.slots_by_owner: dict[Writer | None, set[SlotId]] = {}
         self.extents = LogIndex(mirror.get_view(EXTENTS))
         self.losses = LossIndex(mirror.get_view(LOSSES))
         # A final tick without its extents would show saved ticks as `not_requested`.
@@ -132,6 +133,12 @@ class SlotTable:
                 self.slots_by_node[writer.node].discard(slot)
             for writer in filter(None, (lease.writer for lease in new_leases)):
                 self.slots_by_node[writer.node].add(slot)
+            if old.owner:
+                self.slots_by_owner[old.owner].discard(slot)
+                if not self.slots_by_owner[old.owner]:
+                    del self.slots_by_owner[old.owner]
+            if new.owner:
+                self.slots_by_owner.setdefault(new.owner, set()).add(slot)
             for listener in self.lease_listeners:
                 listener(old, new)
         for listener in self.record_listeners:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection
 
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.capacity import compute_slot_capacity, list_role_slots
+from runctl.controller.slots.capacity import compute_slot_capacity
 from runctl.controller.slots.eviction import WriterStatus
 from runctl.controller.slots.nodesets import NodesetSelector
 from runctl.controller.slots.progress import ProgressTable
@@ -61,7 +61,8 @@ class WriterMonitor:
         if membership.has_exited(writer):
             return WriterStatus(has_exited=True)
         member, report = membership.members[writer.node], self._progress.find_current_report(writer)
-        excess_slots = list_role_slots(self._table, member, Role.OWNER)[compute_slot_capacity(member.node) :]
+        owned_slots, capacity = self._table.slots_by_owner.get(writer, ()), compute_slot_capacity(member.node)
+        excess_slots = sorted(owned_slots)[capacity:] if len(owned_slots) > capacity else ()
         server = member.node.server.name
         must_leave = server in draining_servers or slot in excess_slots or not membership.spec.is_cabled(slot, server)
         # A controller that heard no writer gives all of them one failure timeout to return.
