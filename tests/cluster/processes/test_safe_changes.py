@@ -1,4 +1,4 @@
-"""Named ports, rollouts, limits and locks, on one cluster whose run must lose nothing."""
+"""Named ports, rollouts, limits, locks and restarts, on one cluster whose run must lose nothing."""
 
 import json
 import time
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError
 from runctl.client.client import Client
+from runctl.sim.processes import is_process_alive
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.declared_processes import (
     build_shell_process,
@@ -148,3 +149,21 @@ def test_a_lock_blocks_neither_another_crews_processes_nor_a_drain(cluster):
         run_cli(cluster, "drain", server)
         run_cli(cluster, "undrain", server)
         other_crew.release_lock("a")
+
+
+def test_a_rolling_restart_touches_no_rack_while_a_slot_lacks_its_standby(cluster):
+    client = cluster.client
+    cluster.wait_until_healthy()
+    server = next(slot.standby_server for slot in client.list_slots() if slot.server.startswith("r1-"))
+    if owned_slots := [slot.slot for slot in client.list_slots() if slot.server == server]:
+        client.move_slots(owned_slots)
+    wait_for_capture(cluster)
+    agent_pids = [process.pid for process in cluster.list_processes() if process.kind == "agent"]
+    cluster.inject_fault("pause", f"process/readout-{server}-0")
+    wait_until(lambda: "slots_unprotected" in list_condition_keys(cluster))
+    client.start_rolling_restart()
+    wait_until(lambda: not all(map(is_process_alive, agent_pids)), interval_s=0.01)
+    assert server not in [slot.standby_server for slot in client.list_slots()]
+    client.cancel_rolling_restart()
+    cluster.restore(f"process/readout-{server}-0")
+    cluster.wait_until_healthy()
