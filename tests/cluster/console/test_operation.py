@@ -52,7 +52,7 @@ def test_sign_in_follows_the_role_and_ends_with_a_revocation(cluster, page):
     expect(select_page(page, "Storage").locator("tbody tr")).to_have_count(len(cluster.client.list_storage()))
     expect(page.locator("#totals")).to_contain_text(re.compile("Archive backlog[0-9.]+ k?B"))
     select_page(page, "Overview").locator("[data-slot='3']").click()
-    expect(page.locator("#events")).to_contain_text("got a new lease because")
+    expect(page.locator("#events")).to_contain_text("got a new owner because")
 
     cluster.client.revoke_token("guest")
 
