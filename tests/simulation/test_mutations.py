@@ -1,6 +1,7 @@
 """Each known way to lose data, or to hide a loss, is put into the real code, and a test must catch it."""
 
 import inspect
+import re
 import textwrap
 from functools import partial
 
@@ -264,9 +265,10 @@ def run_until_failure(trigger, expected):
         for seed in range(MAX_SCRIPT_SEED_COUNT):
             run_script(trigger, seed, is_tolerated=trigger.__module__ != outages.__name__)
     else:
+        # A mutant can break several properties, and only the expected one shows that its check works.
         for seed in range(MAX_SEED_COUNT):
-            result = run_seed(seed, trigger, is_tolerated=False)
-            assert not result.failure, result.failure
+            failure = run_seed(seed, trigger, is_tolerated=False).failure
+            assert not re.search("AssertionError: " + expected, failure), failure
 
 
 @pytest.mark.parametrize("name", MUTATIONS)
