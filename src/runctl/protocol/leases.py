@@ -87,6 +87,12 @@ class PeerReport(Message, array_like=True):
     slots: list[SlotProgress]
 
 
+class GetPeerReport(Request[PeerReport]):
+    """From a writer that may have been cut off, and so may have missed reports."""
+
+    node: str
+
+
 class ReportProgress(Request[Done]):
     """A process whose reports the controller does not answer also sends them to its peers, which relay them."""
 

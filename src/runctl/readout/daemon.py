@@ -17,7 +17,7 @@ from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.clock import PollFrontend
 from runctl.protocol.frontend import ReadRings
-from runctl.protocol.leases import Assignment, CaptureState, PeerReport, ReportProgress
+from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, PeerReport, ReportProgress
 from runctl.protocol.membership import HeldSlots, ScheduleUpdate, SetAlertWindows
 from runctl.readout.slots import CaptureSet
 from runctl.transport.connection import Connection, Router
@@ -49,6 +49,7 @@ class Readout:
     async def run(self) -> None:
         router = Router()
         router.add(SetAlertWindows, self._set_alert_windows)
+        router.add(GetPeerReport, self.slots.peers.build_report)
         router.add(PeerReport, self.slots.peers.handle_report)
         router.add(ReportProgress, lambda _, report: self._link.send(report))
         router.add(PollFrontend, lambda _, poll: self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S))

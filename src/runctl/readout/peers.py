@@ -1,13 +1,15 @@
 """The reports between the writers of each slot, and the detection of a writer's silence or exit."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
 from runctl.model.identifiers import Address
 from runctl.model.timing import JITTER_S, Timing
-from runctl.protocol.leases import PeerReport, ReportProgress, SlotProgress
+from runctl.protocol.leases import GetPeerReport, PeerReport, ReportProgress, SlotProgress
 from runctl.transport.connection import Connection
+from runctl.transport.errors import TransportError
 from runctl.transport.network import Network
 from runctl.transport.standing import StandingConnections
 
@@ -26,31 +28,32 @@ class PeerExchange:
         `on_report` gets a report without slots when a peer has gone silent.
         """
         self._node = node
+        self._network = network
         self._get_timing = get_timing
         self._list_progress = list_progress
         self._on_report = on_report
         self._loop = asyncio.get_running_loop()
         self._connections = StandingConnections(network, lambda _: self.request_report())
-        self._names: list[str] = []
+        self._addresses: Mapping[str, Address] = {}
         self._report_timer: asyncio.Handle | None = None
         self._silence_timers: dict[str, asyncio.TimerHandle] = {}
         # For each peer, the connection of its latest report and the task that waits for it to close.
         self._incoming: dict[str, tuple[Connection, asyncio.Task[None]]] = {}
 
     def set_addresses(self, addresses: Mapping[str, Address]) -> None:
-        self._names = list(addresses)
+        self._addresses = addresses
         self._connections.set_addresses(addresses)
         self.request_report()
 
     def relay_report(self, report: ReportProgress) -> None:
         """Ask one peer, each in turn, to pass `report` on to the controller."""
-        if connections := list(filter(None, map(self._connections.get_connection, self._names))):
+        if connections := list(filter(None, map(self._connections.get_connection, self._addresses))):
             connections[report.sequence % len(connections)].send(report)
 
     def request_report(self) -> None:
         if self._report_timer:
             self._report_timer.cancel()
-        self._report_timer = self._loop.call_soon(self._send_reports) if self._names else None
+        self._report_timer = self._loop.call_soon(self._send_reports) if self._addresses else None
 
     def handle_report(self, connection: Connection, report: PeerReport) -> None:
         previous = self._incoming.get(report.node)
@@ -60,6 +63,20 @@ class PeerExchange:
             self._incoming[report.node] = connection, asyncio.create_task(self._watch_exit(report.node, connection))
         self.expect_report(report.node, self._get_timing().standby_delay_s)
         self._on_report(report)
+
+    def build_report(self, _: Connection, request: GetPeerReport) -> PeerReport:
+        return PeerReport(self._node, [progress for names, progress in self._list_progress() if request.node in names])
+
+    async def fetch_missed_reports(self, read_duration_s: float) -> None:
+        """After a read so slow that a standby has started, learn what the peers have saved.
+
+        This uses new connections, because after a partition TCP takes as long again to retransmit on the old ones.
+        """
+        timing = self._get_timing()
+        if read_duration_s > 2 * timing.standby_delay_s:
+            await asyncio.gather(
+                *(self._fetch_report(item, timing.flush_interval_s) for item in self._addresses.values())
+            )
 
     def is_expected(self, node: str) -> bool:
         return node in self._silence_timers
@@ -80,6 +97,14 @@ class PeerExchange:
         # A process whose flush is not saved by then reports anyway, so that only silence starts a standby.
         delay_s = self._get_timing().flush_interval_s + JITTER_S / 5
         self._report_timer = self._loop.call_later(delay_s, self._send_reports)
+
+    async def _fetch_report(self, address: Address, timeout_s: float) -> None:
+        with contextlib.suppress(TransportError, TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                with contextlib.closing(await self._network.connect(address)) as connection:
+                    report = await connection.call(GetPeerReport(self._node), timeout_s)
+            self.expect_report(report.node, self._get_timing().standby_delay_s)
+            self._on_report(report)
 
     async def _watch_exit(self, node: str, connection: Connection) -> None:
         await connection.wait_closed()
