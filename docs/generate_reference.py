@@ -6,8 +6,8 @@ from pathlib import Path
 
 import typer.main
 
-from runctl.api.auth import get_required_role
-from runctl.api.routes import load_route_modules
+from runctl.api_server.auth import get_required_role
+from runctl.api_server.routes import load_route_modules
 from runctl.cli.main import build_application
 from runctl.cli.registry import COMMANDS
 

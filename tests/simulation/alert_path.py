@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from runctl.api.alert_dispatch import AlertDispatcher
+from runctl.api_server.alert_dispatch import AlertDispatcher
 from runctl.etcd.keys import STATE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.model.identifiers import NodeKind

@@ -5,7 +5,7 @@ import contextlib
 
 from msgspec.structs import replace
 
-from runctl.api.alert_dispatch import DIRECT_PATH_DELAY_S
+from runctl.api_server.alert_dispatch import DIRECT_PATH_DELAY_S
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import RunSettings

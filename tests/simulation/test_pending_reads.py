@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from runctl.api.routes import data
 from runctl.api.schemas.data import DataSelection
+from runctl.api_server.routes import data
 from runctl.client.export import Export
 from runctl.log.writer import LogWriter
 from runctl.model.blocks import LogRange, decode_blocks

@@ -9,8 +9,8 @@ import threading
 import httpx
 import yaml
 
-from runctl.api.context import ApiContext
-from runctl.api.server import serve_api
+from runctl.api_server.context import ApiContext
+from runctl.api_server.server import serve_api
 from runctl.client.client import Client
 from runctl.client.settings import ClientSettings, write_client_settings
 from runctl.config import load_config

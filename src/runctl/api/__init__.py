@@ -1,1 +1,1 @@
-"""The HTTP API and the shift console."""
+"""What the clients and the server of the HTTP API share: its schemas and errors."""

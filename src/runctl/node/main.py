@@ -24,7 +24,7 @@ from runctl.transport.tcp import TcpNetwork
 
 DAEMON_MODULES = {
     NodeKind.CONTROLLER: "runctl.controller.daemon",
-    NodeKind.API: "runctl.api.daemon",
+    NodeKind.API: "runctl.api_server.daemon",
     NodeKind.ETCD: "runctl.etcd.daemon",
     NodeKind.STORAGE: "runctl.storage.daemon",
     NodeKind.ARCHIVER: "runctl.archive.daemon",

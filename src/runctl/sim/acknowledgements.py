@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from runctl.agent.output import get_output_path, list_rotated_paths
-from runctl.api.alert_dispatch import LOG_PREFIX, Acknowledgement
+from runctl.api_server.alert_dispatch import LOG_PREFIX, Acknowledgement
 from runctl.model.control import Alert, DumpRecord
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind

@@ -4,12 +4,12 @@ import re
 
 import pytest
 
-from runctl.api.auth import get_required_role
 from runctl.api.errors import CommandRefusedError, UnauthenticatedError
-from runctl.api.middleware import MAX_BODY_BYTES
-from runctl.api.routes import load_route_modules
 from runctl.api.schemas.tokens import Role
-from runctl.api.token_registry import CACHE_FILE
+from runctl.api_server.auth import get_required_role
+from runctl.api_server.middleware import MAX_BODY_BYTES
+from runctl.api_server.routes import load_route_modules
+from runctl.api_server.token_registry import CACHE_FILE
 from tests.support.waiting import wait_until
 
 ALLOWED_ROLES = {

@@ -3,7 +3,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
-from runctl.api import alert_dispatch
+from runctl.api_server import alert_dispatch
 from runctl.runs.tables import build_alert_key
 from tests.support.waiting import wait_until
 

@@ -10,7 +10,7 @@ import httpx
 import pytest
 
 from runctl.api.errors import NotFoundError
-from runctl.api.routes import data
+from runctl.api_server.routes import data
 from tests.support.waiting import wait_until
 
 REQUEST_START = b"GET /api/v1/identity HTTP/1.1\r\nHost: api\r\n"
@@ -71,8 +71,8 @@ def test_unfinished_requests_time_out(open_connection):
 
 
 def test_idle_connections_make_room_for_an_alert(api, open_connection, monkeypatch):
-    monkeypatch.setattr("runctl.api.http_protocol.MAX_CONNECTION_COUNT", 5)
-    monkeypatch.setattr("runctl.api.http_protocol.REQUEST_TIMEOUT_S", 60)
+    monkeypatch.setattr("runctl.api_server.http_protocol.MAX_CONNECTION_COUNT", 5)
+    monkeypatch.setattr("runctl.api_server.http_protocol.REQUEST_TIMEOUT_S", 60)
     oldest, *_ = (open_connection() for _ in range(10))
     assert api.create_client().send_alert().number == 1
     read_until_closed(oldest)

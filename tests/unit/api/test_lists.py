@@ -4,11 +4,11 @@ from contextlib import closing
 
 import pytest
 
-from runctl.api import history
 from runctl.api.errors import TooLargeError
-from runctl.api.gap_groups import group_gaps
-from runctl.api.routes import runs
 from runctl.api.schemas.runs import GapInfo
+from runctl.api_server import history
+from runctl.api_server.gap_groups import group_gaps
+from runctl.api_server.routes import runs
 from runctl.etcd.keys import EVENTS, build_event_key
 from runctl.etcd.store import ABSENT_REVISION, Transaction
 from runctl.model.events import Event

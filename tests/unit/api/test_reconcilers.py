@@ -9,7 +9,7 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from runctl.api import outage_alarm
+from runctl.api_server import outage_alarm
 from runctl.controller import alarms, history_retention
 from runctl.etcd.keys import EVENTS, LIVE_PREFIX, SPEC
 from runctl.etcd.mirror import Mirror

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from runctl.api import status_cache
+from runctl.api_server import status_cache
 from runctl.etcd.store import Transaction
 from runctl.model.control import ControlRecord, PartitionRecord, PartitionState
 from runctl.model.health import Condition, Health

@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from runctl.api.token_registry import compute_token_digest, read_cached_tokens
+from runctl.api_server.token_registry import compute_token_digest, read_cached_tokens
 from runctl.model.formats import UnsupportedFormatError
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from runctl.api.run_views import build_dump_info
+from runctl.api_server.run_views import build_dump_info
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import FRONTEND_STREAMS, Stream
 from runctl.model.ticks import to_ticks

@@ -1,0 +1,1 @@
+"""The server of the HTTP API and of the shift console."""

@@ -1,0 +1,193 @@
+"""Getting an accepted alert to the slots by two independent paths: through etcd, and straight to the agents.
+
+Invariant: an acceptance is acknowledged only when writers hold its window and etcd or an agent has synced it. It is
+then no longer provisional, so it becomes part of a dump even if its ID is recorded with another window.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from runctl.api.errors import OutcomeUnknownError
+from runctl.api_server.alert_delivery import CALL_TIMEOUT_S, RETRY_INTERVAL_S, AlertDelivery, Confirmation
+from runctl.api_server.context import ApiContext
+from runctl.api_server.store_guard import StoreGuard
+from runctl.etcd.store import StoreUnavailableError, Transaction, TransactionResult
+from runctl.model.control import Alert, AlertRecord, ControlRecord
+from runctl.model.identifiers import DumpNumber, SlotId
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import Tick, to_seconds, to_ticks
+from runctl.protocol.runs import DeliverAlert
+from runctl.runs.alert_commit import commit_alert
+from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acceptance, sort_acceptances
+from runctl.runs.tables import CONTROL
+from runctl.transport.peers import PeerPool
+
+logger = logging.getLogger(__name__)
+
+# The audit reads the lines with this prefix.
+LOG_PREFIX = "acknowledged alert: "
+# Only etcd knows old alert IDs, so it gets this long to answer before the agents are told.
+DIRECT_PATH_DELAY_S = 0.25
+# Longer than an etcd election, so that the response normally has the dump's number.
+RECORD_TIMEOUT_S = 1.25
+# Longer than a failover, so that a slot whose writer has just failed is confirmed by its successor.
+CONFIRMATION_TIMEOUT_S = 1.5
+
+
+class AcceptanceReplacedError(Exception):
+    pass
+
+
+class Acknowledgement(NamedTuple):
+    alert: Alert
+    # None until etcd records the alert.
+    dump_number: DumpNumber | None
+    unconfirmed_slots: list[SlotId]
+
+
+class PendingAlert:
+    """An acceptance that no other process knows is renewed once its look-back has left the ring.
+
+    Otherwise a frozen API server that wakes would claim to have requested in time ticks that are gone.
+    """
+
+    def __init__(self, spec: ClusterSpec, alert: Alert) -> None:
+        self._spec = spec
+        self._alert = alert
+        self._accepted_time = time.monotonic()
+        self._is_shared = False
+
+    def get_alert(self) -> Alert:
+        spec, age_s = self._spec, time.monotonic() - self._accepted_time
+        headroom_s = spec.ring_depth_s - spec.dump.pretrigger_s - CALL_TIMEOUT_S
+        if not self._is_shared and age_s > max(RECORD_TIMEOUT_S, headroom_s):
+            self._alert = renew_acceptance(spec, self._alert, Tick(self._alert.accepted_tick + to_ticks(age_s)))
+            self._accepted_time += age_s
+        return self._alert
+
+    def set_shared_alert(self, alert: Alert) -> None:
+        self._alert, self._is_shared = alert, True
+
+
+class AlertDispatcher:
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        self._peers = PeerPool(context.node_context.network)
+        self._delivery = AlertDelivery(lambda: context.spec, self._peers)
+        self._recordings: dict[tuple[str, bool], tuple[PendingAlert, asyncio.Task[AlertRecord | None]]] = {}
+
+    async def run(self) -> None:
+        try:
+            await self._delivery.run()
+        finally:
+            for _, task in self._recordings.values():
+                task.cancel()
+            self._peers.close()
+
+    async def dispatch_alert(self, alert: Alert) -> Acknowledgement:
+        """Return the first acceptance of the alert's ID. Raise OutcomeUnknownError if no writer confirms it."""
+        pending, recording = self._start_recording(replace(alert, is_provisional=True))
+        await asyncio.wait([recording], timeout=DIRECT_PATH_DELAY_S)
+        if record := _get_record(recording):
+            return await self._acknowledge_alert(record.alert, record.dump_number)
+        pending.set_shared_alert(pending.get_alert())
+        confirmation, _ = await asyncio.gather(
+            self._propose_alert(pending), asyncio.wait([recording], timeout=RECORD_TIMEOUT_S)
+        )
+        if record := _get_record(recording):
+            return await self._acknowledge_alert(record.alert, record.dump_number)
+        if not confirmation.is_capturing:
+            raise self._build_error(alert, "neither etcd nor any slot's writer confirmed it")
+        pending.set_shared_alert(replace(pending.get_alert(), is_provisional=False))
+        return await self._acknowledge_alert(pending.get_alert(), None)
+
+    def list_unrecorded_alerts(self) -> list[Alert]:
+        """Return the alerts that this server has acknowledged without etcd, and whose windows have not ended."""
+        alerts = (pending.get_alert() for pending, _ in self._recordings.values())
+        return [alert for alert in alerts if not alert.is_provisional and self._get_remaining_s(alert) > 0]
+
+    async def record_held_alerts(self) -> bool:
+        """Record the alerts that only the agents hold, and return whether there were any.
+
+        A command calls this before it decides, so that it is ordered after every alert that was acknowledged earlier.
+        """
+        context = self._context
+        alerts = await self._delivery.fetch_unrecorded_alerts()
+        for alert in sort_acceptances(alerts):
+            await commit_alert(context.mirror, context.get_service(StoreGuard).commit_verified, context.spec, alert)
+        return bool(alerts)
+
+    def _start_recording(self, alert: Alert) -> tuple[PendingAlert, asyncio.Task[AlertRecord | None]]:
+        """Concurrent and repeated requests for one ID share one acceptance and one task."""
+        if alert.key not in self._recordings:
+            pending = PendingAlert(self._context.spec, alert)
+            task = asyncio.create_task(self._record_alert(pending))
+            self._recordings[alert.key] = pending, task
+            task.add_done_callback(lambda _: self._recordings.pop(alert.key))
+        return self._recordings[alert.key]
+
+    async def _record_alert(self, pending: PendingAlert) -> AlertRecord | None:
+        """Retry until the window has ended."""
+        context = self._context
+
+        async def commit_unless_replaced(alert: Alert, transaction: Transaction) -> TransactionResult:
+            if pending.get_alert() != alert:
+                raise AcceptanceReplacedError
+            return await context.get_service(StoreGuard).commit_verified(transaction)
+
+        alert = pending.get_alert()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DIRECT_PATH_DELAY_S + RECORD_TIMEOUT_S + self._get_remaining_s(alert)):
+                while True:
+                    alert = pending.get_alert()
+                    with contextlib.suppress(AcceptanceReplacedError, StoreUnavailableError):
+                        commit = partial(commit_unless_replaced, alert)
+                        return await commit_alert(context.mirror, commit, context.spec, alert)
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+        return None
+
+    async def _propose_alert(self, pending: PendingAlert) -> Confirmation:
+        """Start the capture, and adopt the acceptance that every server which hears the same agents adopts."""
+        confirmation = await self._deliver_alert(DeliverAlert(pending.get_alert(), needs_sync=False))
+        if confirmation.replies:
+            pending.set_shared_alert(sort_acceptances({reply.alert for reply in confirmation.replies.values()})[0])
+        return confirmation
+
+    async def _acknowledge_alert(self, alert: Alert, number: DumpNumber | None) -> Acknowledgement:
+        if number and (self._get_remaining_s(alert) <= 0 or has_dump_ended(self._get_control(), number)):
+            return Acknowledgement(alert, number, [])
+        confirmation = await self._deliver_alert(DeliverAlert(alert, needs_sync=number is None))
+        if not confirmation.is_capturing:
+            recorded = f"etcd records it as dump {number}" if number else "etcd did not answer"
+            raise self._build_error(alert, f"{recorded}, and no slot's writer confirmed it")
+        if number is None and not confirmation.is_synced:
+            raise self._build_error(alert, "writers hold it, but neither etcd nor any agent has synced it to disk")
+        acknowledgement = Acknowledgement(alert, number, confirmation.list_unconfirmed_slots())
+        logger.info("%s%s", LOG_PREFIX, msgspec.json.encode(acknowledgement).decode())
+        return acknowledgement
+
+    async def _deliver_alert(self, request: DeliverAlert) -> Confirmation:
+        slots = collect_required_slots(self._context.spec, self._get_control(), request.alert)
+        remaining_s = self._get_remaining_s(request.alert)
+        return await self._delivery.deliver_alert(request, slots, CONFIRMATION_TIMEOUT_S, remaining_s)
+
+    def _get_control(self) -> ControlRecord:
+        return self._context.mirror.get_view(CONTROL).get() or ControlRecord()
+
+    def _get_remaining_s(self, alert: Alert) -> float:
+        return to_seconds(alert.stop_tick - (self._context.clock.get_present_tick() or alert.accepted_tick))
+
+    def _build_error(self, alert: Alert, cause: str) -> OutcomeUnknownError:
+        server = self._context.node_context.node.server.name
+        return OutcomeUnknownError(f"the API on {server} keeps trying to deliver alert {alert.id}: {cause}")
+
+
+def _get_record(recording: asyncio.Task[AlertRecord | None]) -> AlertRecord | None:
+    return recording.result() if recording.done() else None

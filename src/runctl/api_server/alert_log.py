@@ -1,0 +1,110 @@
+"""The records of alerts that start no dump: an event for each, and an alarm for one that is refused."""
+
+import asyncio
+import hashlib
+import json
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+from starlette.datastructures import QueryParams
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from runctl.api.errors import ApiError
+from runctl.api.schemas.base import CommandRequest, ResponseModel, generate_request_id
+from runctl.api.schemas.tokens import Principal, Role
+from runctl.api_server.commands import Decision, commit_command
+from runctl.api_server.context import ApiContext
+from runctl.api_server.read_queues import ALERT_PATHS
+from runctl.etcd.shift_tables import ALARMS
+from runctl.model.alarms import advance_alarm
+from runctl.model.health import Condition, Health
+
+logger = logging.getLogger(__name__)
+
+MAX_REQUEST_ID_LENGTH = 200
+RETRY_INTERVAL_S = 1.0
+
+
+async def log_ignored_alert(context: ApiContext, principal: Principal, request_id: str, message: str) -> None:
+    async def decide_event() -> Decision[ResponseModel]:
+        return Decision(ResponseModel(), message)
+
+    if not await _commit_once(context, principal, "alert_ignored", request_id, decide_event):
+        logger.warning("etcd did not record the event: %s", message)
+
+
+class RefusalLog:
+    """Raises one alarm per source. While etcd is unavailable, it keeps each source's latest refusal."""
+
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        self._unrecorded: dict[str, tuple[Principal, str, str]] = {}
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            for source in list(self._unrecorded):
+                await self.record_refusal(*self._unrecorded.pop(source))
+
+    async def record_refusal(self, principal: Principal, request_id: str, reason: str) -> None:
+        condition = Condition(
+            key=f"alert_refused/{principal.name}",
+            health=Health.HEALTHY,
+            cause=f"an alert from {principal.name} was refused, and started no dump: {reason}",
+            remedy="if it may have been a supernova, use `runctl alert` now; then correct what the source sends",
+            subjects=(request_id,),
+            is_latched=True,
+        )
+
+        async def decide_alarm() -> Decision[ResponseModel]:
+            old, revision = await self._context.read_record(ALARMS, condition.key)
+            alarm = advance_alarm(old, condition, time.time(), self._context.spec.alarm_webhook_url is not None)
+            assert alarm
+            key = ALARMS.build_key(condition.key)
+            return Decision(ResponseModel(), condition.cause, {key: revision}, {key: ALARMS.encode(alarm)})
+
+        if not await _commit_once(self._context, principal, "alert_refused", request_id, decide_alarm):
+            self._unrecorded.setdefault(principal.name, (principal, request_id, reason))
+
+
+class RefusedAlertMiddleware:
+    """Observes the response, so that it sees every refusal of an alert source's request, whichever layer made it."""
+
+    def __init__(self, app: ASGIApp, context: ApiContext) -> None:
+        self._app = app
+        self._log = context.get_service(RefusalLog)
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        is_refused = False
+
+        async def send_message(message: Message) -> None:
+            nonlocal is_refused
+            if message["type"] == "http.response.start":
+                is_refused = (
+                    message["status"] // 100 == 4 and "user" in scope and scope["user"].role.includes_role(Role.ALERT)
+                )
+            elif is_refused:
+                request_id = QueryParams(scope["query_string"]).get("request_id") or generate_request_id()
+                reason = json.loads(message["body"])["message"]
+                await self._log.record_refusal(scope["user"], request_id[:MAX_REQUEST_ID_LENGTH], reason)
+            await send(message)
+
+        is_alert = scope["path"].rstrip("/") in ALERT_PATHS and scope["method"] == "POST"
+        await self._app(scope, receive, send_message if is_alert else send)
+
+
+async def _commit_once(
+    context: ApiContext,
+    principal: Principal,
+    kind: str,
+    request_id: str,
+    decide: Callable[[], Awaitable[Decision[ResponseModel]]],
+) -> bool:
+    """Commit once for `request_id`, however many API servers receive it. Return False if etcd did not confirm that."""
+    request = CommandRequest(request_id=hashlib.sha256(f"{kind} {principal.name} {request_id}".encode()).hexdigest())
+    try:
+        await commit_command(context, principal, kind, request, ResponseModel, decide)
+    except ApiError:
+        return False
+    return True

@@ -1,0 +1,126 @@
+"""Commands that change the control record.
+
+A refusal is stored under the request ID like a success. Otherwise a delayed attempt of the same request could be
+applied after its client has been told that nothing changed.
+"""
+
+import contextlib
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from runctl.api.errors import CommandRefusedError, UnavailableError
+from runctl.api.schemas.base import CommandRequest, ResponseModel
+from runctl.api.schemas.tokens import Principal
+from runctl.api_server.alert_dispatch import AlertDispatcher
+from runctl.api_server.commands import Decision, ResponseT, commit_command
+from runctl.api_server.context import ApiContext
+from runctl.api_server.health_reports import fetch_health_report
+from runctl.api_server.locks import check_control_lock
+from runctl.api_server.store_guard import StoreGuard
+from runctl.etcd.keys import SPEC
+from runctl.model.control import ControlRecord
+from runctl.model.health import Condition
+from runctl.model.ticks import MIN_TICK, Tick, to_seconds
+from runctl.protocol.runs import GetLogProgress
+from runctl.runs.change import ControlChange
+from runctl.runs.tables import CONTROL
+from runctl.runs.transitions import SAVE_TIMEOUT_S, compute_process_timeout
+from runctl.transport.errors import RefusedError, TransportError
+
+# Allows for a change of controller, which restarts the controller's timeouts.
+WAIT_MARGIN_S = 10.0
+HEALTH_TIMEOUT_S = 2.0
+
+
+class StoredResult(ResponseModel):
+    refusal: str | None = None
+    response: dict[str, Any] = {}
+
+
+async def commit_control_command(
+    context: ApiContext,
+    principal: Principal,
+    kind: str,
+    request: CommandRequest,
+    response_type: type[ResponseT],
+    apply_command: Callable[[ControlChange, Sequence[Condition]], ResponseT],
+    *,
+    partitions: Sequence[str] = (),
+    needs_health: bool = False,
+) -> ResponseT:
+    """Apply a command once. It needs the control locks of `partitions`, and gets conditions if `needs_health`."""
+
+    async def decide_change() -> Decision[StoredResult]:
+        try:
+            lock_compares = await check_control_lock(context, principal, partitions)
+        except CommandRefusedError as error:
+            return Decision(StoredResult(refusal=str(error)))
+        control, revision = await read_control_for_change(context)
+        # After the reads of etcd, which can take seconds, so that health is current at `present_tick`.
+        conditions = await _fetch_conditions(context) if needs_health else []
+        present_tick = await fetch_present_tick(context)
+        change = ControlChange(control, context.spec, present_tick, principal.name)
+        spec_revision = context.mirror.get_view(SPEC).get_revision()
+        compares = {**change.build_transaction(revision, spec_revision).compares, **lock_compares}
+        try:
+            if removed := set(partitions).difference(partition.name for partition in change.spec.partitions):
+                raise RefusedError(f"partition {', '.join(sorted(removed))} has left the configuration")
+            response = apply_command(change, conditions)
+        except RefusedError as error:
+            if error.code == UnavailableError.kind:
+                raise UnavailableError(error.reason) from error
+            return Decision(StoredResult(refusal=error.reason), compares=compares)
+        result = StoredResult(response=response.model_dump(mode="json"))
+        return Decision(result, compares=compares, puts=change.build_transaction(revision).puts)
+
+    stored = await commit_command(context, principal, kind, request, StoredResult, decide_change)
+    if stored.refusal is not None:
+        raise CommandRefusedError(stored.refusal)
+    return response_type.model_validate(stored.response)
+
+
+async def read_control_for_change(context: ApiContext) -> tuple[ControlRecord | None, int]:
+    """Return the control record and its revision. It includes the alerts that were acknowledged without etcd."""
+    result = await context.read_record(CONTROL)
+    if await context.get_service(AlertDispatcher).record_held_alerts():
+        result = await context.read_record(CONTROL)
+    await context.get_service(StoreGuard).verify_store()
+    return result
+
+
+async def fetch_present_tick(context: ApiContext) -> Tick | None:
+    """Return the detector time. If no front-end has answered anyone, the highest saved tick is the best known."""
+    present_tick = context.clock.get_present_tick()
+    if present_tick is None:
+        with contextlib.suppress(TransportError):
+            progress = await context.controller.call(GetLogProgress(MIN_TICK), 0.5)
+            return progress.present_tick or max((log.saved_tick for log in progress.logs), default=None) or None
+    return present_tick
+
+
+def get_mirrored_control(context: ApiContext) -> ControlRecord:
+    return context.mirror.get_view(CONTROL).get() or ControlRecord()
+
+
+async def wait_for_transition(
+    context: ApiContext, partition: str, is_finished: Callable[[ControlRecord], bool]
+) -> bool:
+    """Return whether `is_finished` became true in time. It may be given a record from before the command."""
+    timeout_s = 2 * max(SAVE_TIMEOUT_S, compute_process_timeout(context.spec, partition)) + WAIT_MARGIN_S
+    remaining_s = timeout_s
+    while not await context.mirror.changed.wait_until(lambda: is_finished(get_mirrored_control(context)), remaining_s):
+        # The timeout of a deferred transition starts when it takes effect.
+        control = get_mirrored_control(context)
+        due_tick = max([control.last_tick, *(dump.stop_tick for dump in control.dumps.values())])
+        present_tick = context.clock.get_present_tick()
+        remaining_s = to_seconds(due_tick - present_tick) + timeout_s if present_tick else 0
+        if remaining_s <= 0:
+            return False
+    return True
+
+
+async def _fetch_conditions(context: ApiContext) -> list[Condition]:
+    try:
+        return (await fetch_health_report(context, HEALTH_TIMEOUT_S)).conditions
+    except TransportError as error:
+        raise UnavailableError(f"health cannot be checked: {error}; see `runctl status`") from error

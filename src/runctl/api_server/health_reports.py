@@ -1,0 +1,32 @@
+"""Fetches the controller's health report, and bounds its age.
+
+A report is as old as its request, because the reply may have been delayed. With the controller's stall timeout, the
+bound on that age makes a stall show within 3 s in every status reply and in every decision to start a run.
+"""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from runctl.api_server.context import ApiContext
+from runctl.model.health import Condition, Health
+from runctl.model.timing import derive_timing
+from runctl.protocol.queries import GetHealth, HealthReport
+
+
+async def fetch_health_report(context: ApiContext, timeout_s: float) -> HealthReport:
+    """Raise TransportError if no controller answers. A late reply, as after an election, is requested once more."""
+    loop, max_age_s = asyncio.get_running_loop(), 2 * derive_timing(context.spec).progress_interval_s
+    for _ in range(2):
+        request_time = loop.time()
+        report = await context.controller.call(GetHealth(), timeout_s)
+        if (age_s := loop.time() - request_time) <= max_age_s:
+            return report
+    condition = Condition(
+        key="controller_slow",
+        health=Health.DEGRADED,
+        cause=f"the health report of controller {report.controller_server} took {age_s:.1f} s to arrive, "
+        "so it does not confirm that slots are being saved now",
+        remedy=f"check the load and network of that server and of API server {context.node_context.node.server.name}",
+    )
+    return replace(report, conditions=[condition, *report.conditions])

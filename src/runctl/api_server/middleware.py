@@ -1,0 +1,96 @@
+"""What every request passes: authentication, the body size limit, and the translation of exceptions."""
+
+import logging
+from collections.abc import Collection
+
+from starlette.datastructures import Headers
+from starlette.exceptions import HTTPException
+from starlette.responses import JSONResponse
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from runctl.api import errors
+from runctl.api.schemas.base import API_PREFIX
+from runctl.api.schemas.store import MAX_RESTORED_BYTES
+from runctl.api_server.commands import describe_store_outage
+from runctl.api_server.token_registry import TokenRegistry
+from runctl.config.errors import MAX_CONFIG_BYTES, ConfigError
+from runctl.etcd.store import StoreUnavailableError
+from runctl.transport.errors import RefusedError, TransportError
+
+logger = logging.getLogger(__name__)
+
+MAX_BODY_BYTES = 2**20
+# JSON escaping at most doubles an ordinary file.
+_MAX_BODY_BYTES_BY_PATH = {
+    f"{API_PREFIX}/config": 2 * MAX_CONFIG_BYTES,
+    f"{API_PREFIX}/store/restore": 2 * MAX_RESTORED_BYTES,
+}
+
+
+class RequestGuard:
+    """Authenticates before any of the body is read, so a route cannot be public by omission."""
+
+    def __init__(self, app: ASGIApp, tokens: TokenRegistry, public_roots: Collection[str]) -> None:
+        self._app = app
+        self._tokens = tokens
+        self._public_roots = public_roots
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        max_body_bytes = _MAX_BODY_BYTES_BY_PATH.get(scope["path"], MAX_BODY_BYTES)
+        too_large_message = f"the request body exceeds the limit of {max_body_bytes} bytes"
+        received_byte_count = 0
+        has_responded = False
+
+        async def receive_within_limit() -> Message:
+            nonlocal received_byte_count
+            message = await receive()
+            received_byte_count += len(message.get("body", b""))
+            if received_byte_count > max_body_bytes:
+                # FastAPI replaces any other exception that is raised while it reads a body.
+                raise HTTPException(errors.TooLargeError.status_code, too_large_message)
+            return message
+
+        async def send_message(message: Message) -> None:
+            nonlocal has_responded
+            has_responded = True
+            await send(message)
+
+        try:
+            headers = Headers(scope=scope)
+            if scope["path"].removeprefix("/").partition("/")[0] not in self._public_roots:
+                scheme, _, token = headers.get("authorization", "").partition(" ")
+                if scheme.lower() != "bearer":
+                    raise errors.UnauthenticatedError("the request has no 'Authorization: Bearer TOKEN' header")
+                scope["user"] = await self._tokens.authenticate_token(token.strip())
+            if int(headers.get("content-length", "0")) > max_body_bytes:
+                raise errors.TooLargeError(too_large_message)
+            await self._app(scope, receive_within_limit, send_message)
+        except Exception as error:
+            if has_responded:
+                raise
+            await build_error_response(translate_exception(error, scope["method"] != "GET"))(scope, receive, send)
+
+
+def translate_exception(error: Exception, is_command: bool) -> errors.ApiError:
+    """A command that fails at an unknown step may have changed something, so only its route may say that it did not."""
+    match error:
+        case errors.ApiError():
+            return error
+        case ExceptionGroup():
+            return translate_exception(error.exceptions[0], is_command)
+        case ConfigError():
+            return errors.BadInputError(str(error))
+        case RefusedError():
+            return errors.ERRORS_BY_KIND.get(error.code, errors.CommandRefusedError)(error.reason)
+        case StoreUnavailableError() | TransportError():
+            message = describe_store_outage(error) if isinstance(error, StoreUnavailableError) else str(error)
+            return errors.OutcomeUnknownError(message) if is_command else errors.UnavailableError(message)
+        case _:
+            logger.error("unhandled exception in a route", exc_info=error)
+            return errors.InternalError(f"the API server raised {type(error).__name__}: {error}; see its log")
+
+
+def build_error_response(error: errors.ApiError) -> JSONResponse:
+    headers = {"WWW-Authenticate": "Bearer"} if isinstance(error, errors.UnauthenticatedError) else None
+    message = str(error).encode(errors="backslashreplace").decode()
+    return JSONResponse({"error": error.kind, "message": message}, error.status_code, headers)

@@ -1,0 +1,183 @@
+"""Applying the configuration file, and its history."""
+
+import asyncio
+import dataclasses
+import time
+import zlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+from fastapi import APIRouter
+from msgspec.structs import replace
+
+from runctl.api.errors import CommandRefusedError, NotFoundError, TooLargeError, UnavailableError
+from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion, RollbackRequest
+from runctl.api.schemas.tokens import Principal
+from runctl.api_server.auth import Expert, Operator, Viewer
+from runctl.api_server.commands import Decision, commit_command, describe_store_outage
+from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.control_commands import read_control_for_change
+from runctl.api_server.locks import check_control_lock
+from runctl.capacity.sizing import count_excess_slots
+from runctl.config import ConfigError, load_config
+from runctl.config.changes import (
+    describe_changes,
+    is_truncated_copy,
+    list_affected_partitions,
+    list_removed_data_nodes,
+    list_unsafe_changes,
+)
+from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
+from runctl.etcd.members import explain_unsafe_member_change
+from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
+from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
+from runctl.model.control import ControlRecord
+from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.protocol.maintenance import DrainState, GetDrainStatus
+from runctl.protocol.queries import GetSlots
+from runctl.runs.change import ControlChange
+from runctl.runs.spec_change import apply_spec_change
+from runctl.transport.errors import UnreachableError
+
+router = APIRouter()
+
+
+@router.get("/config")
+async def get_config(context: Context, _: Operator, generation: int | None = None) -> ConfigText:
+    """Return an applied file. Viewers may not read it, because process environments can hold secrets."""
+    if generation is None:
+        entries = (await context.store.get_range(CONFIGS.prefix, CONFIGS.prefix_end, limit=1, descending=True)).entries
+        if not entries:
+            raise CommandRefusedError("no configuration has been applied; use `runctl apply -f FILE`")
+        generation = int(CONFIGS.split_key(entries[0].key)[0])
+    if not (text := await _read_text(context, generation)):
+        raise NotFoundError(f"unknown generation {generation}; `runctl config history` lists them")
+    return ConfigText(generation=generation, text=text)
+
+
+@router.get("/config/versions")
+async def list_config_versions(context: Context, _: Viewer) -> list[ConfigVersion]:
+    """List the applied generations and their changes."""
+    entries = (await context.store.get_range(CONFIGS.prefix, CONFIGS.prefix_end)).entries
+    return [ConfigVersion.model_validate(CONFIGS.decode(entry.value)) for entry in entries if entry.value]
+
+
+@router.post("/config")
+async def apply_config(context: Context, principal: Expert, request: ApplyRequest) -> ApplyResult:
+    """Validate a file and make it the declared state, as a whole or not at all."""
+    spec = await asyncio.to_thread(load_config, request.text, request.filename)
+    return await _commit_apply(context, principal, request, lambda: _plan_apply(context, principal, request, spec))
+
+
+@router.post("/config/rollback")
+async def roll_back_config(context: Context, principal: Expert, request: RollbackRequest) -> ApplyResult:
+    """Apply the file of an earlier generation, as a new generation."""
+
+    async def plan_rollback() -> Decision[ApplyResult]:
+        current, revision = await context.read_record(SPEC)
+        if not (generation := request.generation or (current.generation - 1 if current else 0)):
+            raise CommandRefusedError("there is no earlier generation; see `runctl config history`")
+        text = (await get_config(context, principal, generation)).text
+        apply = ApplyRequest(text=text, filename=f"generation {generation}", dry_run=request.dry_run)
+        spec = await asyncio.to_thread(load_config, text, apply.filename)
+        decision = await _plan_apply(context, principal, apply, spec, may_be_truncated=False)
+        return dataclasses.replace(decision, compares={**decision.compares, SPEC.build_key(): revision})
+
+    return await _commit_apply(context, principal, request, plan_rollback)
+
+
+async def _commit_apply(
+    context: ApiContext,
+    principal: Principal,
+    request: ApplyRequest | RollbackRequest,
+    plan_apply: Callable[[], Awaitable[Decision[ApplyResult]]],
+) -> ApplyResult:
+    async def decide_apply() -> Decision[ApplyResult]:
+        try:
+            return await plan_apply()
+        except StoreUnavailableError as error:
+            raise UnavailableError(describe_store_outage(error)) from error
+        except UnreachableError as error:
+            raise UnavailableError(f"cannot check that the change is safe: {error}") from error
+
+    if request.dry_run:
+        return (await decide_apply()).response
+    return await commit_command(context, principal, "config_applied", request, ApplyResult, decide_apply)
+
+
+async def _read_text(context: ApiContext, generation: int) -> str:
+    compressed, _ = await context.read_record(CONFIG_FILES, generation)
+    return zlib.decompress(compressed).decode("utf-8-sig") if compressed else ""
+
+
+async def _plan_apply(
+    context: ApiContext, principal: Principal, request: ApplyRequest, spec: ClusterSpec, may_be_truncated: bool = True
+) -> Decision[ApplyResult]:
+    old_spec, spec_revision = await context.read_record(SPEC)
+    changes = describe_changes(old_spec, spec)
+    old_generation = old_spec.generation if old_spec else 0
+    generation = old_generation + bool(changes)
+    result = ApplyResult(
+        generation=old_generation if request.dry_run else generation, changes=changes, dry_run=request.dry_run
+    )
+    compares = {SPEC.build_key(): spec_revision}
+    # An equivalent file replaces the text of the current generation, so edited comments are kept.
+    puts = {CONFIG_FILES.build_key(generation): CONFIG_FILES.encode(zlib.compress(request.text.encode()))}
+    if not changes:
+        return Decision(result, None, compares, puts)
+    spec = replace(spec, generation=generation)
+    if old_spec:
+        if may_be_truncated and is_truncated_copy(
+            await _read_text(context, old_generation), old_spec, request.text, spec
+        ):
+            cause = "the file is a truncated copy of the applied one; if that is intended, end it with a comment line"
+            raise ConfigError(request.filename, [(request.text.rstrip().count("\n") + 1, cause)])
+        transaction = await _plan_transition(context, principal, old_spec, spec)
+        compares.update(transaction.compares)
+        puts.update(transaction.puts)
+    record = ConfigRecord(generation=generation, time=time.time(), operator=principal.name, changes=changes)
+    puts |= {SPEC.build_key(): SPEC.encode(spec), CONFIGS.build_key(generation): CONFIGS.encode(record)}
+    if sum(map(len, puts.values())) > MAX_TRANSACTION_BYTES // 2:
+        raise TooLargeError(f"the resolved configuration exceeds the limit of {MAX_TRANSACTION_BYTES // 2} bytes")
+    summary = "; ".join(changes[:5]) + (f"; and {len(changes) - 5} more changes" if len(changes) > 5 else "")
+    return Decision(result, f"applied generation {generation}: {summary}", compares, puts)
+
+
+async def _plan_transition(
+    context: ApiContext, principal: Principal, old_spec: ClusterSpec, spec: ClusterSpec
+) -> Transaction:
+    """Refuse an unsafe change, or return the guards and the run-control writes that go with it."""
+    (control, control_revision), (directives, directives_revision) = await asyncio.gather(
+        read_control_for_change(context), context.read_record(DIRECTIVES)
+    )
+    added_keys = [SLOTS.build_key(slot) for slot in spec.slots_by_id if slot not in old_spec.slots_by_id]
+    entries = (await context.store.get_keys(added_keys)).entries
+    causes = list(list_unsafe_changes(old_spec, spec, [SLOTS.decode(value) for _, value, _ in entries if value]))
+    voter_count = await context.store.count_voters()
+    if cause := explain_unsafe_member_change(old_spec, spec, context.store.list_voting_servers(), voter_count):
+        causes.append(cause)
+    lost_nodes = directives.lost_nodes if directives else ()
+    removed_nodes = [node for node in list_removed_data_nodes(old_spec, spec) if node.name not in lost_nodes]
+    causes += [cause async for cause in _list_undrained_nodes(context, removed_nodes, directives_revision)]
+    if (control or ControlRecord()).list_records() and count_excess_slots(spec) > count_excess_slots(old_spec):
+        causes.append(
+            f"{count_excess_slots(spec)} slots would have no capacity and lose data; stop the run or add capacity"
+        )
+    if causes:
+        raise CommandRefusedError("\n".join(causes))
+    saved_ticks = {}
+    if old_spec.slots_by_id.keys() - spec.slots_by_id.keys():
+        saved_ticks = {status.slot: status.saved_ticks for status in (await context.controller.call(GetSlots())).slots}
+    compares = await check_control_lock(context, principal, list_affected_partitions(old_spec, spec))
+    change = ControlChange(control, spec, context.clock.get_present_tick(), principal.name)
+    apply_spec_change(change, old_spec, saved_ticks)
+    transaction = change.build_transaction(control_revision)
+    return Transaction({**compares, **transaction.compares, DIRECTIVES.prefix: directives_revision}, transaction.puts)
+
+
+async def _list_undrained_nodes(
+    context: ApiContext, nodes: list[NodeSpec], directives_revision: int
+) -> AsyncIterator[str]:
+    for node in nodes:
+        drain = await context.controller.call(GetDrainStatus(node.server.name, directives_revision))
+        if drain.state is not DrainState.DRAINED:
+            yield f"{node.name} may hold data; use `runctl drain {node.server.name}` before removing it"

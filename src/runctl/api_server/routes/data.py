@@ -1,0 +1,216 @@
+"""Reading saved data: verification, export and following.
+
+Every read is one bounded, stateless request. The server holds no queue for a slow client, and a client can continue
+at another API server.
+"""
+
+import asyncio
+import math
+from collections.abc import Mapping, Sequence
+from typing import Annotated
+
+from fastapi import APIRouter, Query, Response
+
+from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnavailableError
+from runctl.api.schemas.data import (
+    BINARY_MEDIA_TYPE,
+    DataSelection,
+    LogPosition,
+    PlannedLog,
+    ReadPlan,
+    VerificationReport,
+)
+from runctl.api.targets import parse_slots_argument
+from runctl.api_server.auth import Viewer
+from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.read_plans import build_read_plan
+from runctl.api_server.read_queues import ReadQueues
+from runctl.archive.following import SavedTickWatcher
+from runctl.archive.source import MAX_LOGS_PER_READ, DataSource, LostRangeError, ReadAhead, ReleasedRangeError, SavedLog
+from runctl.archive.verification import LogVerification, verify_log
+from runctl.log.reader import UnreadableRangeError
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, encode_blocks
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import SlotId, Stream, StreamName
+from runctl.model.names import MAX_SLOT_ID
+from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, floor_to_grid
+
+router = APIRouter()
+
+_PAGE_BYTES = 4 * 2**20
+_VERIFIED_LOG_CONCURRENCY = 12
+
+SelectionQuery = Annotated[DataSelection, Query()]
+_TICK_QUERY = Query(ge=0, le=MAX_TICK)
+
+
+class DataService(SavedTickWatcher):
+    def __init__(self, context: ApiContext) -> None:
+        super().__init__(DataSource(context.controller, context.peers))
+
+
+SERVICES = [DataService]
+
+
+@router.get("/export")
+async def plan_export(context: Context, _: Viewer, selection: SelectionQuery) -> ReadPlan:
+    """List the logs and ranges of a run or dump. Read them with `GET /slots/{slot}/log`."""
+    plan, _logs = await build_read_plan(context, context.get_service(DataService).source, selection)
+    return plan
+
+
+@router.get("/verify")
+async def verify_data(context: Context, _: Viewer, selection: SelectionQuery) -> VerificationReport:
+    """Read every stored byte of a run or dump, and check its order, completeness and checksums."""
+    async with context.get_service(ReadQueues).verifications.admit_read():
+        return await _verify_selection(context, selection)
+
+
+@router.get("/slots/{slot}/position")
+async def get_log_position(
+    context: Context,
+    _: Viewer,
+    slot: SlotId,
+    stream: StreamName = "reduced",
+    tick: Annotated[Tick | None, _TICK_QUERY] = None,
+) -> LogPosition:
+    """Return a valid `start_tick` for reading the log: the grid point at or before `tick`, or else the saved tick."""
+    slot_spec = context.spec.slots_by_id.get(slot)
+    log_stream = slot_spec.resolve_stream(Stream(stream)) if slot_spec else Stream(stream)
+    log = await _open_log(context, LogRange(slot, log_stream, MAX_TICK, MAX_TICK))
+    start_tick = log.layout.saved_tick if tick is None else floor_to_grid(tick, context.spec.grid_ticks)
+    return LogPosition(stream=log_stream, tick=start_tick)
+
+
+@router.get("/slots/{slot}/log", response_class=Response, responses={200: {"content": {BINARY_MEDIA_TYPE: {}}}})
+async def read_log(
+    context: Context,
+    _: Viewer,
+    slot: SlotId,
+    start_tick: Annotated[Tick, _TICK_QUERY],
+    end_tick: Annotated[Tick, _TICK_QUERY] = MAX_TICK,
+    stream: StreamName = "reduced",
+    wait_s: Annotated[float, Query(ge=0, le=30)] = 0,
+    include_pending: bool = False,
+) -> Response:
+    """Return a saved prefix of the range as blocks. The body is empty if nothing is saved within `wait_s`.
+
+    `start_tick` must be on the grid, or the end of a block that an earlier request returned. With
+    `include_pending`, a pending range at `start_tick` that has saved data after it is returned as one `pending` block.
+    """
+    _check_end_tick(context, end_tick)
+    log_range = LogRange(slot, Stream(stream), start_tick, end_tick)
+    if wait_s and slot in context.spec.slots_by_id:
+        log = await context.get_service(DataService).wait_for_data(log_range, wait_s, include_pending)
+    else:
+        log = await _open_log(context, log_range)
+    blocks = []
+    if log:
+        async with context.get_service(ReadQueues).log_reads.admit_read():
+            blocks = await _read_page({(slot, log_range.stream): log}, [log_range])
+    if log and include_pending and not blocks:
+        pending = clip_ranges(log.layout.pending, start_tick, end_tick)[:1]
+        blocks = [build_gap_block(slot, log_range.stream, Gap(*ticks, GapReason.PENDING)) for ticks in pending]
+    return Response(b"".join(encode_blocks(blocks)), media_type=BINARY_MEDIA_TYPE)
+
+
+@router.get("/data", response_class=Response, responses={200: {"content": {BINARY_MEDIA_TYPE: {}}}})
+async def read_logs(
+    context: Context,
+    _: Viewer,
+    slots: str,
+    start_tick: Annotated[Tick, _TICK_QUERY],
+    end_tick: Annotated[Tick, _TICK_QUERY],
+    stream: StreamName = "reduced",
+    resume_tick: Annotated[Tick | None, _TICK_QUERY] = None,
+) -> Response:
+    """Return the same range of several slots' logs as blocks, in slot order, up to a page or the first unsaved tick.
+
+    `slots` is in range notation. `resume_tick` replaces `start_tick` for the first slot.
+    """
+    _check_end_tick(context, end_tick)
+    slot_ids = sorted(set(parse_slots_argument(slots)))[:MAX_LOGS_PER_READ]
+    ranges = [LogRange(slot, Stream(stream), start_tick, end_tick) for slot in slot_ids]
+    if resume_tick is not None:
+        ranges[0] = ranges[0]._replace(start_tick=resume_tick)
+    async with context.get_service(ReadQueues).log_reads.admit_read():
+        blocks = await _read_page(await _open_logs(context, ranges), ranges)
+    return Response(b"".join(encode_blocks(blocks)), media_type=BINARY_MEDIA_TYPE)
+
+
+def _check_end_tick(context: ApiContext, end_tick: Tick) -> None:
+    if end_tick != MAX_TICK and end_tick % context.spec.grid_ticks:
+        raise BadInputError(f"end_tick={end_tick} is not a multiple of grid_ticks={context.spec.grid_ticks}")
+
+
+async def _verify_selection(context: ApiContext, selection: DataSelection) -> VerificationReport:
+    plan, logs = await build_read_plan(context, context.get_service(DataService).source, selection)
+
+    async def verify_logs(planned_logs: list[PlannedLog]) -> list[LogVerification]:
+        saved_ranges = {(planned.slot, planned.stream): plan.list_saved_ranges(planned) for planned in planned_logs}
+        read_ahead = ReadAhead(logs, [LogRange(*log, *ticks) for log in saved_ranges for ticks in saved_ranges[log]])
+        results = []
+        for log, ranges in saved_ranges.items():
+            if ranges:
+                # A log that has been read ahead is verified without suspending the task.
+                await asyncio.sleep(0)
+                await context.get_service(ReadQueues).priority.wait_for_alerts()
+                results.append(await verify_log(logs[log], ranges, context.spec.grid_ticks, read_ahead))
+        return results
+
+    # An archive file holds consecutive slots of one stream.
+    ordered_logs = sorted(plan.logs, key=lambda planned: (planned.stream, planned.slot))
+    batch_size = max(1, math.ceil(len(ordered_logs) / _VERIFIED_LOG_CONCURRENCY))
+    async with asyncio.TaskGroup() as group:
+        tasks = [
+            group.create_task(verify_logs(ordered_logs[index : index + batch_size]))
+            for index in range(0, len(ordered_logs), batch_size)
+        ]
+    report = VerificationReport(pending_ticks=plan.count_pending_ticks())
+    for task in tasks:
+        for result in task.result():
+            report.add_report(VerificationReport.model_validate(result))
+    return report
+
+
+async def _open_log(context: ApiContext, log_range: LogRange) -> SavedLog:
+    return (await _open_logs(context, [log_range]))[log_range.slot, log_range.stream]
+
+
+async def _open_logs(context: ApiContext, ranges: Sequence[LogRange]) -> dict[LogId, SavedLog]:
+    is_valid = all(0 <= log_range.slot <= MAX_SLOT_ID for log_range in ranges)
+    logs = await context.get_service(DataService).source.open_logs(ranges) if is_valid else {}
+    for slot, stream, _, _ in ranges:
+        if (slot, stream) not in logs:
+            raise NotFoundError(f"slot {slot} has no {stream} log; `runctl get slots` lists the slots")
+    return logs
+
+
+async def _read_page(logs: Mapping[LogId, SavedLog], ranges: Sequence[LogRange]) -> list[Block]:
+    """Return a saved prefix of the concatenation of `ranges`."""
+    blocks: list[Block] = []
+    byte_count = 0
+    read_ahead = ReadAhead(logs, ranges)
+    try:
+        for slot, stream, start_tick, end_tick in ranges:
+            log = logs[slot, stream]
+            readable_tick = min(end_tick, log.layout.find_readable_end(start_tick))
+            while start_tick < readable_tick:
+                if byte_count >= _PAGE_BYTES and (slot, stream, start_tick, readable_tick) not in read_ahead.blocks:
+                    return blocks
+                try:
+                    new_blocks = await log.read_blocks(start_tick, readable_tick, read_ahead)
+                except LostRangeError as error:
+                    new_blocks = [error.block]
+                blocks += new_blocks
+                byte_count += sum(block.size_bytes for block in new_blocks)
+                start_tick = blocks[-1].end_tick
+            if start_tick < end_tick:
+                break
+    except UnreadableRangeError as error:
+        if blocks:
+            return blocks
+        if isinstance(error, ReleasedRangeError):
+            raise CommandRefusedError(f"{error}; use the off-site copies, or select another range") from error
+        raise UnavailableError(f"{error}; check `runctl get storage`, and try again") from error
+    return blocks

@@ -1,0 +1,43 @@
+"""The endpoint that Prometheus scrapes."""
+
+import asyncio
+import contextlib
+
+from fastapi import APIRouter, Response
+from fastapi.responses import PlainTextResponse
+from msgspec.structs import replace
+
+from runctl.api_server.auth import Viewer
+from runctl.api_server.context import Context
+from runctl.api_server.metrics import MetricSet
+from runctl.api_server.run_registry import RunRegistry, read_snapshot
+from runctl.api_server.status_cache import StatusCache
+from runctl.etcd.store import StoreUnavailableError
+from runctl.protocol.maintenance import GetDisks
+from runctl.protocol.queries import GetServers, GetSlots
+from runctl.transport.errors import TransportError
+
+router = APIRouter()
+
+_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+@router.get("/metrics", response_class=PlainTextResponse)
+async def get_metrics(context: Context, _: Viewer) -> Response:
+    """Return the whole cluster's metrics. Those that need the active controller or etcd are absent without it."""
+    metrics = MetricSet()
+    status = (await context.get_service(StatusCache).get_snapshot()).status
+    metrics.add_status(status)
+    if status.active_controller:
+        with contextlib.suppress(TransportError):
+            metrics.add_servers((await context.controller.call(GetServers())).servers)
+            metrics.add_disks((await context.controller.call(GetDisks())).disks)
+            metrics.add_slots((await context.controller.call(GetSlots())).slots)
+    if status.is_store_available:
+        with contextlib.suppress(StoreUnavailableError):
+            registry = context.get_service(RunRegistry)
+            # A settled record has only the losses in the index, so the counter does not fall without a controller.
+            runs = [replace(run, is_settled=True) for run in await registry.list_runs()]
+            dumps = [replace(dump, is_settled=True) for dump in await registry.list_dumps()]
+            await asyncio.to_thread(metrics.add_losses, runs, dumps, await read_snapshot(context, []))
+    return Response(await asyncio.to_thread(metrics.encode), media_type=_MEDIA_TYPE)

@@ -1,0 +1,136 @@
+"""What a replica of a declared process stores about itself. Each write compares its record, and so its epoch."""
+
+from collections.abc import Awaitable, Callable
+
+from fastapi import APIRouter
+from msgspec.structs import replace
+
+from runctl.api.errors import CommandRefusedError, NotFoundError, UnauthenticatedError, UnavailableError
+from runctl.api.schemas.base import NormalizedName
+from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, ReplicaAlarmRequest
+from runctl.api.schemas.tokens import Principal, ReplicaPrincipal
+from runctl.api.targets import parse_slots_argument
+from runctl.api_server.auth import AnyRole, Viewer
+from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.control_commands import fetch_present_tick
+from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
+from runctl.etcd.store import ABSENT_REVISION, Outcome, Transaction, compute_prefix_end
+from runctl.model.followers import Checkpoint, UnreadRanges, assign_slots, redistribute_slots
+from runctl.model.health import format_slots
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.processes import ReplicaRecord
+from runctl.model.replica_alarms import ReplicaAlarm
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import floor_to_grid, to_ticks
+
+router = APIRouter()
+
+_MAX_ATTEMPT_COUNT = 5
+
+
+@router.post("/replica/checkpoint")
+async def save_checkpoint(context: Context, principal: AnyRole, request: CheckpointRequest) -> CheckpointInfo:
+    """Store the calling replica's position and state, and return its share of the slots with their positions."""
+    reply = CheckpointInfo(unread={}, state="{}")
+
+    async def build_transaction(replica: ReplicaRecord) -> Transaction:
+        assignment = _assign_selected_slots(context.spec, replica, request.slots)
+        share = {slot for slot, index in assignment.items() if index == replica.index}
+        key = CHECKPOINTS.build_key(replica.process.name, replica.index)
+        old, revision = await context.read_record(CHECKPOINTS, replica.process.name, replica.index)
+        state = request.state or (old.state if old else "{}")
+        new = Checkpoint(Stream(request.stream), (old.unread if old else {}) | request.unread, state)
+        if old and old.unread.keys() == new.unread.keys() == share:
+            transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
+        else:
+            new, transaction = await _plan_handover(context, replica, assignment, new)
+        reply.unread, reply.state = {slot: new.unread[slot] for slot in sorted(share)}, state
+        return replace(transaction, compares={**transaction.compares, key: revision})
+
+    await _commit_as_replica(context, principal, build_transaction)
+    return reply
+
+
+@router.get("/processes/{name}/checkpoint")
+async def get_checkpoint(context: Context, _: Viewer, name: NormalizedName) -> CheckpointInfo:
+    """Return the stored position and state of a replica that follows slots."""
+    replica, _revision = await context.read_record(REPLICAS, name)
+    checkpoint = replica and (await context.read_record(CHECKPOINTS, replica.process.name, replica.index))[0]
+    if checkpoint is None:
+        raise NotFoundError(f"process {name[:100]!r} has no checkpoint; `runctl status` lists the followers")
+    return CheckpointInfo.model_validate(checkpoint)
+
+
+@router.post("/replica/alarm")
+async def set_replica_alarm(context: Context, principal: AnyRole, request: ReplicaAlarmRequest) -> None:
+    """Raise or clear the calling replica's alarm."""
+
+    async def build_transaction(replica: ReplicaRecord) -> Transaction:
+        key = REPLICA_ALARMS.build_key(replica.process.name, replica.index)
+        old, revision = await context.read_record(REPLICA_ALARMS, replica.process.name, replica.index)
+        if not request.cause:
+            return Transaction({key: revision}, {}, [key] if old else [])
+        new = ReplicaAlarm(replica.epoch, request.cause, request.remedy)
+        return Transaction({key: revision}, {} if new == old else {key: REPLICA_ALARMS.encode(new)})
+
+    await _commit_as_replica(context, principal, build_transaction)
+
+
+async def _commit_as_replica(
+    context: ApiContext, principal: Principal, build_transaction: Callable[[ReplicaRecord], Awaitable[Transaction]]
+) -> None:
+    if not isinstance(principal, ReplicaPrincipal):
+        raise CommandRefusedError(
+            f"token {principal.name!r} is not that of a declared process; declare the program under `processes`"
+        )
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        replica, revision = await context.read_record(REPLICAS, principal.replica)
+        if replica is None or replica.epoch != principal.epoch:
+            raise UnauthenticatedError(f"epoch={principal.epoch} is not the current one of process {principal.replica}")
+        transaction = await build_transaction(replica)
+        if not (transaction.puts or transaction.deletes):
+            return
+        compares = {**transaction.compares, REPLICAS.build_key(replica.name): revision}
+        outcome = (await context.store.commit(replace(transaction, compares=compares))).outcome
+        if outcome is Outcome.APPLIED:
+            return
+    raise UnavailableError(f"etcd did not confirm the write of process {principal.replica}; it is safe to repeat it")
+
+
+def _assign_selected_slots(spec: ClusterSpec, replica: ReplicaRecord, selection: str | None) -> dict[SlotId, int]:
+    process = next((process for process in spec.processes if process.name == replica.process.name), None)
+    if process is None or not process.replicas:
+        raise UnavailableError(f"generation {spec.generation} declares no replica of process {replica.process.name}")
+    if selection is None:
+        modules = {name for item in spec.partitions if item.name == process.partition for name in item.modules}
+        slots = {slot.slot for slot in spec.slots if process.partition is None or slot.module in modules}
+    elif not (slots := spec.slots_by_id.keys() & parse_slots_argument(selection)):
+        raise NotFoundError(f"none of slots {selection[:100]} exists; the slots are {format_slots(spec.slots_by_id)}")
+    return assign_slots(slots, process.replicas)
+
+
+async def _plan_handover(
+    context: ApiContext, replica: ReplicaRecord, assignment: dict[SlotId, int], reported: Checkpoint
+) -> tuple[Checkpoint, Transaction]:
+    """Return the replica's new checkpoint, and the transaction that also updates those of its process's others."""
+    spec, name = context.spec, replica.process.name
+    if (present_tick := await fetch_present_tick(context)) is None:
+        raise UnavailableError("no front-end has given the present tick, at which a new follower starts")
+    initial_tick = floor_to_grid(present_tick - to_ticks(spec.ring_depth_s), spec.grid_ticks)
+    prefix = CHECKPOINTS.build_key(name, "")
+    entries = (await context.store.get_range(prefix, compute_prefix_end(prefix))).entries
+    old = {parse_replica_key(CHECKPOINTS, key)[1]: CHECKPOINTS.decode(value) for key, value, _ in entries if value}
+    stored: dict[int, UnreadRanges] = {index: checkpoint.unread for index, checkpoint in old.items()}
+    positions = redistribute_slots(stored, assignment, replica.index, reported.unread, initial_tick)
+    new = {index: replace(item, unread=positions[index]) for index, item in (old | {replica.index: reported}).items()}
+    puts = {
+        CHECKPOINTS.build_key(name, index): CHECKPOINTS.encode(checkpoint)
+        for index, checkpoint in new.items()
+        if checkpoint != old.get(index)
+    }
+    # A slot is dropped because another checkpoint has it, so that one must not change meanwhile either.
+    dropped_slots = {slot for index in stored for slot in stored[index].keys() - positions[index].keys()}
+    keys = {*puts, *(CHECKPOINTS.build_key(name, assignment[slot]) for slot in dropped_slots & assignment.keys())}
+    revisions = {entry.key: entry.revision for entry in entries}
+    return new[replica.index], Transaction({key: revisions.get(key, ABSENT_REVISION) for key in keys}, puts)

@@ -1,0 +1,103 @@
+"""The etcd members, backups, and the operator's override of a blocked cold start."""
+
+import asyncio
+
+from fastapi import APIRouter, Response
+
+from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, OutcomeUnknownError, TooLargeError
+from runctl.api.schemas.store import MAX_RESTORED_BYTES, RecoverStoreRequest, RestoreRequest, RestoreResult, StoreMember
+from runctl.api_server.auth import Expert, Viewer
+from runctl.api_server.commands import MAX_ATTEMPT_COUNT
+from runctl.api_server.context import Context
+from runctl.api_server.store_guard import StoreGuard
+from runctl.api_server.store_restore import decode_restored_values, plan_restore
+from runctl.etcd.addresses import get_supervisor_address, list_member_servers
+from runctl.etcd.backup import Backup, encode_backup
+from runctl.etcd.format import FORMAT_VERSION
+from runctl.etcd.keys import ROOT_PREFIX
+from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
+from runctl.etcd.migration import migrate_backup
+from runctl.etcd.store import Outcome, compute_prefix_end
+from runctl.model.formats import UnsupportedFormatError, check_format_version
+from runctl.model.health import format_names
+from runctl.model.spec import compute_quorum
+from runctl.model.ticks import floor_to_grid
+from runctl.protocol.store_members import MemberState, SkipAbsentMembers
+
+router = APIRouter()
+SERVICES = [StoreGuard]
+
+BACKUP_PAGE_TIMEOUT_S = 10.0
+COLD_START_TIMEOUT_S = 30.0
+
+
+@router.get("/store/members")
+async def list_store_members(context: Context, _: Viewer) -> list[StoreMember]:
+    """List the etcd members. This works without a quorum."""
+    servers = list_member_servers(context.spec)
+    members = {server.name: StoreMember(server=server.name, state="unreachable") for server in servers}
+    for report in await fetch_member_reports(context.peers, servers):
+        members[report.server] = StoreMember.model_validate(report)
+        members[report.server].is_leader = report.server == context.store.get_leader_server()
+    return list(members.values())
+
+
+@router.post("/store/recover")
+async def recover_store(context: Context, principal: Expert, request: RecoverStoreRequest) -> list[StoreMember]:
+    """Let a cold start go on without members that will not return."""
+    servers = {server.name: server for server in list_member_servers(context.spec)}
+    for name in request.absent_servers:
+        if name not in servers:
+            raise NotFoundError.from_name("etcd server", name, servers)
+    reports = await fetch_member_reports(context.peers, servers.values())
+    absent_servers = sorted(servers.keys() - {report.server for report in reports})
+    if len(reports) < compute_quorum(len(servers)):
+        raise CommandRefusedError(
+            f"only {len(reports)} of {len(servers)} etcd servers answer; start a majority, even with empty disks"
+        )
+    if any(report.has_leader for report in reports) or all(item.state is not MemberState.WAITING for item in reports):
+        raise CommandRefusedError("no etcd member is waiting for an absent one; see `runctl store status`")
+    if set(request.absent_servers) != set(absent_servers):
+        raise CommandRefusedError(f"name exactly the absent etcd servers: {format_names(absent_servers) or 'none'}")
+    for report in reports:
+        address = get_supervisor_address(servers[report.server])
+        await context.peers.call(address, SkipAbsentMembers(absent_servers), REPORT_TIMEOUT_S)
+    await context.store.get_keys([], COLD_START_TIMEOUT_S)
+    await context.record_event(principal.name, "store_started", f"started etcd without {format_names(absent_servers)}")
+    return await list_store_members(context, principal)
+
+
+@router.get("/store/backup", response_class=Response)
+async def get_backup(context: Context, _: Expert) -> Response:
+    """Return a backup file with every key at one revision."""
+    prefix_end = compute_prefix_end(ROOT_PREFIX)
+    tick = floor_to_grid(context.clock.get_present_tick() or 0, context.spec.grid_ticks)
+    entries, revision = await context.store.get_range(ROOT_PREFIX, prefix_end, timeout_s=BACKUP_PAGE_TIMEOUT_S)
+    values = {key: value.decode() for key, value, _ in entries if value is not None}
+    backup = Backup(cluster=context.spec.name, revision=revision, tick=tick, values=values)
+    return Response(await asyncio.to_thread(encode_backup, backup), media_type="application/gzip")
+
+
+@router.post("/store/restore")
+async def restore_keys(context: Context, principal: Expert, request: RestoreRequest) -> RestoreResult:
+    """Add the records of one page of a backup that the store lacks. Repeating the request changes nothing."""
+    if request.cluster != context.spec.name:
+        raise CommandRefusedError(f"the backup is of cluster {request.cluster!r}, and this is {context.spec.name!r}")
+    try:
+        check_format_version(request.format_version, FORMAT_VERSION, "the backup")
+        if sum(len((key + value).encode()) for key, value in request.values.items()) > MAX_RESTORED_BYTES:
+            raise TooLargeError(f"the keys and values of one request exceed the limit of {MAX_RESTORED_BYTES} bytes")
+        records = decode_restored_values(migrate_backup(request.values))
+    except (UnsupportedFormatError, ValueError) as error:
+        raise BadInputError(str(error)) from error
+    for _ in range(MAX_ATTEMPT_COUNT):
+        transaction = await plan_restore(context.store, records, request.tick)
+        result = RestoreResult(restored_key_count=len(transaction.puts))
+        if request.dry_run or not transaction.puts:
+            return result
+        if (await context.mirror.commit(transaction)).outcome is Outcome.APPLIED:
+            await context.record_event(
+                principal.name, "store_restored", f"restored {len(transaction.puts)} keys from a backup"
+            )
+            return result
+    raise OutcomeUnknownError(f"etcd did not confirm the restored keys in {MAX_ATTEMPT_COUNT} attempts")

@@ -1,0 +1,344 @@
+"""The commands of the partition state machine."""
+
+import asyncio
+import contextlib
+import hashlib
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from fastapi import APIRouter
+from msgspec.structs import asdict, replace
+
+from runctl.api.errors import BadInputError, CommandRefusedError, OutcomeUnknownError
+from runctl.api.schemas.base import ResponseModel
+from runctl.api.schemas.runs import (
+    ConfigureRequest,
+    NextRunRequest,
+    PartitionInfo,
+    PartitionRequest,
+    QueueRunRequest,
+    RemoveQueuedRunRequest,
+    RunInfo,
+    RunRequest,
+    RunResult,
+    RunTypeInfo,
+    StartRunRequest,
+)
+from runctl.api.schemas.tokens import Principal
+from runctl.api.targets import resolve_partition
+from runctl.api_server.auth import Operator, Viewer
+from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.control_commands import commit_control_command, get_mirrored_control, wait_for_transition
+from runctl.api_server.run_registry import read_numbered_record, read_snapshot
+from runctl.api_server.run_views import build_partition_info, build_run_info, count_missing_ticks
+from runctl.model.control import ControlRecord, PartitionState, RunSettings, RunState
+from runctl.model.health import Condition
+from runctl.model.identifiers import RunNumber
+from runctl.model.spec import PartitionSpec
+from runctl.protocol.queries import GetHealth
+from runctl.runs import transitions
+from runctl.runs.change import ControlChange
+from runctl.runs.run_types import build_run_settings, get_default_run_type
+from runctl.runs.tables import CONTROL, RUNS
+from runctl.transport.errors import RefusedError, TransportError
+
+router = APIRouter()
+
+_WARNING_TIMEOUT_S = 0.5
+
+RunTransition = Callable[[ControlChange, Sequence[Condition]], RunNumber]
+
+
+class _PartitionOutcome(ResponseModel):
+    partition: PartitionInfo
+    sequence: int
+
+
+class _RunOutcome(ResponseModel):
+    run: RunInfo
+    sequence: int
+
+
+class _NotConfiguredError(CommandRefusedError):
+    """Unlike a refusal, this is not stored as the result of the request."""
+
+
+@router.get("/run-types")
+async def list_run_types(context: Context, _: Viewer) -> list[RunTypeInfo]:
+    """List the declared run types with their parameters and defaults."""
+    default_name = get_default_run_type(context.spec)
+    return [RunTypeInfo(**asdict(spec), is_default=spec.name == default_name) for spec in context.spec.run_types]
+
+
+@router.post("/partitions/configure")
+async def configure_partition(
+    context: Context, principal: Operator, request: ConfigureRequest, wait: bool = True
+) -> PartitionInfo:
+    """Make the partition's declared processes ready for a run. If a required one fails, the response names it."""
+    configure = partial(transitions.configure_partition, run_type=request.run_type)
+    outcome = await _change_partition(context, principal, "configure", request, configure)
+    partition = await _wait_for_partition(context, outcome) if wait else outcome.partition
+    if partition.state is PartitionState.INITIAL and partition.configure_failure:
+        raise CommandRefusedError(
+            f"partition {partition.name} could not be configured: {partition.configure_failure}; "
+            "see `runctl get processes` and `runctl logs`"
+        )
+    return partition
+
+
+@router.post("/partitions/scrap")
+async def scrap_partition(
+    context: Context, principal: Operator, request: PartitionRequest, wait: bool = True
+) -> PartitionInfo:
+    """Return an idle partition to the initial state."""
+    outcome = await _change_partition(context, principal, "scrap", request, transitions.scrap_partition)
+    return await _wait_for_partition(context, outcome) if wait else outcome.partition
+
+
+@router.post("/queue")
+async def enqueue_run(context: Context, principal: Operator, request: QueueRunRequest) -> PartitionInfo:
+    """Append a timed run to the queue. Each rollover starts the first queued run."""
+
+    def apply_enqueue(change: ControlChange, name: str) -> None:
+        settings = _build_settings(change, request)
+        if settings.duration_s is None:
+            raise BadInputError(
+                f"a queued run needs --duration, because run type {settings.run_type} has no duration_s"
+            )
+        transitions.enqueue_run(change, name, settings)
+
+    return (await _change_partition(context, principal, "enqueue", request, apply_enqueue)).partition
+
+
+@router.post("/queue/remove")
+async def remove_queued_run(context: Context, principal: Operator, request: RemoveQueuedRunRequest) -> PartitionInfo:
+    """Remove the queued run at `position`, which counts from 1."""
+
+    def apply_removal(change: ControlChange, name: str) -> None:
+        transitions.check_queue_digest(change, name, request.queue_digest)
+        transitions.remove_queued_run(change, name, request.position)
+
+    return (await _change_partition(context, principal, "dequeue", request, apply_removal)).partition
+
+
+@router.post("/queue/clear")
+async def clear_queue(context: Context, principal: Operator, request: PartitionRequest) -> PartitionInfo:
+    """Remove every queued run."""
+    return (await _change_partition(context, principal, "clear_queue", request, transitions.clear_queue)).partition
+
+
+@router.post("/runs/start")
+async def start_run(context: Context, principal: Operator, request: StartRunRequest, wait: bool = True) -> RunResult:
+    """Start a run, configuring the partition first if needed."""
+    name = resolve_partition(context.spec, request.partition).name
+    given_settings = RunSettings(**request.model_dump(include=set(RunSettings.__struct_fields__), exclude_none=True))
+    if request.is_untimed and (request.duration_s or request.from_queue):
+        raise BadInputError("--untimed cannot be combined with --duration or --queued")
+    if request.from_queue and given_settings != RunSettings():
+        raise BadInputError("a queued run has its own settings; omit --type, --raw, --duration and --comment")
+    may_configure, run_type = True, request.run_type
+
+    def apply_start(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
+        nonlocal run_type
+        transitions.check_queue_digest(change, name, request.queue_digest)
+        settings = None if request.from_queue else _build_settings(change, request)
+        if settings and request.is_untimed:
+            settings = replace(settings, duration_s=None)
+        if request.from_queue and (queue := change.control.get_partition(name).queue):
+            run_type = queue[0].run_type
+        try:
+            return transitions.start_run(change, name, settings, conditions)
+        except RefusedError as error:
+            if may_configure and error.code == transitions.NOT_CONFIGURED:
+                raise _NotConfiguredError(error.reason) from error
+            raise
+
+    try:
+        outcome = await _change_run(context, principal, "start", request, name, apply_start, needs_health=True)
+    except _NotConfiguredError:
+        configure_id = "configure/" + hashlib.sha256(request.request_id.encode()).hexdigest()
+        # If configuring fails, the second attempt stores the refusal with its cause.
+        with contextlib.suppress(CommandRefusedError):
+            await configure_partition(
+                context, principal, ConfigureRequest(partition=name, run_type=run_type, request_id=configure_id)
+            )
+        may_configure = False
+        outcome = await _change_run(context, principal, "start", request, name, apply_start, needs_health=True)
+    return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
+
+
+@router.post("/runs/next")
+async def start_next_run(
+    context: Context, principal: Operator, request: NextRunRequest, wait: bool = True
+) -> RunResult:
+    """End the current run and start another, at the same tick unless it needs a configure. Return the new run."""
+    name = (await _resolve_run_partition(context, request)).name
+
+    def apply_next(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
+        transitions.check_queue_digest(change, name, request.queue_digest)
+        return transitions.start_next_run(change, name, request.run_number, conditions)
+
+    outcome = await _change_run(context, principal, "next", request, name, apply_next, needs_health=True)
+    if wait and outcome.run.state is RunState.STOPPING:
+        outcome = await _wait_for_pending_start(context, outcome)
+    return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
+
+
+@router.post("/runs/stop")
+async def stop_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
+    """Stop the current run. During a dump, the stop takes effect when the dump ends."""
+    partition = await _resolve_run_partition(context, request)
+    result, warnings = await asyncio.gather(
+        _change_current_run(context, principal, request, partition.name, transitions.stop_run, wait),
+        _list_stop_warnings(context, partition),
+    )
+    return result.model_copy(update={"warnings": warnings})
+
+
+@router.post("/runs/pause")
+async def pause_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
+    """Pause the current run. During a dump, the pause takes effect when the dump ends."""
+    name = (await _resolve_run_partition(context, request)).name
+    return await _change_current_run(context, principal, request, name, transitions.pause_run, wait)
+
+
+@router.post("/runs/resume")
+async def resume_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
+    """Resume the paused run, or cancel a deferred pause. It needs a controller, which tells the writers."""
+    name = (await _resolve_run_partition(context, request)).name
+    return await _change_current_run(context, principal, request, name, transitions.resume_run, wait, needs_health=True)
+
+
+def _build_settings(change: ControlChange, request: StartRunRequest | QueueRunRequest) -> RunSettings:
+    overrides = request.model_dump(include=set(RunSettings.__struct_fields__))
+    return build_run_settings(change.spec, **overrides, operator=change.actor)
+
+
+async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> _RunOutcome:
+    name = stop.run.partition
+
+    def is_decided(control: ControlRecord) -> bool:
+        partition = control.get_partition(name)
+        return not partition.is_start_pending or bool(partition.configure_failure)
+
+    if await _wait_for_run(context, stop):
+        await wait_for_transition(context, name, is_decided)
+    control = get_mirrored_control(context)
+    partition = control.get_partition(name)
+    for number in range(stop.run.number + 1, control.last_run_number + 1):
+        run, _ = await context.read_record(RUNS, number)
+        if run and run.partition == name:
+            return _RunOutcome(run=build_run_info(context.spec, run), sequence=partition.sequence)
+    cause = partition.configure_failure or "see `runctl get partitions`"
+    raise OutcomeUnknownError(f"the end of run {stop.run.number} is recorded, but no run has followed it: {cause}")
+
+
+async def _resolve_run_partition(context: ApiContext, request: RunRequest) -> PartitionSpec:
+    name = request.partition
+    if name is None and request.run_number is not None and len(context.spec.partitions) > 1:
+        name = (await read_numbered_record(context, RUNS, request.run_number)).partition
+    return resolve_partition(context.spec, name)
+
+
+async def _change_partition(
+    context: ApiContext,
+    principal: Principal,
+    kind: str,
+    request: PartitionRequest,
+    transition: Callable[[ControlChange, str], None],
+) -> _PartitionOutcome:
+    spec = resolve_partition(context.spec, request.partition)
+
+    def apply_transition(change: ControlChange, _: Sequence[Condition]) -> _PartitionOutcome:
+        transition(change, spec.name)
+        sequence = change.control.get_partition(spec.name).sequence
+        return _PartitionOutcome(partition=build_partition_info(change.control, spec), sequence=sequence)
+
+    return await commit_control_command(
+        context, principal, kind, request, _PartitionOutcome, apply_transition, partitions=[spec.name]
+    )
+
+
+async def _wait_for_partition(context: ApiContext, outcome: _PartitionOutcome) -> PartitionInfo:
+    name = outcome.partition.name
+    if not await wait_for_transition(
+        context, name, lambda control: control.get_partition(name).finished_sequence >= outcome.sequence
+    ):
+        raise OutcomeUnknownError(f"no controller has finished the transition of partition {name}")
+    return build_partition_info(get_mirrored_control(context), resolve_partition(context.spec, name))
+
+
+async def _change_run(
+    context: ApiContext,
+    principal: Principal,
+    kind: str,
+    request: PartitionRequest,
+    name: str,
+    transition: RunTransition,
+    needs_health: bool = False,
+) -> _RunOutcome:
+    def apply_transition(change: ControlChange, conditions: Sequence[Condition]) -> _RunOutcome:
+        number = transition(change, conditions)
+        sequence = change.control.get_partition(name).sequence
+        return _RunOutcome(run=build_run_info(context.spec, change.control.runs[number]), sequence=sequence)
+
+    return await commit_control_command(
+        context, principal, kind, request, _RunOutcome, apply_transition, partitions=[name], needs_health=needs_health
+    )
+
+
+async def _change_current_run(
+    context: ApiContext,
+    principal: Principal,
+    request: RunRequest,
+    name: str,
+    transition: Callable[[ControlChange, str, int | None], RunNumber],
+    wait: bool,
+    needs_health: bool = False,
+) -> RunResult:
+    """Return the run as the command left it, or its final record after a finished stop, with current tick counts."""
+    outcome = await _change_run(
+        context,
+        principal,
+        transition.__name__,
+        request,
+        name,
+        lambda change, _: transition(change, name, request.run_number),
+        needs_health,
+    )
+    is_finished = wait and await _wait_for_run(context, outcome)
+    run = await read_numbered_record(context, RUNS, outcome.run.number)
+    was_incomplete = outcome.run.state is RunState.STOPPING or outcome.run.deferred_action
+    info = build_run_info(context.spec, run) if is_finished and was_incomplete else outcome.run
+    counts = count_missing_ticks((await read_snapshot(context, [run])).iterate_missing(run))
+    return RunResult.model_validate({**dict(info), **counts, "is_finished": is_finished})
+
+
+async def _wait_for_run(context: ApiContext, outcome: _RunOutcome) -> bool:
+    """Wait until the processes have followed, and every run that the command or an earlier one ended has stopped."""
+    name, number, deferred_action = outcome.run.partition, outcome.run.number, outcome.run.deferred_action
+    # A deferral leaves the sequence unchanged, so only a revision shows that the mirror includes the command.
+    min_revision = (await context.read_record(CONTROL))[1] if deferred_action else 0
+
+    def is_finished(control: ControlRecord) -> bool:
+        partition = control.get_partition(name)
+        runs = [run for run in control.runs.values() if run.partition == name and run.number <= number]
+        return (
+            context.mirror.get_view(CONTROL).get_revision() >= min_revision
+            and partition.finished_sequence >= (partition.sequence if deferred_action else outcome.sequence)
+            and not any(deferred_action and run.deferred_action is deferred_action for run in runs)
+            and not any(
+                run.state is RunState.STOPPING and (run.number < number or outcome.run.state is RunState.STOPPING)
+                for run in runs
+            )
+        )
+
+    return await wait_for_transition(context, name, is_finished)
+
+
+async def _list_stop_warnings(context: ApiContext, partition: PartitionSpec) -> list[str]:
+    with contextlib.suppress(TransportError):
+        health = await context.controller.call(GetHealth(), _WARNING_TIMEOUT_S)
+        if cause := transitions.describe_degradation(partition, health.conditions):
+            return [f"a new run would be refused, because {cause}"]
+    return []

@@ -1,0 +1,121 @@
+"""Reading runs and dumps, and what is needed to account for their ticks."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Generic
+
+from runctl.api.errors import NotFoundError
+from runctl.api_server.context import ApiContext
+from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
+from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, TERM, Table, parse_log_key
+from runctl.etcd.store import Store
+from runctl.model.archive import ArchiveLoss, SlotRanges, expand_slots
+from runctl.model.blocks import LogId
+from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
+from runctl.model.gaps import Gap, merge_gaps
+from runctl.model.identifiers import Stream
+from runctl.model.run_state_cache import RecordT
+from runctl.protocol.runs import GetLogProgress
+from runctl.runs.accounting import CaptureSnapshot, LogGap
+from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from runctl.transport.errors import TransportError
+
+PROGRESS_TIMEOUT_S = 1.5
+LIST_TIMEOUT_S = 10.0
+
+
+class RecordCache(Generic[RecordT]):
+    """A settled record never changes, so each is read from etcd once."""
+
+    def __init__(self, store: Store, table: Table[RecordT]) -> None:
+        self._store = store
+        self._table: Table[RecordT] = table
+        self._settled: dict[int, RecordT] = {}
+        # Every record with a lower number is in `_settled`.
+        self._first_unread_number = 1
+
+    async def list_records(self, unsettled: Sequence[RecordT], last_number: int) -> list[RecordT]:
+        """Return all records as they were when the control record had `unsettled` and `last_number`."""
+        if self._first_unread_number <= last_number:
+            keys = self._table.build_key(self._first_unread_number), self._table.build_key(last_number + 1)
+            for entry in (await self._store.get_range(*keys, timeout_s=LIST_TIMEOUT_S)).entries:
+                if entry.value and (record := self._table.decode(entry.value)).is_settled:
+                    self._settled[record.number] = record
+        self._first_unread_number = min([last_number + 1, *(record.number for record in unsettled)])
+        records = self._settled | {record.number: record for record in unsettled}
+        return [records[number] for number in sorted(records) if number <= last_number]
+
+
+class RunRegistry:
+    """A listing is linearizable at its read of the control record."""
+
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        self._clear_caches()
+        # The recovery of a restored store rewrites the registry, and it starts a new term.
+        context.mirror.get_view(TERM).listeners.append(lambda *_: self._clear_caches())
+
+    def _clear_caches(self) -> None:
+        self._runs = RecordCache(self._context.store, RUNS)
+        self._dumps = RecordCache(self._context.store, DUMPS)
+
+    async def list_runs(self) -> list[RunRecord]:
+        control = await read_control(self._context)
+        return await self._runs.list_records(list(control.runs.values()), control.last_run_number)
+
+    async def list_dumps(self) -> list[DumpRecord]:
+        control = await read_control(self._context)
+        return await self._dumps.list_records(list(control.dumps.values()), control.last_dump_number)
+
+
+async def read_control(context: ApiContext) -> ControlRecord:
+    return (await context.read_record(CONTROL))[0] or ControlRecord()
+
+
+async def read_numbered_record(context: ApiContext, table: Table[RecordT], number: int) -> RecordT:
+    record, _ = await context.read_record(table, number)
+    if record is None:
+        noun = "run" if table.prefix == RUNS.prefix else "dump"
+        raise NotFoundError(f"unknown {noun} {number}; see `runctl get {noun}s`")
+    return record
+
+
+async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -> CaptureSnapshot:
+    progress = None
+    if start_ticks := [record.start_tick for record in records if not record.is_settled]:
+        with contextlib.suppress(TransportError):
+            progress = (await context.controller.call(GetLogProgress(min(start_ticks)), PROGRESS_TIMEOUT_S)).logs
+    present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
+    (entries, _), (archive_entries, _) = await asyncio.gather(
+        context.store.get_range(LOSSES.prefix, LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S),
+        context.store.get_range(ARCHIVE_LOSSES.prefix, ARCHIVE_LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S),
+    )
+    losses = [LogGap(*parse_log_key(LOSSES, key), LOSSES.decode(value)) for key, value, _ in entries if value]
+    # These come last, so that ticks which were lost before they were archived keep their reason.
+    losses += expand_archive_losses(ARCHIVE_LOSSES.decode(value) for _, value, _ in archive_entries if value)
+    return CaptureSnapshot(losses, progress, present_tick, await _read_unsettled_again(context.store, records))
+
+
+async def _read_unsettled_again(store: Store, records: Sequence[CaptureRecord]) -> list[CaptureRecord]:
+    unsettled = [record for record in records if not record.is_settled]
+    keys = [(RUNS if isinstance(record, RunRecord) else DUMPS).build_key(record.number) for record in unsettled]
+    entries = (await store.get_keys(keys, LIST_TIMEOUT_S)).entries if keys else []
+    return [(RUNS if key.startswith(RUNS.prefix) else DUMPS).decode(value) for key, value, _ in entries if value]
+
+
+def expand_archive_losses(losses: Iterable[ArchiveLoss]) -> list[LogGap]:
+    """Return the gaps of each log. Consecutive files are joined first, so the cost is not files times slots."""
+    gaps_by_group: defaultdict[tuple[SlotRanges, Stream], list[Gap]] = defaultdict(list)
+    for loss in losses:
+        for file_range in loss.ranges:
+            gaps_by_group[file_range.slot_ranges, loss.stream].append(
+                Gap(file_range.start_tick, file_range.end_tick, loss.reason)
+            )
+    gaps_by_log: defaultdict[LogId, list[Gap]] = defaultdict(list)
+    for (slot_ranges, stream), gaps in gaps_by_group.items():
+        merged = merge_gaps(gaps)
+        for slot in expand_slots(slot_ranges):
+            gaps_by_log[slot, stream] += merged
+    return [LogGap(*log, gap) for log, gaps in gaps_by_log.items() for gap in merge_gaps(gaps)]

@@ -1,0 +1,193 @@
+"""The status snapshot that all polling clients share.
+
+Run state must reflect every finished command, on whichever API server it ran. So a request waits for a linearizable
+read that starts after it arrived, and concurrent requests share that read. Health may be one progress interval old,
+which bounds the load on the controller, but it is fetched again after a command that changes it. While a source is
+down, requests do not wait for it.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine
+from typing import NamedTuple
+
+from msgspec.structs import asdict
+
+from runctl.api.schemas.status import ClusterStatus, PartitionStatus
+from runctl.api_server.alert_dispatch import AlertDispatcher
+from runctl.api_server.context import ApiContext
+from runctl.api_server.health_reports import fetch_health_report
+from runctl.etcd.shift_tables import ALARMS
+from runctl.etcd.store import StoreUnavailableError
+from runctl.model.alarms import list_reasons, sort_conditions
+from runctl.model.control import Alert, ControlRecord
+from runctl.model.health import Condition, Health, compute_health, format_names
+from runctl.model.identifiers import NodeKind
+from runctl.model.timing import derive_timing
+from runctl.protocol.queries import HealthReport
+from runctl.runs.exclusions import list_active_exclusions
+from runctl.runs.tables import CONTROL
+from runctl.transport.errors import TransportError
+
+PROBE_INTERVAL_S = 0.25
+# Longer than an election of etcd's leader and of a controller.
+SOURCE_TIMEOUT_S = 1.5
+
+
+class StatusSnapshot(NamedTuple):
+    status: ClusterStatus
+    encoded: bytes
+    # Set if this server cannot reach etcd or an active controller.
+    outage: Condition | None
+
+
+class _SharedFetch:
+    """Runs `fetch` for any number of callers, one run at a time."""
+
+    def __init__(self, fetch: Callable[[], Coroutine[None, None, None]]) -> None:
+        self._fetch = fetch
+        self._lock = asyncio.Lock()
+        self._next_task: asyncio.Task[None] | None = None
+        self._started_task: asyncio.Task[None] | None = None
+
+    def join_fetch(self) -> asyncio.Task[None]:
+        """Return the task of the run in progress, or else of a new run."""
+        return self._started_task if self._started_task and not self._started_task.done() else self.request_fetch()
+
+    def request_fetch(self) -> asyncio.Task[None]:
+        """Return the task of a run that has not started yet."""
+        if self._next_task is None:
+            self._next_task = asyncio.create_task(self._run_fetch())
+        return self._next_task
+
+    async def _run_fetch(self) -> None:
+        async with self._lock:
+            self._started_task, self._next_task = self._next_task, None
+            await self._fetch()
+
+
+class StatusCache:
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        self._control_fetch = _SharedFetch(self._fetch_control)
+        self._health_fetch = _SharedFetch(self._fetch_health)
+        self._control: ControlRecord | None = None
+        self._is_store_available = True
+        self._health: HealthReport | None = None
+        self._health_time = float("-inf")
+        self._health_inputs: object = None
+        self._is_controller_available = True
+        self._snapshot: StatusSnapshot | None = None
+        self._snapshot_inputs: tuple[object, ...] = ()
+
+    async def get_snapshot(self) -> StatusSnapshot:
+        await self._refresh_sources()
+        context = self._context
+        alerts = context.get_service(AlertDispatcher).list_unrecorded_alerts()
+        inputs = (self._control, self._is_store_available, self._health, context.mirror.revision, context.spec, alerts)
+        if self._snapshot is None or inputs != self._snapshot_inputs:
+            outage = self._describe_outage()
+            status = self._build_status(outage, alerts)
+            self._snapshot = StatusSnapshot(status, status.model_dump_json().encode(), outage)
+            self._snapshot_inputs = inputs
+        return self._snapshot
+
+    async def run(self) -> None:
+        """Notice an outage of etcd, and the return of either source, before a request has to wait for it."""
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            self._control_fetch.request_fetch()
+            if not self._is_controller_available:
+                self._health_fetch.request_fetch()
+
+    async def _refresh_sources(self) -> None:
+        if self._is_store_available:
+            await asyncio.shield(self._control_fetch.request_fetch())
+        if self._is_controller_available:
+            age_s = asyncio.get_running_loop().time() - self._health_time
+            max_age_s = derive_timing(self._context.spec).progress_interval_s
+            if self._health_inputs != self._get_health_inputs():
+                await asyncio.shield(self._health_fetch.request_fetch())
+            elif age_s > max_age_s:
+                await asyncio.shield(self._health_fetch.join_fetch())
+            elif age_s > 0.7 * max_age_s:
+                self._health_fetch.join_fetch()
+
+    def _get_health_inputs(self) -> object:
+        """Return the fields of the control record that conditions are derived from.
+
+        Run state is not among them, so no request waits for the controller while it is busy with a transition.
+        """
+        return self._control and (self._control.exclusions, self._control.muted_sources)
+
+    async def _fetch_control(self) -> None:
+        try:
+            control, _ = await self._context.read_record(CONTROL, timeout_s=SOURCE_TIMEOUT_S)
+        except StoreUnavailableError:
+            self._is_store_available = False
+            self._control = self._context.mirror.get_view(CONTROL).get() or self._control
+            return
+        self._is_store_available = True
+        self._control = control or ControlRecord()
+
+    async def _fetch_health(self) -> None:
+        inputs = self._get_health_inputs()
+        try:
+            self._health = await fetch_health_report(self._context, SOURCE_TIMEOUT_S)
+        except TransportError:
+            self._health = None
+        self._is_controller_available = self._health is not None
+        self._health_time, self._health_inputs = asyncio.get_running_loop().time(), inputs
+
+    def _describe_outage(self) -> Condition | None:
+        if self._is_store_available and self._health:
+            return None
+        key, missing, kind = "controller_unavailable", "an active controller", NodeKind.CONTROLLER
+        if not self._is_store_available:
+            key, kind = "store_unavailable", NodeKind.ETCD
+            missing = "a quorum of the etcd store" + ("" if self._health else f" or {missing}")
+        servers = [node.server.name for node in self._context.spec.list_nodes(kind)]
+        return Condition(
+            key=key,
+            # Without a controller, nothing confirms that the slots are being saved.
+            health=Health.AT_RISK if self._health else Health.DEGRADED,
+            cause=f"the API on {self._context.node_context.node.server.name} cannot reach {missing}: capture and "
+            "alerts go on, and standbys save through the loss of one rack, but no run can start",
+            remedy=f"check the power and network of the {kind} servers {format_names(servers)}",
+        )
+
+    def _build_status(self, outage: Condition | None, unrecorded_alerts: list[Alert]) -> ClusterStatus:
+        context, report = self._context, self._health
+        control = self._control or ControlRecord()
+        conditions_by_key = {item.key: item for item in (*(report.conditions if report else ()), outage) if item}
+        conditions = sort_conditions(conditions_by_key.values())
+        partitions = [
+            PartitionStatus(
+                name=partition.name,
+                state=control.get_partition(partition.name).state if self._control else "unknown",
+                health=compute_health(item for item in conditions if item.affects_partition(partition)),
+                run_number=control.get_partition(partition.name).run_number,
+                modules=list(partition.modules),
+            )
+            for partition in context.spec.partitions
+        ]
+        exclusions = list_active_exclusions(control)
+        alarms = context.mirror.get_view(ALARMS).values.values()
+        fields = {
+            "name": context.spec.name,
+            "health": compute_health(conditions),
+            "reasons": list_reasons(conditions),
+            "conditions": conditions,
+            "excluded": sorted({slot for exclusion in exclusions for slot in exclusion.slots}),
+            "exclusions": [asdict(item) | {"slots": sorted(item.slots)} for item in exclusions],
+            "partitions": partitions,
+            "dump_number": max((dump.number for dump in control.dumps.values() if not dump.is_closed), default=None),
+            "open_dumps": [*(dump for dump in control.dumps.values() if not dump.is_closed), *unrecorded_alerts],
+            "active_controller": report.controller_server if report else None,
+            "store_leader": context.store.get_leader_server() if self._is_store_available else None,
+            "is_store_available": self._is_store_available,
+            "api_server": context.node_context.node.server.name,
+            "generation": context.spec.generation,
+            "unacknowledged_alarm_count": sum(alarm.needs_attention(time.time()) for alarm in alarms) + bool(outage),
+        }
+        return ClusterStatus.model_validate((asdict(report) if report else {}) | fields)

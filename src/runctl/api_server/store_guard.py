@@ -1,0 +1,53 @@
+"""Keeps the API from changing the control record of a store that is older than the cluster.
+
+Whenever contact with etcd was lost, the record is compared with what the active controller has seen. Until it passes,
+run commands are refused, and alerts take the direct path to the agents and are numbered later.
+"""
+
+import asyncio
+import contextlib
+
+from runctl.api_server.context import ApiContext
+from runctl.etcd.store import StoreUnavailableError, Transaction, TransactionResult
+from runctl.model.control import ControlRecord
+from runctl.protocol.membership import GetMarks
+from runctl.runs.tables import CONTROL
+from runctl.transport.errors import TransportError
+
+CHECK_INTERVAL_S = 0.25
+
+
+class StoreGuard:
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        self._verified_discontinuity_count: int | None = None
+
+    async def run(self) -> None:
+        """Verify in advance, so that a later command needs no controller."""
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await self.verify_store()
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
+    async def verify_store(self) -> None:
+        """Raise StoreUnavailableError unless the store is current. Call it between reading and committing."""
+        context = self._context
+        discontinuity_count = context.store.count_discontinuities()
+        if discontinuity_count == self._verified_discontinuity_count:
+            return
+        try:
+            marks = (await context.controller.call(GetMarks())).marks
+        except TransportError as error:
+            raise StoreUnavailableError(f"no controller has confirmed that it is current: {error}") from error
+        control = (await context.read_record(CONTROL))[0] or ControlRecord()
+        if (
+            control.last_run_number < marks.run_number
+            or control.last_dump_number < marks.dump_number
+            or control.schedule_version < marks.schedule_version
+        ):
+            raise StoreUnavailableError("it is older than the cluster, and is being recovered")
+        self._verified_discontinuity_count = discontinuity_count
+
+    async def commit_verified(self, transaction: Transaction) -> TransactionResult:
+        await self.verify_store()
+        return await self._context.mirror.commit(transaction)

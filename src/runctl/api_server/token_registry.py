@@ -1,0 +1,136 @@
+"""Which bearer tokens are valid.
+
+Alerts are never refused, so authentication cannot need etcd. Each API server keeps the token table on its disk. A
+server that was down when a token was created has no record of it, so a token also carries its name and role under a
+signature. The signature alone is trusted only while etcd is unavailable.
+"""
+
+import asyncio
+import base64
+import contextlib
+import hashlib
+import hmac
+import logging
+from pathlib import Path
+
+import msgspec
+
+from runctl.api.errors import UnauthenticatedError
+from runctl.api.schemas.tokens import Principal, ReplicaPrincipal, Role
+from runctl.api_server.context import ApiContext
+from runctl.etcd.format import FORMAT_VERSION
+from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.shift_tables import TOKENS, TokenRecord
+from runctl.etcd.store import StoreUnavailableError
+from runctl.model.formats import decode_versioned
+from runctl.node.credentials import CLUSTER_KEY_FILE, read_expert_token, read_keys
+from runctl.node.files import write_file_atomically
+from runctl.node.replica_tokens import TOKEN_PREFIX, ReplicaClaims, verify_replica_token
+from runctl.node.signals import Signal
+
+logger = logging.getLogger(__name__)
+
+INITIAL_TOKEN_NAME = "admin"
+CACHE_FILE = "tokens.json"
+_LOOKUP_TIMEOUT_S = 0.3
+_CACHE_RETRY_INTERVAL_S = 1.0
+
+
+class _CacheFile(msgspec.Struct):
+    format_version: int
+    tokens: dict[str, TokenRecord]
+
+
+def read_cached_tokens(path: Path) -> dict[str, TokenRecord]:
+    return decode_versioned(path.read_bytes(), _CacheFile, FORMAT_VERSION, path).tokens
+
+
+def compute_token_digest(token: str) -> str:
+    return hashlib.sha256(token.encode()).hexdigest()
+
+
+def _compute_signature(key: bytes, claims: str) -> str:
+    return hmac.new(key, f"runctl API token {claims}".encode(), "sha256").hexdigest()
+
+
+class TokenRegistry:
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        credentials_directory = context.node_context.credentials_directory
+        self._keys = read_keys(credentials_directory / CLUSTER_KEY_FILE)
+        initial_record = TokenRecord(name=INITIAL_TOKEN_NAME, role=Role.EXPERT, created_by="installer")
+        self._initial_records = {compute_token_digest(read_expert_token(credentials_directory)): initial_record}
+        self._records = self._initial_records
+        self._min_replica_epochs: dict[str, int] = {}
+        self._changed = Signal()
+        self._cache_path = context.node_context.directory / CACHE_FILE
+        try:
+            self._set_records(read_cached_tokens(self._cache_path))
+        except (OSError, ValueError) as error:
+            logger.info("starting without cached tokens: %s", error)
+        self._cached_records = self._records
+        view = context.mirror.get_view(TOKENS)
+        view.listeners.append(lambda _key, _old, records: self._set_records(records))
+        if context.mirror.revision:
+            self._set_records(view.get())
+
+    def merge_records(self, stored: dict[str, TokenRecord] | None) -> dict[str, TokenRecord]:
+        """Add the initial token, and the revocations seen earlier: restoring an etcd backup must not undo them."""
+        revoked = {digest: record for digest, record in self._records.items() if record.revoked_by}
+        return self._initial_records | (stored or {}) | revoked
+
+    def _set_records(self, stored: dict[str, TokenRecord] | None) -> None:
+        self._records = self.merge_records(stored)
+        self._changed.notify()
+
+    def sign_token(self, principal: Principal, nonce: str) -> str:
+        claims = base64.urlsafe_b64encode(f"{principal.name}:{principal.role}:{nonce}".encode()).decode().rstrip("=")
+        return f"{_compute_signature(self._keys[0], claims)}.{claims}"
+
+    async def authenticate_token(self, token: str) -> Principal:
+        if token.startswith(TOKEN_PREFIX) and (claims := verify_replica_token(self._keys, token)):
+            await self._check_replica_epoch(claims)
+            return ReplicaPrincipal(
+                name=f"process/{claims.name}", role=Role(claims.role), replica=claims.name, epoch=claims.epoch
+            )
+        record = self._records.get(compute_token_digest(token)) or await self._look_up_token(token)
+        if record is None:
+            raise UnauthenticatedError("the token is not valid for this cluster; check the client configuration")
+        if record.revoked_by:
+            raise UnauthenticatedError(f"token {record.name!r} was revoked; ask an expert for a new one")
+        return Principal(name=record.name, role=Role(record.role))
+
+    async def _check_replica_epoch(self, claims: ReplicaClaims) -> None:
+        """Without etcd, only an epoch that this server already knows to be stale is refused."""
+        min_epoch = self._min_replica_epochs.get(claims.name, 0)
+        with contextlib.suppress(StoreUnavailableError):
+            replica, _ = await self._context.read_record(REPLICAS, claims.name, timeout_s=_LOOKUP_TIMEOUT_S)
+            min_epoch = max(min_epoch, replica.epoch if replica else claims.epoch + 1)
+            self._min_replica_epochs[claims.name] = min_epoch
+        if claims.epoch < min_epoch:
+            raise UnauthenticatedError(
+                f"epoch={claims.epoch} of process {claims.name} is stale: the replica was replaced or removed"
+            )
+
+    async def _look_up_token(self, token: str) -> TokenRecord | None:
+        signature, _, claims = token.partition(".")
+        expected_signatures = (_compute_signature(key, claims).encode() for key in self._keys)
+        if not any(hmac.compare_digest(signature.encode(), expected) for expected in expected_signatures):
+            return None
+        try:
+            records, _ = await self._context.read_record(TOKENS, timeout_s=_LOOKUP_TIMEOUT_S)
+        except StoreUnavailableError:
+            name, role, _ = base64.urlsafe_b64decode(claims + "==").decode().split(":")
+            return TokenRecord(name=name, role=role, created_by="")
+        return records.get(compute_token_digest(token)) if records else None
+
+    async def run(self) -> None:
+        while True:
+            await self._changed.wait(_CACHE_RETRY_INTERVAL_S)
+            if (records := self._records) != self._cached_records:
+                content = msgspec.json.encode(_CacheFile(FORMAT_VERSION, records))
+                try:
+                    await asyncio.to_thread(write_file_atomically, self._cache_path, content)
+                    self._cached_records = records
+                except OSError as error:
+                    logger.warning("cannot write %s: %s", self._cache_path, error)
