@@ -18,6 +18,7 @@ from runctl.frontend.clock import DetectorClock
 from runctl.model.directives import Directives
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
+from runctl.model.timing import MIN_HEARTBEAT_INTERVAL_S
 from runctl.node.context import NodeContext
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message
@@ -182,6 +183,7 @@ class Controller(Router):
             membership.alive_count,
             membership.timing.failure_timeout_s + (CAMPAIGN_DELAY_S if is_delayed else 0),
             is_active_server_down=record is not None and membership.is_server_down(record.node),
+            size_factor=membership.timing.heartbeat_interval_s / MIN_HEARTBEAT_INTERVAL_S,
         )
 
     def _can_detect_rollback(self) -> bool:

@@ -1,3 +1,5 @@
+import itertools
+
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -57,3 +59,21 @@ def test_reserved_standbys_fit_after_the_loss_of_any_rack(processes):
         free_count = min(candidate.slot_capacity, candidate.bandwidth_bytes_per_s) - len(candidate.demands)
         for rack in "abc":
             assert started.count((rack, candidate.node)) <= (0 if rack == candidate.rack else free_count)
+
+
+def test_nearly_full_cluster_needs_few_reservation_checks_per_slot():
+    candidates = [
+        Candidate(f"{index}", f"{index}", f"rack{index // 12}", 8, row=f"row{index // 96}") for index in range(864)
+    ]
+    for slot in range(6200):
+        candidates[slot % len(candidates)].demands.append(SlotLoad(slot))
+    check_counter = itertools.count()
+
+    class CountingPlan(StandbyPlan):
+        def can_reserve(self, *arguments):
+            next(check_counter)
+            return super().can_reserve(*arguments)
+
+    plan = CountingPlan(candidates)
+    assert sum(len(plan.reserve_standbys(owner.demands, owner)) for owner in candidates) == 6200
+    assert next(check_counter) < 8 * 6200

@@ -11,34 +11,54 @@ from dataclasses import replace
 from runctl.controller.slots.placement import Candidate, SlotLoad
 from runctl.model.identifiers import SlotId
 
+# The kind and the name of a failure domain.
+Domain = tuple[str, str]
+
+
+def _get_domain(candidate: Candidate, covers_row: bool) -> Domain:
+    return ("row", candidate.row) if covers_row and candidate.row else ("rack", candidate.rack)
+
+
+def _list_domains(candidate: Candidate) -> set[Domain]:
+    return {_get_domain(candidate, covers_row) for covers_row in (False, True)}
+
 
 class StandbyPlan:
     def __init__(self, candidates: Sequence[Candidate]) -> None:
         self._candidates = candidates
+        self._spare_candidates = [
+            other for other in candidates if not other.is_suspected and len(other.demands) < other.slot_capacity
+        ]
         self._standby_counts: Counter[str] = Counter()
-        # By the standby's node: the slots that it stands by for, each with its owner.
-        self._slots: defaultdict[str, list[tuple[SlotLoad, Candidate]]] = defaultdict(list)
+        # By a rack or row, and a standby's node: the slots that the loss of that domain would start on the node.
+        self._started_loads: defaultdict[tuple[Domain, str], list[SlotLoad]] = defaultdict(list)
+        # By a rack or row: its own nodes, and those that its loss would fill to their `slot_capacity`.
+        self._excluded_nodes: defaultdict[Domain, set[str]] = defaultdict(set)
+        for other in self._spare_candidates:
+            for domain in _list_domains(other):
+                self._excluded_nodes[domain].add(other.node)
         self._partners: defaultdict[str, set[str]] = defaultdict(set)
 
     def add_standby(self, load: SlotLoad, owner: Candidate, standby: Candidate) -> None:
-        self._slots[standby.node].append((load, owner))
+        for domain in _list_domains(owner):
+            started = self._started_loads[domain, standby.node]
+            started.append(load)
+            if len(standby.demands) + len(started) >= standby.slot_capacity:
+                self._excluded_nodes[domain].add(standby.node)
         self._standby_counts[standby.node] += 1
         self._partners[owner.node].add(standby.node)
 
     def can_reserve(self, load: SlotLoad, owner: Candidate, standby: Candidate, covers_row: bool = False) -> bool:
-        def get_domain(candidate: Candidate) -> str:
-            return (covers_row and candidate.row) or candidate.rack
-
-        if get_domain(standby) == get_domain(owner) or len(standby.demands) >= standby.slot_capacity:
+        domain = _get_domain(owner, covers_row)
+        if _get_domain(standby, covers_row) == domain or len(standby.demands) >= standby.slot_capacity:
             return False
-        started = [other for other, source in self._slots[standby.node] if get_domain(source) == get_domain(owner)]
-        return replace(standby, demands=standby.demands + started).can_accept(load)
+        return replace(standby, demands=standby.demands + self._started_loads[domain, standby.node]).can_accept(load)
 
     def reserve_standbys(self, loads: Sequence[SlotLoad], owner: Candidate) -> dict[SlotId, str]:
         """The slots of one owner share few standbys, because the owner sends each a report per flush."""
-        placement, remaining, ranked = {}, list(loads), self._rank_candidates(owner)
+        placement, remaining = {}, list(loads)
         for covers_row in (True, False) if owner.row else (False,):
-            for candidate in ranked:
+            for candidate in self._rank_candidates(owner, covers_row):
                 for load in list(remaining):
                     if load.allows_server(candidate.server) and self.can_reserve(load, owner, candidate, covers_row):
                         self.add_standby(load, owner, candidate)
@@ -58,10 +78,11 @@ class StandbyPlan:
             self.add_standby(load, owner, standby)
         return standby.node if standby else None
 
-    def _rank_candidates(self, owner: Candidate) -> list[Candidate]:
+    def _rank_candidates(self, owner: Candidate, covers_row: bool) -> list[Candidate]:
         partners, counts = self._partners[owner.node], self._standby_counts
+        excluded_nodes = self._excluded_nodes[_get_domain(owner, covers_row)]
         return sorted(
-            (candidate for candidate in self._candidates if not candidate.is_suspected),
+            (candidate for candidate in self._spare_candidates if candidate.node not in excluded_nodes),
             key=lambda other: (
                 # The loss of two such servers can cost the quorum, and then neither writer could be replaced.
                 owner.has_etcd_member and other.has_etcd_member,
