@@ -10,7 +10,9 @@ def test_release_that_repeats_a_dump_does_not_stall_the_controller(start_cluster
 
     def release_dumps(numbers):
         try:
-            return client.post("/files/release", ReleaseResult, ReleaseRequest(dumps=numbers, reason="r", dry_run=True))
+            return client.post(
+                "/files/release", ReleaseResult, ReleaseRequest(dumps=numbers, reason="r", dry_run=True, force=True)
+            )
         except CommandRefusedError:
             return None
 

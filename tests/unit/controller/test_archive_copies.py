@@ -18,14 +18,15 @@ from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import Transaction
 from runctl.model.alarms import Alarm
-from runctl.model.archive import ArchiveFile, FileRange, FileState
+from runctl.model.archive import ArchiveFile, FileRange, FileState, OffsiteCopy
 from runctl.model.directives import Directives
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.spec import ClusterSpec, ServerSpec
-from runctl.protocol.archive import CopyState, CopyTask, FileCopy, FileSelection, ReleaseArchiveFiles
+from runctl.protocol.archive import CopyState, CopyTask, FileCopy, FileSelection, MarkFilesCopied, ReleaseArchiveFiles
 from runctl.transport.connection import Router
+from runctl.transport.errors import RefusedError
 from tests.support.memory_store import MemoryStore
 from tests.support.storage_node import run_in_loop
 
@@ -336,3 +337,19 @@ async def test_only_a_dump_is_archived_without_a_rate_limit_and_only_while_captu
     context.progress = SimpleNamespace(reports={0: SimpleNamespace(unsaved_age_s=unsaved_age_s)})
     view.assign_task(CopyTask(replace(FILE, dump_numbers=dump_numbers), None))
     assert ArchiverPool(context, set())._build_poll(view, "1.0").max_bytes_per_s == expected
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+@run_in_loop
+async def test_dump_without_a_record_is_released_only_if_marked_or_forced(is_forced):
+    surface, selection = Surface(), FileSelection((FILE.name,))
+    await surface.catalogue.load_files()
+    await surface.report_copies(replace(FILE, dump_numbers=(1,)), CopyState.PUBLISHED, CopyState.PUBLISHED)
+    router = surface.context.router
+    with pytest.raises(RefusedError, match="no off-site copy"):
+        await router.dispatch_message(None, ReleaseArchiveFiles(selection, "admin", "test"))
+    if not is_forced:
+        await router.dispatch_message(None, MarkFilesCopied(selection, OffsiteCopy("tape 17", "admin", 0.0)))
+    assert surface.catalogue.files[FILE.name].state is FileState.STORED
+    await router.dispatch_message(None, ReleaseArchiveFiles(selection, "admin", "test", is_forced=is_forced))
+    assert surface.catalogue.files[FILE.name].state is FileState.RELEASED
