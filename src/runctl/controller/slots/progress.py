@@ -97,9 +97,6 @@ class ProgressTable:
         """After a change of controller this is low until a writer has reported."""
         return self.list_unsaved_ranges(slot, stream)[-1][0]
 
-    def list_pending_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
-        return self.list_unsaved_ranges(slot, stream)[:-1]
-
     def get_rate(self, slot: SlotId) -> float:
         return self._rates.get(slot, 0.0)
 
