@@ -103,6 +103,21 @@ class StreamGenerator:
                 break
         return chunks
 
+    def iterate_chunk_ranges(self, start_tick: int, end_tick: int, max_bytes: int) -> Iterator[tuple[int, int]]:
+        """Yield the tick range of each chunk that `build_chunks` returns, without generating it."""
+        chunk_bytes = 0
+        for fragment_start_tick, fragment_end_tick, size in self._iterate_extents(start_tick, end_tick):
+            if not chunk_bytes:
+                chunk_start_tick = fragment_start_tick
+            chunk_bytes += size + INDEX_ENTRY.size
+            if chunk_bytes >= min(max_bytes, CHUNK_BYTES):
+                yield chunk_start_tick, fragment_end_tick
+                max_bytes, chunk_bytes = max_bytes - chunk_bytes, 0
+                if max_bytes <= 0:
+                    return
+        if chunk_bytes:
+            yield chunk_start_tick, fragment_end_tick
+
     def count_payload_bytes(self, start_tick: int, end_tick: int) -> int:
         return sum(size for _, _, size in self._iterate_extents(start_tick, end_tick))
 
