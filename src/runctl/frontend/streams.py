@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from crc32c import crc32c
 
+from runctl.frontend.checksums import combine_checksums
 from runctl.model.chunks import INDEX_ENTRY, Chunk
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import GapReason
@@ -14,6 +15,8 @@ from runctl.model.ticks import Tick
 LINK_DOWN_S = 0.5
 # A fault that leaves the data readable is reported for this long, so that a single occurrence raises an alarm.
 FAULT_HOLD_S = 5.0
+# The mean fragment size from which combining a checksum is cheaper than computing it.
+MIN_COMBINED_BYTES = 2**17
 
 
 @dataclass(slots=True)
@@ -55,16 +58,22 @@ def find_chunk_fault(chunk: Chunk) -> FrontendFault | None:
     if chunk.gap_reason:
         is_valid = chunk.gap_reason is GapReason.FRONTEND_DOWN and not view and not offset
         return None if is_valid else FrontendFault.INVALID_REPLY
-    if crc32c(view) != chunk.checksum:
+    if chunk.data.compute_checksum() != chunk.checksum:
         return FrontendFault.CHUNK_CHECKSUM
     if not 0 < offset <= len(view):
         return FrontendFault.INVALID_REPLY
     fault, tick = None, chunk.start_tick
+    # The checksums of large payloads are right if they combine to the chunk's, which saves a second pass.
+    combined_checksum = crc32c(view[:offset]) if len(view) >= MIN_COMBINED_BYTES * chunk.fragment_count else None
     for end_tick, size, checksum in INDEX_ENTRY.iter_unpack(view[:offset]):
         if end_tick <= tick:
             return FrontendFault.INVALID_REPLY
-        if checksum != (crc32c(view[offset : offset + size]) if size else 0):
+        if size and combined_checksum is not None:
+            combined_checksum = combine_checksums(combined_checksum, checksum, size)
+        elif checksum != (crc32c(view[offset : offset + size]) if size else 0):
             fault = FrontendFault.PAYLOAD_CHECKSUM
         tick = end_tick
         offset += size
-    return fault if (tick, offset) == (chunk.end_tick, len(view)) else FrontendFault.INVALID_REPLY
+    if (tick, offset) != (chunk.end_tick, len(view)):
+        return FrontendFault.INVALID_REPLY
+    return fault if combined_checksum in (None, chunk.checksum) else FrontendFault.PAYLOAD_CHECKSUM

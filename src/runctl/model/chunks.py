@@ -23,10 +23,15 @@ NO_EPOCH = Epoch(0)
 class Blob:
     """A buffer that the codec carries after a message's header, without copying it."""
 
-    __slots__ = ("view",)
+    __slots__ = ("checksum", "view")
 
     def __init__(self, buffer: bytes | bytearray | memoryview) -> None:
         self.view = memoryview(buffer)
+        # The CRC-32C of `view`, if the thread that received it has computed that.
+        self.checksum: int | None = None
+
+    def compute_checksum(self) -> int:
+        return crc32c(self.view) if self.checksum is None else self.checksum
 
     def __len__(self) -> int:
         return len(self.view)
@@ -75,7 +80,7 @@ def is_chunk_intact(chunk: Chunk) -> bool:
     if chunk.gap_reason is not None:
         return not view and chunk.fragment_count == 0
     index_size = chunk.fragment_count * INDEX_ENTRY.size
-    if not 0 < index_size <= len(view) or crc32c(view) != chunk.checksum:
+    if not 0 < index_size <= len(view) or chunk.data.compute_checksum() != chunk.checksum:
         return False
     return bool(INDEX_ENTRY.unpack_from(view, index_size - INDEX_ENTRY.size)[0] == chunk.end_tick)
 

@@ -5,6 +5,8 @@ import ctypes
 import itertools
 import time
 
+from runctl.transport.buffers import release_free_buffers
+
 # The parameters of mallopt(3).
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -24,12 +26,11 @@ def retain_freed_memory() -> None:
 
 async def release_freed_memory() -> None:
     """Return free pages to the kernel. Otherwise a process stays as large as its largest backlog made it."""
-    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
-    if trim_heap is None:
-        return
+    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", lambda _: None)
     for index in itertools.count(1):
         initial_cpu_time_s = time.process_time()
         await asyncio.sleep(RELEASE_INTERVAL_S)
         is_idle = time.process_time() - initial_cpu_time_s < MAX_IDLE_CPU_FRACTION * RELEASE_INTERVAL_S
         if is_idle or index % BUSY_INTERVAL_COUNT == 0:
+            release_free_buffers()
             trim_heap(ctypes.c_size_t(0))

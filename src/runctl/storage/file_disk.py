@@ -5,11 +5,9 @@ Log writes use O_DIRECT and fdatasync; journal/storage-write-path.md has the mea
 
 import asyncio
 import errno
-import mmap
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -24,6 +22,7 @@ from runctl.storage.disk import (
     Span,
     round_up_to_block,
 )
+from runctl.transport.buffers import allocate_aligned
 
 STAGING_BYTES = 8 * 2**20
 
@@ -37,14 +36,6 @@ def open_direct(path: Path, flags: int) -> FileIO:
             raise
         # The file system has no O_DIRECT. Durability comes from the sync, so only speed differs.
         return FileIO(os.open(path, flags, 0o600), mode)
-
-
-def allocate_aligned(size: int) -> memoryview:
-    memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
-    # Physically contiguous memory makes for fewer, larger device requests. A kernel without huge pages refuses this.
-    with suppress(OSError):
-        memory.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(memory)
 
 
 def sync_data(file: FileIO) -> None:

@@ -23,7 +23,9 @@ def encode_value(value: object) -> tuple[bytes, list[memoryview]]:
     return msgspec.msgpack.encode(value, enc_hook=detach_blob), buffers
 
 
-def decode_value(value_type: type[ValueT], header: bytes | memoryview, body: memoryview) -> ValueT:
+def decode_value(
+    value_type: type[ValueT], header: bytes | memoryview, body: memoryview, *, with_checksums: bool = False
+) -> ValueT:
     """Decode a value whose Blobs are views of `body`. Raise FrameError if it is malformed."""
     offset = 0
 
@@ -32,7 +34,10 @@ def decode_value(value_type: type[ValueT], header: bytes | memoryview, body: mem
         if type(size) is not int or not 0 <= size <= len(body) - offset:
             raise ValueError(f"blob size={size!r} does not fit in the {len(body) - offset} remaining body bytes")
         offset += size
-        return Blob(body[offset - size : offset])
+        blob = Blob(body[offset - size : offset])
+        if with_checksums:
+            blob.checksum = blob.compute_checksum()
+        return blob
 
     try:
         return msgspec.msgpack.decode(header, type=value_type, dec_hook=attach_blob)

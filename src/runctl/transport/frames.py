@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from enum import IntEnum
 from typing import NamedTuple
 
+from runctl.transport.buffers import BULK_BYTES, acquire_buffer
 from runctl.transport.errors import FrameError
 
 # header_size, body_size, type_code, call_id, kind
@@ -67,6 +68,7 @@ class FrameReader:
         self._partial_frame = memoryview(b"")
         # The unfilled end of the partial frame. Receive into it, then call `advance_frame`.
         self.unfilled = memoryview(b"")
+        self.is_receiving_bulk = False
 
     def parse_frames(self, received: memoryview) -> Iterator[Frame]:
         """Yield the complete frames in `received`. Call this only while `unfilled` is empty."""
@@ -80,7 +82,10 @@ class FrameReader:
                 raise FrameError(f"frame size={header_size + body_size} exceeds the limit of {limit} bytes")
             size = HEADER_OFFSET + header_size + body_size
             if size > len(data):
-                self._partial_frame = memoryview(bytearray(size))
+                self.is_receiving_bulk = body_size >= BULK_BYTES
+                self._partial_frame = (
+                    acquire_buffer(size, size - body_size) if self.is_receiving_bulk else memoryview(bytearray(size))
+                )
                 self._partial_frame[: len(data)] = data
                 self.unfilled = self._partial_frame[len(data) :]
                 return
@@ -92,7 +97,7 @@ class FrameReader:
         """Account for `byte_count` bytes received into `unfilled`, and yield the frame if they complete it."""
         self.unfilled = self.unfilled[byte_count:]
         if not self.unfilled:
-            frame = self._partial_frame
+            frame, self.is_receiving_bulk = self._partial_frame, False
             self._partial_frame = self.unfilled = memoryview(b"")
             yield self._verify_frame(frame)
 

@@ -6,17 +6,21 @@ import logging
 import os
 import socket
 import weakref
-from collections.abc import Iterator, Sequence
-from typing import cast
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from functools import partial
 
 from runctl.model.identifiers import Address
 from runctl.protocol.base import MESSAGE_TYPES, Message
+from runctl.transport.buffers import BULK_BYTES
+from runctl.transport.channel import SocketChannel
 from runctl.transport.codec import decode_value, encode_value
 from runctl.transport.connection import Connection, Router
 from runctl.transport.datagrams import UdpListener, UdpSender, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, UnreachableError
 from runctl.transport.frames import MAX_FRAME_BYTES, Frame, FrameKind, FrameReader, FrameWriter
 from runctl.transport.handshake import HELLO, build_hello, derive_session_key, find_key, negotiate_version
+from runctl.transport.network import get_address_family
 
 logger = logging.getLogger(__name__)
 
@@ -24,10 +28,15 @@ logger = logging.getLogger(__name__)
 CONNECT_TIMEOUT_S = 0.5
 MAX_SEND_QUEUE_BYTES = 2 * MAX_FRAME_BYTES
 SCRATCH_BYTES = 65536
+LISTEN_BACKLOG = 4096
+MAX_THREAD_COUNT = 64
 # The golden ratio spreads the phases of consecutive PIDs evenly.
 PHASE_PER_PID = 0.618034
 # Larger than an archiver's read of 1 MiB fragments, so the link to the surface keeps the host's congestion control.
 BULK_FRAME_BYTES = 7 * 2**19
+
+# kind, call_id, message
+DecodedFrame = tuple[int, int, Message | None]
 
 
 def replace_bbr(connection: socket.socket) -> None:
@@ -38,51 +47,77 @@ def replace_bbr(connection: socket.socket) -> None:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
-class TcpConnection(Connection, asyncio.BufferedProtocol):
-    def __init__(self, keys: Sequence[bytes], router: Router, scratch: memoryview, *, is_client: bool) -> None:
+async def connect_socket(address: Address) -> socket.socket:
+    """The event loop resolves the host name and tries each of its addresses. A server sends nothing before a hello."""
+    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, *address)
+    with contextlib.closing(transport):
+        return socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno()))
+
+
+class TcpConnection(Connection):
+    def __init__(
+        self,
+        connected_socket: socket.socket,
+        keys: Sequence[bytes],
+        router: Router,
+        scratch: memoryview,
+        executor: Executor,
+        *,
+        is_client: bool,
+    ) -> None:
         super().__init__(router)
         self._keys = list(keys[:1] if is_client else keys)
         self._scratch = scratch
         self._is_client = is_client
-        self._transport: asyncio.Transport | None = None
         self._own_hello = self._peer_hello = b""
         self._reader: FrameReader | None = None
         self._writer: FrameWriter | None = None
         self._handshake_ended = asyncio.Event()
         self._error_type = UnreachableError
         self._has_sent_bulk_frame = False
+        self._channel = SocketChannel(connected_socket, self, executor)
+        if is_client:
+            self._send_hello(self._keys[0])
 
     async def wait_authenticated(self, address: Address) -> None:
         await self._handshake_ended.wait()
         if self.is_closed:
             raise self._error_type(f"cannot connect to {address}: {self.close_reason}")
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        if self._is_client:
-            self._send_hello(self._keys[0])
+    @property
+    def is_receiving_bulk(self) -> bool:
+        return self._reader is not None and self._reader.is_receiving_bulk
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.close(f"the connection was lost: {exc or 'closed by the peer'}")
-
-    def get_buffer(self, sizehint: int) -> memoryview:
+    def get_buffer(self) -> memoryview:
         return self._reader.unfilled if self._reader and self._reader.unfilled else self._scratch
 
-    def buffer_updated(self, nbytes: int) -> None:
-        try:
-            for kind, call_id, type_code, header, body in self._parse_received(nbytes):
-                if self.is_closed:
-                    return
-                self._handshake_ended.set()
-                message_type = MESSAGE_TYPES.get(type_code)
-                self._receive(kind, call_id, decode_value(message_type, header, body) if message_type else None)
-        except FrameError as error:
-            if not self._is_client:
-                logger.warning("refused a connection: %s", error)
-            self._error_type = AuthenticationError
-            self.close(str(error))
+    def decode_received(self, byte_count: int) -> Iterator[DecodedFrame]:
+        is_bulk = self.is_receiving_bulk
+        for kind, call_id, type_code, header, body in self._parse_received(byte_count):
+            message_type = MESSAGE_TYPES.get(type_code)
+            yield (
+                kind,
+                call_id,
+                decode_value(message_type, header, body, with_checksums=is_bulk) if message_type else None,
+            )
+
+    def handle_received(self, items: Iterable[DecodedFrame]) -> None:
+        for frame in items:
+            if self.is_closed:
+                return
+            self._handshake_ended.set()
+            self._receive(*frame)
         if self._handshake_ended.is_set():
             self._silent_intervals = 0
+
+    def handle_error(self, error: OSError | FrameError) -> None:
+        if isinstance(error, OSError):
+            self.close(f"the connection was lost: {error}")
+            return
+        if not self._is_client:
+            logger.warning("refused a connection: %s", error)
+        self._error_type = AuthenticationError
+        self.close(str(error))
 
     def _parse_received(self, byte_count: int) -> Iterator[Frame]:
         if self._reader and self._reader.unfilled:
@@ -98,9 +133,8 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
         return self._reader.parse_frames(received)
 
     def _send_hello(self, key: bytes) -> None:
-        assert self._transport
         self._own_hello = build_hello(key)
-        self._transport.write(self._own_hello)
+        self._channel.send_buffers([self._own_hello])
 
     def _start_session(self) -> FrameReader:
         key = find_key(self._keys, self._peer_hello)
@@ -116,17 +150,19 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
         return FrameReader(derive_session_key(key, peer, own, is_from_client=not self._is_client))
 
     def _transmit(self, kind: FrameKind, call_id: int, message: Message | None) -> None:
-        if self._writer is None or self._transport is None or self._transport.is_closing():
+        if self._writer is None or self.is_closed:
             return
-        if self._transport.get_write_buffer_size() > MAX_SEND_QUEUE_BYTES:
+        if self._channel.queued_bytes > MAX_SEND_QUEUE_BYTES:
             self.close(f"the peer left more than {MAX_SEND_QUEUE_BYTES} bytes unread")
             return
         header, buffers = encode_value(message) if message else (b"", [])
-        if buffers and not self._has_sent_bulk_frame and sum(map(len, buffers)) >= BULK_FRAME_BYTES:
+        body_size = sum(map(len, buffers))
+        if body_size >= BULK_FRAME_BYTES and not self._has_sent_bulk_frame:
             self._has_sent_bulk_frame = True
-            replace_bbr(self._transport.get_extra_info("socket"))
+            replace_bbr(self._channel.socket)
         type_code = message.type_code if message else 0
-        self._transport.writelines(self._writer.build_frame(kind, call_id, type_code, header, buffers))
+        frame = self._writer.build_frame(kind, call_id, type_code, header, buffers)
+        self._channel.send_buffers(frame, is_bulk=body_size >= BULK_BYTES)
 
     def _get_keepalive_delay(self) -> float:
         """The connections that a process has dialled share one wake-up, at a phase that its PID selects."""
@@ -136,21 +172,39 @@ class TcpConnection(Connection, asyncio.BufferedProtocol):
         return (round(position) + 1 - position) * self.keepalive_interval_s
 
     def _close_channel(self) -> None:
-        if self._transport and self._writer:
-            self._transport.abort()
-        elif self._transport:
-            self._transport.close()
+        self._channel.close()
         self._handshake_ended.set()
 
 
 class TcpListener:
-    def __init__(self, server: asyncio.Server, connections: weakref.WeakSet[TcpConnection]) -> None:
+    def __init__(self, server: socket.socket, create_connection: Callable[[socket.socket], TcpConnection]) -> None:
         self._server = server
-        self._connections = connections
-        self.address = Address(*server.sockets[0].getsockname()[:2])
+        self._create_connection = create_connection
+        self._connections: weakref.WeakSet[TcpConnection] = weakref.WeakSet()
+        self._loop = asyncio.get_running_loop()
+        self.address = Address(*server.getsockname()[:2])
+        server.setblocking(False)
+        self._start_accepting()
+
+    def _start_accepting(self) -> None:
+        if self._server.fileno() >= 0:
+            self._loop.add_reader(self._server.fileno(), self._accept_connections)
+
+    def _accept_connections(self) -> None:
+        try:
+            for _ in range(LISTEN_BACKLOG):
+                self._connections.add(self._create_connection(self._server.accept()[0]))
+        except (BlockingIOError, ConnectionAbortedError):
+            pass
+        except OSError as error:
+            logger.warning("cannot accept a connection on %s: %s", self.address, error)
+            self._loop.remove_reader(self._server.fileno())
+            self._loop.call_later(CONNECT_TIMEOUT_S, self._start_accepting)
 
     def close(self) -> None:
-        self._server.close()
+        if self._server.fileno() >= 0:
+            self._loop.remove_reader(self._server.fileno())
+            self._server.close()
         for connection in list(self._connections):
             connection.close()
 
@@ -161,33 +215,29 @@ class TcpNetwork:
     def __init__(self, keys: Sequence[bytes]) -> None:
         self._keys = list(keys)
         self._scratch = memoryview(bytearray(SCRATCH_BYTES))
+        self._executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "transport")
         self._senders: dict[Address, UdpSender] = {}
 
     async def connect(self, address: Address, router: Router | None = None) -> TcpConnection:
-        connection = TcpConnection(self._keys, router or Router(), self._scratch, is_client=True)
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                await asyncio.get_running_loop().create_connection(lambda: connection, address.host, address.port)
-            await connection.wait_authenticated(address)
+                connected_socket = await connect_socket(address)
         except OSError as error:
-            connection.close()
             raise UnreachableError(f"cannot connect to {address}: {str(error) or 'timed out'}") from error
+        connection = self._create_connection(connected_socket, router or Router(), is_client=True)
+        try:
+            await connection.wait_authenticated(address)
         except asyncio.CancelledError:
             connection.close()
             raise
         return connection
 
     async def listen(self, address: Address, router: Router) -> TcpListener:
-        connections: weakref.WeakSet[TcpConnection] = weakref.WeakSet()
+        server = socket.create_server(address, family=get_address_family(address), backlog=LISTEN_BACKLOG)
+        return TcpListener(server, partial(self._create_connection, router=router, is_client=False))
 
-        def accept_connection() -> TcpConnection:
-            connection = TcpConnection(self._keys, router, self._scratch, is_client=False)
-            connections.add(connection)
-            return connection
-
-        loop = asyncio.get_running_loop()
-        server = await loop.create_server(accept_connection, address.host, address.port, backlog=4096)
-        return TcpListener(server, connections)
+    def _create_connection(self, connected_socket: socket.socket, router: Router, is_client: bool) -> TcpConnection:
+        return TcpConnection(connected_socket, self._keys, router, self._scratch, self._executor, is_client=is_client)
 
     def listen_datagrams(self, address: Address) -> UdpListener:
         return UdpListener(self._keys, address)

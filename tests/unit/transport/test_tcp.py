@@ -2,7 +2,9 @@ import asyncio
 import socket
 
 import pytest
+from msgspec.structs import replace
 
+from runctl.model.chunks import is_chunk_intact
 from runctl.model.identifiers import Address
 from runctl.protocol.base import Done
 from runctl.protocol.queries import GetHealth, GetSlots
@@ -34,14 +36,47 @@ async def test_chunks_arrive_unchanged(size):
 
 
 @run_in_loop
+async def test_small_and_bulk_messages_keep_their_order_and_their_buffers():
+    router, received = Router(), []
+    router.add(LogData, lambda _, message: received.append(message))
+    listener = await TcpNetwork([KEY]).listen(Address("127.0.0.1", 0), router)
+    connection = await TcpNetwork([KEY]).connect(listener.address)
+    sizes = [10, 3_000_000, 0, 900_000, 3_000_000, 20_000_000, 10] * 2
+    messages = [LogData([build_chunk(index, index + 1, size)]) for index, size in enumerate(sizes)]
+    await asyncio.gather(*(connection.call(message, 20) for message in messages))
+    assert received == messages
+    assert all(is_chunk_intact(message.chunks[0]) for message in received)
+
+
+@run_in_loop
+async def test_damaged_bulk_chunk_is_not_intact():
+    chunk = build_chunk(0, 1, 3_000_000)
+    listener = await start_server(lambda: LogData([replace(chunk, checksum=chunk.checksum ^ 1)]))
+    reply = await PeerPool(TcpNetwork([KEY])).call(listener.address, GetHealth(), 20)
+    assert not is_chunk_intact(reply.chunks[0])
+
+
+@run_in_loop
+async def test_closing_during_a_bulk_transfer_fails_the_call_and_releases_the_socket():
+    listener = await start_server(Done)
+    connection = await TcpNetwork([KEY]).connect(listener.address)
+    call = connection.call(LogData([build_chunk(0, 1, 2**20)] * 100), 20)
+    await asyncio.sleep(0.001)
+    listener.close()
+    with pytest.raises(UnreachableError, match="the connection was lost"):
+        await call
+    async with asyncio.timeout(5):
+        while connection._channel.socket.fileno() >= 0:
+            await asyncio.sleep(0.01)
+
+
+@run_in_loop
 async def test_only_a_bulk_frame_replaces_bbr():
     listener = await start_server(Done)
     connection = await TcpNetwork([KEY]).connect(listener.address)
 
     def get_congestion_control():
-        option = connection._transport.get_extra_info("socket").getsockopt(
-            socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16
-        )
+        option = connection._channel.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
         return option.rstrip(b"\0")
 
     default = get_congestion_control()
