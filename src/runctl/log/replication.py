@@ -52,7 +52,8 @@ class Replicator:
         self._on_save = on_save
         self._on_stale_epoch = on_stale_epoch
         self._on_node_change = on_node_change
-        self._is_flush_scheduled = self._is_window_full = False
+        self._is_flush_scheduled = False
+        self._throttled_writers: set[LogWriter] = set()
         self._pending_by_batch: dict[Batch, dict[Replica, PendingAppend]] = {}
         self._pending_by_node: defaultdict[str, dict[PendingAppend, None]] = defaultdict(dict)
         self._reply_times: defaultdict[str, float] = defaultdict(float)
@@ -79,13 +80,18 @@ class Replicator:
             if node.boot_id is None or node.min_priority is not Priority.RUN:
                 self._probe_node(name)
 
+    def is_throttled(self, writer: LogWriter) -> bool:
+        """Return whether a batch of `writer` is waiting for the window."""
+        return writer in self._throttled_writers
+
     def schedule_flush(self) -> None:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self._loop.call_soon(self._flush_batches)
 
     def _flush_batches(self) -> None:
-        self._is_flush_scheduled = self._is_window_full = False
+        self._is_flush_scheduled = False
+        self._throttled_writers.clear()
         batches = [batch for writer in self.writers for batch in writer.queue]
         batches.sort(key=lambda batch: (-batch.priority, batch.tick_range))
         window_bytes = MIN_WINDOW_BYTES + self._add_saved_bytes(0)
@@ -95,7 +101,7 @@ class Replicator:
         for batch in batches:
             unanswered = self._pending_by_batch.get(batch, ())
             if not unanswered and window_bytes <= 0:
-                self._is_window_full = True
+                self._throttled_writers.add(batch.writer)
                 continue
             targets = select_targets(
                 batch.lease, batch.priority, self.nodes, batch.synced_replicas.values(), unanswered
@@ -152,6 +158,8 @@ class Replicator:
             return
         self._update_node(replica.node, call)
         self._reply_times[replica.node], node.is_stalled = now, False
+        if self._throttled_writers or pending.is_late:
+            self.schedule_flush()
         reply = call.result()
         for index, (batch, result) in enumerate(zip(pending.batches, reply.results, strict=True)):
             if result is AppendResult.SYNCED:
@@ -163,8 +171,6 @@ class Replicator:
             elif node.min_priority <= batch.priority:
                 # The next flush sends the batch again, to another node if there is one.
                 node.late_time = now
-        if self._is_window_full or pending.is_late:
-            self.schedule_flush()
 
     def _record_sync(self, batch: Batch, replica: Replica, latency_s: float, now: float) -> None:
         if extent := batch.writer.record_sync(batch, replica):

@@ -95,6 +95,16 @@ def iterate_fragments(chunk: Chunk) -> Iterator[Fragment]:
         offset += size
 
 
+def split_chunks(chunks: list[Chunk], group_bytes: int) -> Iterator[list[Chunk]]:
+    """Yield consecutive groups, each of which ends with the chunk that reaches `group_bytes`."""
+    start_index = byte_count = 0
+    for end_index, chunk in enumerate(chunks, 1):
+        byte_count += len(chunk.data)
+        if byte_count >= group_bytes or end_index == len(chunks):
+            yield chunks[start_index:end_index]
+            start_index, byte_count = end_index, 0
+
+
 def clip_chunk(chunk: Chunk, start_tick: Tick, end_tick: Tick) -> Chunk | None:
     """Return the part of `chunk` inside [start_tick, end_tick), or None. A fragment belongs where it starts."""
     if start_tick <= chunk.start_tick and chunk.end_tick <= end_tick:

@@ -145,7 +145,7 @@ class CaptureSet:
             address = capture.spec.frontend
             if address not in self.pollers:
                 self.pollers[address] = FrontendPoller(
-                    self._create_frontend(address), self._get_delay, self._request_flush
+                    self._create_frontend(address), self._get_delay, self._request_flush, self._replicator.is_throttled
                 )
                 self._group.create_task(self.pollers[address].run())
             self.pollers[address].captures.append(capture)
@@ -180,7 +180,9 @@ class CaptureSet:
         self._trace.record_save(slot, stream.code, extent.epoch, extent.start_tick, extent.end_tick)
         capture = self.captures.get(slot)
         if capture and capture.writers.get(stream) is batch.writer:
-            if capture.record_save(batch, self.pollers[capture.spec.frontend].frontend.get_present_tick()):
+            poller = self.pollers[capture.spec.frontend]
+            poller.handle_save(batch.writer)
+            if capture.record_save(batch, poller.frontend.get_present_tick()):
                 self.changed.notify()
             if not any(writer.queue for writer in self._replicator.writers):
                 self.peers.request_report()
