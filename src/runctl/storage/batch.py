@@ -11,9 +11,9 @@ from runctl.model.chunks import NO_EPOCH, Chunk, is_chunk_intact
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import TickRange, merge_ranges, subtract_ranges
 from runctl.protocol.storage import AppendResult, Priority
-from runctl.storage.disk import BLOCK_SIZE
+from runctl.storage.disk import BLOCK_SIZE, MIN_ALIGNED_BYTES
 from runctl.storage.file_index import MAX_SEQUENCE_BYTES, ROW
-from runctl.storage.log_format import DESCRIPTOR_SIZE, has_valid_fields
+from runctl.storage.log_format import DESCRIPTOR_SIZE, MIN_PADDING_BYTES, has_valid_fields
 from runctl.storage.node_index import NodeIndex
 from runctl.storage.records import MAX_CHUNK_BYTES, MAX_RECORD_BYTES, DataRecord, EpochRecord, Record
 from runctl.storage.space import SpaceAccount
@@ -73,6 +73,8 @@ class Batch:
         if not new_chunks:
             return AppendResult.SYNCED
         overhead_bytes = 2 * RECORD_OVERHEAD_BYTES + len(new_chunks) * CHUNK_OVERHEAD_BYTES
+        if len(new_chunks[0].data) >= MIN_ALIGNED_BYTES:
+            overhead_bytes += RECORD_OVERHEAD_BYTES + MIN_PADDING_BYTES + BLOCK_SIZE
         if not self._reserve_space(count_payload_bytes(new_chunks), overhead_bytes, priority):
             return AppendResult.NO_SPACE
         self._data_records.append(DataRecord(log_id, new_chunks))

@@ -3,8 +3,12 @@
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
+from runctl.transport.buffers import get_address
+
 # The alignment of every log write.
 BLOCK_SIZE = 4096
+# A smaller buffer is not worth aligning, and is copied.
+MIN_ALIGNED_BYTES = 2**18
 
 Buffer = bytes | memoryview
 
@@ -53,6 +57,13 @@ class Disk(Protocol):
 
     async def delete_file(self, name: str) -> None:
         """Do nothing if the file does not exist."""
+
+
+def find_misalignment(buffer: memoryview, offset: int) -> int | None:
+    """Return the padding after file `offset` with which `buffer` is written without a copy, if there is any."""
+    if len(buffer) < MIN_ALIGNED_BYTES or buffer.readonly:
+        return None
+    return (get_address(buffer) - offset) % BLOCK_SIZE
 
 
 def round_up_to_block(size: int) -> int:

@@ -6,10 +6,12 @@ Log writes use O_DIRECT and fdatasync; journal/storage-write-path.md has the mea
 import asyncio
 import errno
 import os
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import FileIO
+from itertools import islice
 from pathlib import Path
 
 from runctl.node.files import sync_directory
@@ -20,9 +22,10 @@ from runctl.storage.disk import (
     FileSystemSpace,
     NoSpaceError,
     Span,
+    find_misalignment,
     round_up_to_block,
 )
-from runctl.transport.buffers import allocate_aligned
+from runctl.transport.buffers import MAX_BUFFERS_PER_CALL, allocate_aligned, discard_prefix
 
 STAGING_BYTES = 8 * 2**20
 
@@ -46,11 +49,25 @@ def sync_data(file: FileIO) -> None:
         raise DiskFailedError(f"fdatasync failed: {error}") from error
 
 
-def write_fully(file: FileIO, data: memoryview, offset: int) -> None:
-    while data:
-        written_size = os.pwrite(file.fileno(), data, offset)
-        data = data[written_size:]
+def write_fully(file: FileIO, parts: Sequence[memoryview], offset: int) -> int:
+    """Return the offset after `parts`."""
+    remaining = deque(filter(None, parts))
+    while remaining:
+        written_size = os.pwritev(file.fileno(), list(islice(remaining, MAX_BUFFERS_PER_CALL)), offset)
         offset += written_size
+        discard_prefix(remaining, written_size)
+    return offset
+
+
+def split_aligned_blocks(buffers: Sequence[Buffer], offset: int) -> Iterator[tuple[memoryview, bool]]:
+    """Yield the pieces of `buffers`, and whether each is whole blocks both in memory and from file `offset`."""
+    for buffer in [memoryview(buffer) for buffer in buffers]:
+        if find_misalignment(buffer, offset) == 0:
+            start, end = -offset % BLOCK_SIZE, len(buffer) - (offset + len(buffer)) % BLOCK_SIZE
+            yield from ((buffer[:start], False), (buffer[start:end], True), (buffer[end:], False))
+        else:
+            yield buffer, False
+        offset += len(buffer)
 
 
 def read_direct(path: Path, spans: Sequence[Span]) -> list[memoryview]:
@@ -107,7 +124,7 @@ class FileDisk:
         await self._change_file(name, "r", lambda file: None)
 
     async def write_file(self, name: str, data: bytes) -> None:
-        await self._change_file(name, "w", lambda file: write_fully(file, memoryview(data), 0))
+        await self._change_file(name, "w", lambda file: write_fully(file, [memoryview(data)], 0))
 
     async def allocate_file(self, name: str, size: int) -> None:
         await self._change_file(name, "w", lambda file: os.posix_fallocate(file.fileno(), 0, size))
@@ -119,7 +136,7 @@ class FileDisk:
     async def delete_file(self, name: str) -> None:
         await self._run_change(partial((self._directory / name).unlink, missing_ok=True), self._executor)
 
-    async def _change_file(self, name: str, mode: str, change: Callable[[FileIO], None]) -> None:
+    async def _change_file(self, name: str, mode: str, change: Callable[[FileIO], object]) -> None:
         def change_and_sync() -> None:
             with FileIO(self._directory / name, mode) as file:
                 change(file)
@@ -151,17 +168,20 @@ class FileDisk:
             raise DiskFailedError(f"log file={self._directory / name} was deleted while it was being written")
 
     def _write_staged(self, file: FileIO, offset: int, buffers: Sequence[Buffer]) -> None:
-        """Write `buffers` through the aligned memory that O_DIRECT requires."""
-        filled_size = 0
-        for buffer in buffers:
-            buffer = memoryview(buffer)
-            while buffer:
-                part = buffer[: STAGING_BYTES - filled_size]
-                self._staging[filled_size : filled_size + len(part)] = part
-                filled_size += len(part)
-                buffer = buffer[len(part) :]
+        """Write the aligned blocks of `buffers` in place, and the rest through aligned memory, as O_DIRECT requires."""
+        parts: list[memoryview] = []
+        listed_size = filled_size = 0
+        for piece, is_aligned in split_aligned_blocks(buffers, offset):
+            if is_aligned:
+                parts += self._staging[listed_size:filled_size], piece
+                listed_size = filled_size
+                continue
+            while piece:
+                size = min(len(piece), STAGING_BYTES - filled_size)
+                self._staging[filled_size : filled_size + size] = piece[:size]
+                filled_size += size
+                piece = piece[size:]
                 if filled_size == STAGING_BYTES:
-                    write_fully(file, self._staging, offset)
-                    offset += filled_size
-                    filled_size = 0
-        write_fully(file, self._staging[:filled_size], offset)
+                    offset = write_fully(file, [*parts, self._staging[listed_size:]], offset)
+                    parts, listed_size, filled_size = [], 0, 0
+        write_fully(file, [*parts, self._staging[listed_size:filled_size]], offset)

@@ -13,12 +13,12 @@ from typing import NamedTuple
 from crc32c import crc32c
 
 from runctl.model.blocks import LogId
-from runctl.model.chunks import Chunk, is_chunk_intact
+from runctl.model.chunks import Blob, Chunk, is_chunk_intact
 from runctl.model.formats import check_format_version
 from runctl.model.ticks import MAX_TICK
 from runctl.storage import version_1
-from runctl.storage.disk import BLOCK_SIZE, Buffer, round_up_to_block
-from runctl.storage.records import DataRecord, Record
+from runctl.storage.disk import BLOCK_SIZE, Buffer, find_misalignment, round_up_to_block
+from runctl.storage.records import DataRecord, EpochRecord, PaddingRecord, Record, TrimRecord
 from runctl.storage.version_1 import DumpStreams
 from runctl.transport.codec import decode_value, encode_value
 from runctl.transport.errors import FrameError
@@ -30,6 +30,8 @@ MAGIC = b"RUNCTLOG"
 DESCRIPTOR_FIELDS = struct.Struct("<8sIQQQII")
 CHECKSUM = struct.Struct("<I")
 DESCRIPTOR_SIZE = DESCRIPTOR_FIELDS.size + CHECKSUM.size
+# MessagePack encodes every size from this to 65,535 in three bytes, so the amount of padding moves no payload.
+MIN_PADDING_BYTES = 256
 
 
 class Descriptor(NamedTuple):
@@ -81,13 +83,42 @@ def iterate_chunks(commit: Commit) -> Iterator[tuple[LogId, Chunk, int]]:
     """Yield each chunk with its log and the file offset of its data."""
     offset = commit.payload_offset
     for record in commit.records:
-        if isinstance(record, DataRecord):
+        if isinstance(record, PaddingRecord):
+            offset += len(record.zeros)
+        elif isinstance(record, DataRecord):
             for chunk in record.chunks:
                 yield record.log_id, chunk, offset
                 offset += len(chunk.data.view)
 
 
+def align_records(records: Sequence[Record]) -> Sequence[Record]:
+    """Insert the padding with which large chunks can be written from their receive buffers."""
+    padded: list[Record] = []
+    for record in records:
+        if (
+            isinstance(record, DataRecord)
+            and record.chunks
+            and find_misalignment(record.chunks[0].data.view, 0) is not None
+        ):
+            padded.append(PaddingRecord(Blob(bytes(MIN_PADDING_BYTES))))
+        padded.append(record)
+    if len(padded) == len(records):
+        return records
+    offset = DESCRIPTOR_SIZE + len(encode_value(padded)[0])
+    for index, record in enumerate(padded):
+        if isinstance(record, DataRecord):
+            if isinstance(padded[index - 1], PaddingRecord):
+                size = MIN_PADDING_BYTES + (
+                    find_misalignment(record.chunks[0].data.view, offset + MIN_PADDING_BYTES) or 0
+                )
+                padded[index - 1] = PaddingRecord(Blob(bytes(size)))
+                offset += size
+            offset += sum([len(chunk.data) for chunk in record.chunks])
+    return padded
+
+
 def encode_commit(file_number: int, offset: int, records: Sequence[Record]) -> tuple[Commit, list[Buffer]]:
+    records = align_records(records)
     encoded, payloads = encode_value(records)
     content_size = 2 * (DESCRIPTOR_SIZE + len(encoded)) + sum(map(len, payloads))
     size = round_up_to_block(content_size)
@@ -123,7 +154,7 @@ def find_torn_metadata(file_number: int, data: memoryview, offset: int) -> Commi
     It may be a synced checkpoint that shares its commit with a damaged chunk. These records are true even if it is not.
     """
     commit = find_commit(file_number, data, offset, dump_streams={})
-    records = [record for record in commit.records if not isinstance(record, DataRecord)] if commit else []
+    records = [record for record in commit.records if isinstance(record, EpochRecord | TrimRecord)] if commit else []
     return commit._replace(records=records) if commit and records else None
 
 

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from runctl.model.blocks import LogId
-from runctl.model.chunks import Chunk
+from runctl.model.chunks import Blob, Chunk
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import Tick
 
@@ -30,4 +30,10 @@ class DataRecord(Struct, frozen=True, array_like=True, gc=False, tag=3):
     chunks: list[Chunk]
 
 
-Record = EpochRecord | TrimRecord | DataRecord
+class PaddingRecord(Struct, frozen=True, array_like=True, gc=False, tag=4):
+    """Zeros that give the next record's data the alignment that it has in memory."""
+
+    zeros: Blob
+
+
+Record = EpochRecord | TrimRecord | DataRecord | PaddingRecord

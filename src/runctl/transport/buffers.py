@@ -9,6 +9,8 @@ from contextlib import suppress
 # From this size on, a frame's body is worth a pooled buffer and a thread switch.
 BULK_BYTES = 2**20
 MAX_FREE_BUFFER_COUNT = 32
+# IOV_MAX
+MAX_BUFFERS_PER_CALL = 1024
 
 _free_buffers: defaultdict[int, deque[memoryview]] = defaultdict(lambda: deque(maxlen=MAX_FREE_BUFFER_COUNT))
 
@@ -34,6 +36,18 @@ def acquire_buffer(size: int, aligned_offset: int) -> memoryview:
     exporter = (ctypes.c_ubyte * capacity).from_buffer(memory)
     weakref.finalize(exporter, free_buffers.append, memory)
     return memoryview(exporter).cast("B")[skipped_size : skipped_size + size]
+
+
+def discard_prefix(buffers: deque[memoryview], byte_count: int) -> None:
+    while buffers and byte_count >= len(buffers[0]):
+        byte_count -= len(buffers.popleft())
+    if byte_count:
+        buffers[0] = buffers[0][byte_count:]
+
+
+def get_address(view: memoryview) -> int:
+    """`view` must be writable and not empty."""
+    return ctypes.addressof(ctypes.c_char.from_buffer(view))
 
 
 def release_free_buffers() -> None:

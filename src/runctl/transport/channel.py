@@ -14,11 +14,10 @@ from concurrent.futures import Executor, Future
 from itertools import islice
 from typing import Any, Generic, Protocol, TypeVar
 
+from runctl.transport.buffers import MAX_BUFFERS_PER_CALL, discard_prefix
 from runctl.transport.errors import FrameError
 
 BLOCKING_TIMEOUT_S = 0.05
-# IOV_MAX
-MAX_BUFFERS_PER_CALL = 1024
 NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 
 ItemT = TypeVar("ItemT")
@@ -47,7 +46,7 @@ class SocketChannel(Generic[ItemT]):
         self._receiver = receiver
         self._executor = executor
         self._loop = asyncio.get_running_loop()
-        self._queue: deque[bytes | memoryview] = deque()
+        self._queue: deque[memoryview] = deque()
         self._has_queued_bulk = self._is_closed = False
         self._thread_count = 0
         connected_socket.setblocking(True)
@@ -58,7 +57,7 @@ class SocketChannel(Generic[ItemT]):
 
     def send_buffers(self, buffers: list[bytes | memoryview], is_bulk: bool = False) -> None:
         was_idle = not self._queue
-        self._queue += buffers
+        self._queue.extend(map(memoryview, buffers))
         self.queued_bytes += sum(map(len, buffers))
         self._has_queued_bulk |= is_bulk
         if was_idle:
@@ -119,9 +118,7 @@ class SocketChannel(Generic[ItemT]):
             self._queue.clear()
             self._has_queued_bulk = False
             return
-        while byte_count >= len(self._queue[0]):
-            byte_count -= len(self._queue.popleft())
-        self._queue[0] = memoryview(self._queue[0])[byte_count:]
+        discard_prefix(self._queue, byte_count)
         self._loop.add_writer(self._descriptor, self._handle_writable)
 
     def _handle_writable(self) -> None:

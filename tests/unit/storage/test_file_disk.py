@@ -2,15 +2,18 @@
 
 import asyncio
 import errno
+import mmap
 import os
 from contextlib import closing
 
 import pytest
 
-from runctl.protocol.storage import AppendResult, ReadLog
+from runctl.protocol.storage import Append, AppendResult, ReadLog
 from runctl.storage.disk import BLOCK_SIZE, Span
 from runctl.storage.file_disk import STAGING_BYTES, FileDisk
 from runctl.storage.offline import iterate_stored_chunks, list_log_files
+from runctl.transport.buffers import acquire_buffer
+from runctl.transport.codec import decode_value, encode_value
 from tests.support.storage_node import LOG_ID, build_chunk, build_fragments, run_in_loop, start_storage
 
 
@@ -43,6 +46,32 @@ async def test_commits_of_any_size_are_read_back_online_and_offline(disk, tmp_pa
 
 
 @run_in_loop
+async def test_large_chunks_are_written_from_their_receive_buffers(disk, tmp_path, monkeypatch):
+    node, appends, chunks = await start_storage(disk), [], []
+    for sizes in ([1_000_001, 2**20], [5], [300_000, 7, 2_000_003], [9 * 2**20]):
+        new_chunks = [build_chunk(tick, tick + 1, size) for tick, size in enumerate(sizes, len(chunks))]
+        chunks += new_chunks
+        header, buffers = encode_value(Append([node.build_entry(new_chunks)]))
+        body = acquire_buffer(sum(map(len, buffers)), aligned_offset=len(chunks))
+        body[:] = b"".join(buffers)
+        appends.append(decode_value(Append, header, body))
+    pwritev, copied_sizes = os.pwritev, []
+
+    def record_copies(descriptor, parts, offset):
+        copied_sizes.extend(len(part) for part in parts if isinstance(part.obj, mmap.mmap))
+        return pwritev(descriptor, parts, offset)
+
+    monkeypatch.setattr(os, "pwritev", record_copies)
+    replies = await asyncio.gather(*map(node.service.append_entries, appends))
+    assert [reply.results for reply in replies] == [[AppendResult.SYNCED]] * 4
+    assert 0 < sum(copied_sizes) < 16 * BLOCK_SIZE
+    assert [stored.chunk for stored in iterate_stored_chunks(tmp_path)] == chunks
+    for _ in range(2):
+        assert (await node.service.read_log(ReadLog(*LOG_ID, 0, len(chunks), 2**25))).chunks == chunks
+        await node.restart()
+
+
+@run_in_loop
 async def test_concurrent_direct_reads_get_their_own_data_and_errors(disk, monkeypatch):
     request_count, failing_index, stride = 33, 5, 4 * BLOCK_SIZE
     content = os.urandom(request_count * stride)
@@ -70,7 +99,7 @@ async def test_concurrent_direct_reads_get_their_own_data_and_errors(disk, monke
 
 @pytest.mark.parametrize("size", [100, 2 * STAGING_BYTES])
 @pytest.mark.parametrize(
-    ("system_call", "expected"), [("pwrite", AppendResult.NO_SPACE), ("fdatasync", AppendResult.DISK_FAILED)]
+    ("system_call", "expected"), [("pwritev", AppendResult.NO_SPACE), ("fdatasync", AppendResult.DISK_FAILED)]
 )
 @run_in_loop
 async def test_enospc_fails_the_disk_only_in_a_sync(disk, monkeypatch, system_call, expected, size):
