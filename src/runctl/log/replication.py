@@ -13,6 +13,7 @@ from runctl.model.extents import Extent, Replica
 from runctl.model.identifiers import Address
 from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.protocol.storage import Append, AppendEntry, AppendReply, AppendResult, Priority
+from runctl.transport.errors import RefusedError
 from runctl.transport.network import Network
 from runctl.transport.standing import StandingConnections
 
@@ -22,6 +23,9 @@ CALL_TIMEOUT_S = 60.0
 LATENCY_FACTOR = 3
 # For this long, a node that was late is used only if the others have been late since.
 AVOIDANCE_S = 10.0
+# Before an append of this size is sent to a spare node too, its node has this long to answer that it is busy.
+MIN_PROBED_BYTES = 2**18
+PROBE_TIMEOUT_S = 2 * JITTER_S
 MAX_MESSAGE_BYTES = 4 * 2**20
 # Limits the bytes that are sent but not saved, so that a backlog waits here, where urgent data can overtake it.
 # The window is the minimum plus what is saved in this time.
@@ -57,6 +61,7 @@ class Replicator:
         self._pending_by_batch: dict[Batch, dict[Replica, PendingAppend]] = {}
         self._pending_by_node: defaultdict[str, dict[PendingAppend, None]] = defaultdict(dict)
         self._reply_times: defaultdict[str, float] = defaultdict(float)
+        self._busy_times: defaultdict[str, float] = defaultdict(float)
         self._recent_bytes = self._save_time = 0.0
         self.nodes: defaultdict[str, NodeStatus] = defaultdict(NodeStatus)
         self.writers: list[LogWriter] = []
@@ -74,10 +79,11 @@ class Replicator:
         now = self._loop.time()
         for name, node in self.nodes.items():
             oldest = next(iter(self._pending_by_node[name]), None)
-            node.is_stalled = bool(oldest and now - max(oldest.send_time, self._reply_times[name]) > STALL_TIMEOUT_S)
+            silent_s = now - max(oldest.send_time, self._reply_times[name]) if oldest else 0.0
+            node.is_stalled = silent_s > STALL_TIMEOUT_S
             if node.late_time and now - node.late_time > AVOIDANCE_S:
                 node.late_time = 0.0
-            if node.boot_id is None or node.min_priority is not Priority.RUN:
+            if node.boot_id is None or node.min_priority is not Priority.RUN or silent_s > STALL_TIMEOUT_S / 4:
                 self._probe_node(name)
 
     def is_throttled(self, writer: LogWriter) -> bool:
@@ -129,7 +135,7 @@ class Replicator:
             return
         now = self._loop.time()
         pending = PendingAppend(replica, batches, now, now + STALL_TIMEOUT_S)
-        pending.timer = self._loop.call_at(pending.deadline, self._mark_late, pending)
+        pending.timer = self._loop.call_at(pending.deadline, self._handle_deadline, pending)
         self._pending_by_node[replica.node][pending] = None
         entries = []
         for batch in batches:
@@ -137,6 +143,18 @@ class Replicator:
             slot, stream = batch.writer.slot, batch.writer.stream
             entries.append(AppendEntry(slot, stream, batch.lease.epoch, replica.boot_id, batch.priority, batch.chunks))
         connection.call(Append(entries), CALL_TIMEOUT_S).add_done_callback(partial(self._handle_reply, pending))
+
+    def _handle_deadline(self, pending: PendingAppend, probe_time: float | None = None) -> None:
+        """A node that is only busy is not late, because sending its appends twice would add to an overload."""
+        name, now = pending.replica.node, self._loop.time()
+        is_busy = self._busy_times[name] >= (probe_time or now - PROBE_TIMEOUT_S)
+        if is_busy or (probe_time is None and sum([batch.byte_count for batch in pending.batches]) >= MIN_PROBED_BYTES):
+            self._probe_node(name)
+            pending.timer = self._loop.call_later(PROBE_TIMEOUT_S, self._handle_deadline, pending, now)
+            if now - pending.send_time >= STALL_TIMEOUT_S:
+                self.nodes[name].late_time = now
+        else:
+            self._mark_late(pending)
 
     def _mark_late(self, pending: PendingAppend) -> None:
         node = self.nodes[pending.replica.node]
@@ -153,6 +171,10 @@ class Replicator:
             del self._pending_by_batch[batch][replica]
             if not self._pending_by_batch[batch]:
                 del self._pending_by_batch[batch]
+        if isinstance(call.exception(), RefusedError):
+            # Its queue is full. The next flush prefers another node.
+            node.late_time = now
+            return
         if call.exception():
             self.schedule_flush()
             return
@@ -181,7 +203,7 @@ class Replicator:
             deadline = max(other.send_time + LATENCY_FACTOR * latency_s, now + JITTER_S)
             if deadline < other.deadline:
                 other.timer.cancel()
-                other.deadline, other.timer = deadline, self._loop.call_at(deadline, self._mark_late, other)
+                other.deadline, other.timer = deadline, self._loop.call_at(deadline, self._handle_deadline, other)
 
     def _handle_connection_change(self, name: str) -> None:
         self.nodes[name].boot_id = None
@@ -195,6 +217,8 @@ class Replicator:
     def _update_node(self, name: str, call: asyncio.Future[AppendReply]) -> None:
         if not call.exception():
             node, reply = self.nodes[name], call.result()
+            if reply.is_busy:
+                self._busy_times[name] = self._reply_times[name] = self._loop.time()
             if (node.boot_id, node.min_priority) != (reply.boot_id, reply.min_priority):
                 node.boot_id, node.min_priority = reply.boot_id, reply.min_priority
                 self._on_node_change()

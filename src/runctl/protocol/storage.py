@@ -55,6 +55,8 @@ class AppendReply(Message, array_like=True):
     min_priority: Priority
     # By index in `results`, the lowest admissible tick of each entry that is BELOW_FENCE.
     fence_ticks: dict[int, Tick] = {}
+    # Appends wait behind others on a working disk, so a delay is no reason to send them elsewhere.
+    is_busy: bool = False
 
 
 class Append(Request[AppendReply]):

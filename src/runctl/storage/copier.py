@@ -7,6 +7,7 @@ from runctl.model.identifiers import Address
 from runctl.model.ticks import TickRange, intersect_ranges, merge_ranges
 from runctl.protocol.storage import AppendResult, CopyProgress, CopyRange, GetInventory, Priority, ReadLog
 from runctl.storage.batch import are_chunks_valid, count_payload_bytes
+from runctl.storage.group_commit import FIRST_RANK, LAST_RANK
 from runctl.storage.service import StorageService
 from runctl.transport.errors import RefusedError, UnreachableError
 from runctl.transport.peers import PeerPool
@@ -74,7 +75,9 @@ class RangeCopier:
             return 0
         epoch = max(chunk.epoch for chunk in chunks)
         result = await self._service.committer.submit_write(
-            lambda batch: batch.add_chunks(log_id, chunks, epoch, request.priority), count_payload_bytes(chunks)
+            lambda batch: batch.add_chunks(log_id, chunks, epoch, request.priority),
+            count_payload_bytes(chunks),
+            FIRST_RANK if request.priority is Priority.ESSENTIAL else LAST_RANK,
         )
         if result is not AppendResult.SYNCED:
             raise RefusedError(f"the copy of slot={request.slot} stream={request.stream} was refused: {result}", result)

@@ -4,11 +4,13 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable
+from operator import attrgetter
 from statistics import median_low
 from typing import Any, NamedTuple, TypeVar
 
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.node.signals import Broadcast, Signal
-from runctl.protocol.storage import AppendResult
+from runctl.protocol.storage import AppendResult, Priority
 from runctl.storage.batch import Batch
 from runctl.storage.disk import DiskFailedError, NoSpaceError
 from runctl.storage.log_files import LogFiles
@@ -31,7 +33,19 @@ LATENCY_WINDOW_S = 30.0
 LATENCY_SAMPLE_COUNT = 5
 
 
+class Rank(NamedTuple):
+    """In a backlog, the lowest is written first."""
+
+    negated_priority: int
+    start_tick: Tick
+
+
+FIRST_RANK = Rank(-Priority.ESSENTIAL, MIN_TICK)
+LAST_RANK = Rank(-Priority.RUN, MAX_TICK)
+
+
 class PendingWrite(NamedTuple):
+    rank: Rank
     add_records: Callable[[Batch], Any]
     payload_bytes: int
     future: asyncio.Future[Any]
@@ -43,8 +57,8 @@ class GroupCommitter:
     def __init__(self, log: LogFiles) -> None:
         self._log = log
         self._loop = asyncio.get_running_loop()
-        self._queue: deque[PendingWrite] = deque()
-        self._submitted_count = self._finished_count = 0
+        self._queue: list[PendingWrite] = []
+        self._committing: list[PendingWrite] = []
         self._commit_finished = Broadcast()
         self._queued_bytes = 0
         self._has_work = asyncio.Event()
@@ -58,14 +72,15 @@ class GroupCommitter:
         # Called after each commit, before its requests are answered.
         self.on_commit: Callable[[], None] = lambda: None
 
-    def submit_write(self, add_records: Callable[[Batch], ResultT], payload_bytes: int = 0) -> asyncio.Future[ResultT]:
+    def submit_write(
+        self, add_records: Callable[[Batch], ResultT], payload_bytes: int = 0, rank: Rank = FIRST_RANK
+    ) -> asyncio.Future[ResultT]:
         """Resolve to the result of `add_records` once its batch is synced. After a failed write, it is called again."""
         if self._queued_bytes + payload_bytes > MAX_QUEUED_BYTES:
             raise RefusedError(f"queued_bytes={self._queued_bytes} are waiting for the disk", OVERLOADED)
         self._queued_bytes += payload_bytes
         future: asyncio.Future[ResultT] = self._loop.create_future()
-        self._queue.append(PendingWrite(add_records, payload_bytes, future))
-        self._submitted_count += 1
+        self._queue.append(PendingWrite(rank, add_records, payload_bytes, future))
         self._has_work.set()
         if self._queued_bytes >= MAX_DEFERRED_BYTES:
             self._deferral_interrupted.notify()
@@ -73,10 +88,23 @@ class GroupCommitter:
 
     async def flush_writes(self) -> None:
         """Wait until every write that has been submitted is synced or has failed."""
-        submitted_count = self._submitted_count
-        if self._finished_count < submitted_count:
+        if writes := [*self._committing, *self._queue]:
+            self._queue.sort(key=attrgetter("rank"))
+            self._queue = [write._replace(rank=FIRST_RANK) for write in self._queue]
+            pending = {write.future for write in writes}
             self.expedite_commit()
-            await self._commit_finished.wait_until(lambda: self._finished_count >= submitted_count)
+            await self._commit_finished.wait_until(
+                lambda: not any(write.future in pending for write in (*self._committing, *self._queue))
+            )
+
+    @property
+    def is_busy(self) -> bool:
+        return self._queued_bytes >= MAX_DEFERRED_BYTES and self.get_sync_latency() <= SLOW_COMMIT_S
+
+    async def yield_to_backlog(self) -> None:
+        """Delay a read while more than one commit is waiting, but never enough to time it out."""
+        if self._queued_bytes > MAX_COMMIT_BYTES:
+            await self._commit_finished.wait_until(lambda: self._queued_bytes <= MAX_COMMIT_BYTES, SLOW_COMMIT_S)
 
     def expedite_commit(self) -> None:
         """Start the next commit without waiting for `commit_interval_s`."""
@@ -118,14 +146,15 @@ class GroupCommitter:
                     await self._commit_next_batch()
 
     async def _commit_next_batch(self) -> None:
-        writes: list[PendingWrite] = []
-        payload_bytes = 0
+        writes, payload_bytes = self._committing, 0
+        if self._queued_bytes > MAX_COMMIT_BYTES:
+            self._queue.sort(key=attrgetter("rank"))
         while self._queue and payload_bytes < MAX_COMMIT_BYTES:
-            writes.append(self._queue.popleft())
+            writes.append(self._queue.pop(0))
             payload_bytes += writes[-1].payload_bytes
         results = await self._commit_writes(writes)
         self._queued_bytes -= payload_bytes
-        self._finished_count += len(writes)
+        self._committing = []
         self.on_commit()
         for write, result in zip(writes, results, strict=True):
             if not write.future.done():

@@ -23,7 +23,7 @@ from runctl.protocol.storage import (
 from runctl.storage.batch import Batch, are_chunks_valid, count_payload_bytes
 from runctl.storage.disk import Disk, DiskFailedError, NoSpaceError
 from runctl.storage.fences import FenceTable
-from runctl.storage.group_commit import GroupCommitter
+from runctl.storage.group_commit import LAST_RANK, GroupCommitter, Rank
 from runctl.storage.log_files import LogFiles
 from runctl.storage.reader import read_chunks
 from runctl.storage.records import TrimRecord
@@ -66,7 +66,10 @@ class StorageService:
             ]
 
         payload_bytes = sum([count_payload_bytes(entry.chunks) for entry in admitted])
-        write = self.committer.submit_write(add_entries, payload_bytes) if admitted else None
+        ranks = [Rank(-entry.priority, entry.chunks[0].start_tick) for entry in admitted if entry.chunks]
+        write = (
+            self.committer.submit_write(add_entries, payload_bytes, min(ranks, default=LAST_RANK)) if admitted else None
+        )
         return self._build_append_reply(entries, refusals, write)
 
     def _check_entry(self, entry: AppendEntry) -> AppendResult | None:
@@ -105,7 +108,7 @@ class StorageService:
             if result is AppendResult.BELOW_FENCE
         }
         boot_id = None if self.committer.is_disk_failed else self.boot_id
-        return AppendReply(results, boot_id, self.log.space.min_priority, fence_ticks)
+        return AppendReply(results, boot_id, self.log.space.min_priority, fence_ticks, self.committer.is_busy)
 
     def fence_slots(self, request: Fence) -> Awaitable[FenceReply]:
         """The fences take effect before this returns. The result raises RefusedError if the disk has failed."""
@@ -133,6 +136,7 @@ class StorageService:
             raise RefusedError("the disk has failed", AppendResult.DISK_FAILED)
 
     async def read_log(self, request: ReadLog) -> LogData:
+        await self.committer.yield_to_backlog()
         return LogData(await read_chunks(self.log, request))
 
     async def get_inventory(self, request: GetInventory) -> Inventory:
