@@ -1,5 +1,6 @@
 """The `bench` command."""
 
+import math
 import secrets
 from operator import itemgetter
 from pathlib import Path
@@ -16,7 +17,7 @@ DEFAULT_NOISE_DURATION = "30m"
 DEFAULT_FAULT_COUNT = 100
 _NAME_HELP = (
     "rack-loss, leader-rack-loss, no-control-rack-loss, process-kill, row-loss, peer-rack-loss, "
-    "noise, chaos, transitions or throughput."
+    "loaded-rack-loss, overload, noise, chaos, transitions or throughput."
 )
 _TRIAL_COLUMNS = (
     "peak_unsaved_age_s",
@@ -43,6 +44,10 @@ def run_bench(
     controller_cpu_percent: Annotated[
         int | None, typer.Option(min=1, max=100, help="Failover benchmarks: each controller's share of one core.")
     ] = None,
+    load_fraction: Annotated[
+        float | None,
+        typer.Option("--load", min=0.001, max=10, help="The dump rate as a fraction of this machine's roofline."),
+    ] = None,
     overrides: OverridesOption = None,
     directory: Annotated[
         Path,
@@ -58,6 +63,8 @@ def run_bench(
         raise BadInputError("--duration must be positive, and applies only to the noise benchmark")
     if fault_count is not None and name != "chaos":
         raise BadInputError("--faults applies only to the chaos benchmark")
+    if load_fraction is not None and (name == "throughput" or math.isnan(load_fraction)):
+        raise BadInputError("--load must be a number, and does not apply to the throughput benchmark")
     result = run_benchmark(
         name,
         profile=profile,
@@ -67,6 +74,7 @@ def run_bench(
         duration_s=duration_s,
         fault_count=fault_count or DEFAULT_FAULT_COUNT,
         controller_cpu_percent=controller_cpu_percent,
+        load_fraction=load_fraction,
         parent_directory=directory,
         report_progress=print_notice,
     )

@@ -5,6 +5,7 @@ import shutil
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import starmap
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from runctl.api.schemas.slots import SlotInfo
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Window
 from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import subtract_ranges
 from runctl.readout.trace import TRACE_DIRECTORY_VARIABLE
 from runctl.sim.audit.report import AuditError
 from runctl.sim.bench.saves import Save, SaveMeter, TraceReader
@@ -22,6 +24,8 @@ from runctl.sim.diagnostics import save_logs
 from runctl.sim.documents import Document
 from runctl.sim.errors import SimulationError
 from runctl.sim.frontend.clock import open_clock
+from runctl.sim.frontend.generator import StreamGenerator
+from runctl.sim.frontend.ledger import read_ledgers
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.validation import validate_document
 
@@ -45,11 +49,13 @@ def wait_until(condition: Callable[[], object], goal: str, timeout_s: float = WA
     raise SimulationError(f"timed out after {timeout_s:.0f} s waiting until {goal}{cause}")
 
 
-def check_free_space(directory: Path, spec: ClusterSpec, run_duration_s: float) -> None:
+def check_free_space(directory: Path, spec: ClusterSpec, run_duration_s: float, is_archive_awaited: bool) -> None:
     """Require space for a run and a dump in storage and in the archive, and for the storage nodes' dump reserve."""
     dump_bytes = sum(slot.dump_bytes_per_s for slot in spec.slots) * (spec.dump.pretrigger_s + spec.dump.duration_s)
     run_bytes = sum(slot.reduced_bytes_per_s for slot in spec.slots) * run_duration_s
-    required_bytes = BASE_DISK_BYTES + spec.replica_count * (2 * run_bytes + 3 * dump_bytes)
+    required_bytes = BASE_DISK_BYTES + spec.replica_count * (
+        2 * run_bytes + (3 if is_archive_awaited else 1.2) * dump_bytes
+    )
     free_bytes = shutil.disk_usage(directory).free
     if free_bytes < required_bytes:
         raise SimulationError(
@@ -117,6 +123,16 @@ class Experiment:
     def get_slots(self) -> dict[int, SlotInfo]:
         return {slot.slot: slot for slot in self.client.list_slots()}
 
+    def count_saved_bytes(self, window: Window) -> int:
+        """Return the payload of `window` in the saves that have been read, without duplicates."""
+        byte_count = 0
+        for ledger in read_ledgers(self.cluster.frontends_directory):
+            for traffic in (traffic for traffic in ledger.plan.streams if traffic.stream is window.stream):
+                unsaved = self.meter.list_unsaved_ranges(traffic.slot, window)
+                saved = subtract_ranges([(window.start_tick, window.stop_tick)], unsaved)
+                byte_count += sum(starmap(StreamGenerator(traffic).count_payload_bytes, saved))
+        return byte_count
+
     def read_new_saves(self) -> Iterator[Save]:
         windows = [*self._run_windows.values(), *self._dump_windows.values()]
         return self.meter.measure_saves(self._traces.read_new_records(), windows)
@@ -141,10 +157,11 @@ def start_experiment(
     *,
     run_duration_s: float = 10.0,
     intercept_disk_calls: bool = True,
+    is_archive_awaited: bool = True,
     report_progress: Callable[[str], None] = lambda _: None,
 ) -> Iterator[Experiment]:
     """Boot a cluster in a new subdirectory of `parent_directory`, and delete it afterwards. A failure leaves a log."""
-    check_free_space(parent_directory, validate_document(config)[0], run_duration_s)
+    check_free_space(parent_directory, validate_document(config)[0], run_duration_s, is_archive_awaited)
     layout = ClusterLayout(parent_directory / f"runctl-{secrets.token_hex(6)}")
     cluster = SimulatedCluster.start(
         layout.directory,

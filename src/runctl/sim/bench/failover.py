@@ -181,10 +181,16 @@ def plan_process_kill(experiment: Experiment, generator: random.Random) -> Failu
     return Failure(FaultKind.KILL, f"process/{generator.choice(busiest)}")
 
 
-def run_failover_trial(plan_failure: FailurePlanner, settings: TrialSettings) -> Figures:
-    with start_experiment(settings.config, settings.parent_directory) as experiment:
+def run_failover_trial(
+    plan_failure: FailurePlanner, settings: TrialSettings, max_delay_s: float | None = None
+) -> Figures:
+    with start_experiment(
+        settings.config, settings.parent_directory, is_archive_awaited=not settings.load_fraction
+    ) as experiment:
         failure = plan_failure(experiment, settings.generator)
-        fault_delay_s = settings.generator.uniform(0, FAULT_WINDOW_FRACTION * experiment.spec.dump.duration_s)
+        fault_delay_s = settings.generator.uniform(
+            0, max_delay_s or FAULT_WINDOW_FRACTION * experiment.spec.dump.duration_s
+        )
         processes = experiment.cluster.list_processes()
         pids = [process.pid for process in processes]
         controllers = {process.server: process.pid for process in processes if process.kind == NodeKind.CONTROLLER}

@@ -18,7 +18,7 @@ from runctl.api.errors import BadInputError, NotFoundError
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import derive_timing
-from runctl.sim.bench import noise, pollers, stalls
+from runctl.sim.bench import load, noise, pollers, stalls
 from runctl.sim.bench.chaos.trial import STATUS_CLIENT_COUNT, run_chaos_trial
 from runctl.sim.bench.failover import (
     FAULT_WINDOW_FRACTION,
@@ -54,6 +54,12 @@ WORST_SELECTORS: dict[str, Callable[[list[float]], float]] = {
     "readout_bytes_per_cpu_s": min,
     "disk_rate_fraction": min,
     "single_slot_bytes_per_s": min,
+    "single_slot_roofline_fraction": min,
+    "memory_single_slot_bytes_per_s": min,
+    "memory_six_slot_bytes_per_s": min,
+    "readout_cpu_ratio": max,
+    "roofline_bytes_per_s": min,
+    "saved_bytes_per_s": min,
 }
 
 
@@ -66,6 +72,8 @@ class Benchmark:
     dump_duration_s: float = 5.0
     conditions: Figures = field(default_factory=dict)
     is_failover: bool = False
+    load_fraction: float = 0.0
+    overrides: Figures = field(default_factory=dict)
 
 
 def _define_failover(
@@ -80,6 +88,16 @@ BENCHMARKS = {
     "rack-loss": _define_failover(partial(plan_group_loss, FaultKind.POWER_LOSS, "rack")),
     "leader-rack-loss": _define_failover(plan_leader_rack_loss),
     "no-control-rack-loss": _define_failover(plan_no_control_rack_loss),
+    "loaded-rack-loss": Benchmark(
+        load.run_loaded_rack_loss_trial,
+        trial_count=10,
+        conditions={"max_fault_delay_s": load.MAX_FAULT_DELAY_S},
+        load_fraction=0.7,
+    ),
+    # The longer look-back brings the first loss forward, which halves the disk space that a trial needs.
+    "overload": Benchmark(
+        load.run_overload_trial, "lab", 3, 1.0, load_fraction=1.5, overrides={"dump.pretrigger_s": 7.5}
+    ),
     "process-kill": _define_failover(plan_process_kill),
     "row-loss": _define_failover(partial(plan_group_loss, FaultKind.POWER_LOSS, "row"), "large", 5, 15.0),
     "peer-rack-loss": _define_failover(partial(plan_group_loss, FaultKind.PAUSE, "rack"), "peer"),
@@ -98,7 +116,7 @@ BENCHMARKS = {
     ),
     "transitions": Benchmark(run_transitions_trial, dump_duration_s=2.0, conditions={"runs_per_trial": RUNS_PER_TRIAL}),
     "chaos": Benchmark(run_chaos_trial, "small", 1, 3.0, {"status_client_count": STATUS_CLIENT_COUNT}),
-    "throughput": Benchmark(run_throughput_trial, THROUGHPUT_PROFILE.name, 3, 1.0),
+    "throughput": Benchmark(run_throughput_trial, THROUGHPUT_PROFILE.name, 3, 0.1),
 }
 
 
@@ -112,6 +130,7 @@ def run_benchmark(
     duration_s: float,
     fault_count: int,
     controller_cpu_percent: float | None,
+    load_fraction: float | None = None,
     parent_directory: Path,
     report_progress: Callable[[str], None],
 ) -> Figures:
@@ -121,11 +140,13 @@ def run_benchmark(
     if controller_cpu_percent and not benchmark.is_failover:
         raise BadInputError(f"--controller-cpu-percent applies only to the failover benchmarks, not to {name}")
     trial_count = trial_count or benchmark.trial_count
+    load_fraction = load_fraction or benchmark.load_fraction
     build_config = partial(_build_config, benchmark, profile or benchmark.profile, overrides)
     conditions = {
         "seed": seed,
         "trial_count": trial_count,
         "overrides": overrides,
+        **({"load_fraction": load_fraction} if load_fraction else {}),
         **({"duration_s": duration_s} if name == "noise" else {}),
         **({"controller_cpu_percent": controller_cpu_percent} if controller_cpu_percent else {}),
         "status_client_count": pollers.CLIENT_COUNT,
@@ -146,10 +167,12 @@ def run_benchmark(
             fault_count=fault_count,
             controller_cpu_percent=controller_cpu_percent,
             report_progress=report_progress,
+            load_fraction=load_fraction,
         )
+        settings, rates = load.apply_load(settings) if load_fraction else (settings, {})
         report_progress(f"Trial {number} of {trial_count}: booting {conditions['server_count']} servers.")
         start_time = time.monotonic()
-        trial = benchmark.run_trial(settings) | {"elapsed_s": time.monotonic() - start_time}
+        trial = benchmark.run_trial(settings) | rates | {"elapsed_s": time.monotonic() - start_time}
         trials.append(trial)
         moves = "" if trial["healthy_moves"] is None else f"healthy moves {trial['healthy_moves']}, "
         report_progress(
@@ -166,8 +189,9 @@ def summarize_trials(trials: list[Figures]) -> Figures:
     has_violations = any(trial.get("violations") for trial in trials)
     audit_ok = all(trial["audit_ok"] for trial in trials)
     late_faults = sum(trial.get("is_fault_late", False) for trial in trials)
+    has_unexpected_loss = lost_ticks and not trials[0].get("is_loss_expected")
     summary: Figures = {
-        "ok": audit_ok and not lost_ticks and not healthy_moves and not late_faults and not has_violations,
+        "ok": audit_ok and not has_unexpected_loss and not healthy_moves and not late_faults and not has_violations,
         "audit_ok": audit_ok,
         "lost_ticks": str(lost_ticks),
         "healthy_moves": healthy_moves,
@@ -189,7 +213,12 @@ def summarize_trials(trials: list[Figures]) -> Figures:
 
 
 def _build_config(benchmark: Benchmark, profile: str, overrides: Figures, traffic_seed: int) -> Document:
-    overrides = {"dump.duration_s": benchmark.dump_duration_s, "simulation.seed": traffic_seed, **overrides}
+    overrides = {
+        "dump.duration_s": benchmark.dump_duration_s,
+        "simulation.seed": traffic_seed,
+        **benchmark.overrides,
+        **overrides,
+    }
     if benchmark.profile != THROUGHPUT_PROFILE.name:
         return build_profile(profile, overrides)
     if profile != benchmark.profile:

@@ -104,6 +104,9 @@ class SaveMeter:
                         is_lookback=fragment_end_tick <= window.accepted_tick,
                     )
 
+    def list_unsaved_ranges(self, slot: int, window: Window) -> list[TickRange]:
+        return subtract_ranges([(window.start_tick, window.stop_tick)], self._saved_ranges[slot, window.stream.code])
+
     def _add_record(self, record: SaveRecord) -> list[TickRange]:
         """Return the ticks that no writer had saved before."""
         log, tick_range = (record.slot, record.stream_code), (Tick(record.start_tick), Tick(record.end_tick))

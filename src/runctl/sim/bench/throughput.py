@@ -15,31 +15,31 @@ from pathlib import Path
 
 import psutil
 
-from runctl.model.identifiers import Stream
 from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
+from runctl.sim.bench.roofline import measure_roofline
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
 from runctl.sim.documents import Document
-from runctl.sim.frontend.generator import StreamGenerator
-from runctl.sim.frontend.ledger import read_ledgers
 from runctl.sim.profiles import RAW_RATE_FACTOR, Profile, build_profile
-from runctl.storage.file_disk import allocate_aligned
+from runctl.transport.buffers import allocate_aligned
 
 OFFERED_BYTES_PER_S = 2e9
 THROUGHPUT_PROFILE = Profile(
     name="throughput",
     rack_sizes=(1, 1, 1),
     surface_server_count=0,
-    slot_capacity=4,
-    slot_count=4,
-    frontends_per_module=4,
+    slot_capacity=6,
+    slot_count=6,
+    frontends_per_module=6,
     archiver_count=0,
     run_bytes_per_s=OFFERED_BYTES_PER_S / RAW_RATE_FACTOR,
 )
 SINGLE_SLOT_PROFILE = replace(THROUGHPUT_PROFILE, slot_count=1, frontends_per_module=1)
 STORAGE_PROFILE = replace(THROUGHPUT_PROFILE, rack_sizes=(1,) * 8, slot_count=8, frontends_per_module=8)
-THROUGHPUT_OVERRIDES = {"ring_depth_s": 120, "dump.pretrigger_s": 0.5}
+THROUGHPUT_OVERRIDES = {"ring_depth_s": 120, "dump.pretrigger_s": 2}
+# A sync is free there, so the figures are ceilings that the CPU sets.
+MEMORY_DIRECTORY = Path("/dev/shm")
 PROBE_BLOCK_BYTES = 16 * 2**20
 PROBE_BLOCK_COUNT = 64
 PROBE_WRITER_COUNTS = (1, 3, 8)
@@ -92,12 +92,7 @@ def measure_drain(config: Document, parent_directory: Path, *, has_single_owner:
             saves = experiment.read_remaining_saves()
             cpu_s = sum(sum(owner.cpu_times()[:2]) for owner in owners) - initial_cpu_s
         experiment.wait_for_dump()
-        payload_bytes = sum(
-            StreamGenerator(traffic).count_payload_bytes(dump.start_tick, dump.stop_tick)
-            for ledger in read_ledgers(experiment.cluster.frontends_directory)
-            for traffic in ledger.plan.streams
-            if traffic.stream is Stream.RAW
-        )
+        payload_bytes = experiment.count_saved_bytes(dump)
         elapsed_s = saves[-1].time - experiment.clock.to_monotonic_time(dump.accepted_tick)
         return conclude_trial(experiment, Extremes().add_saves(saves), pollers, slots) | {
             "payload_bytes": payload_bytes,
@@ -111,14 +106,26 @@ def run_throughput_trial(settings: TrialSettings) -> Figures:
     figures = measure_drain(config, directory)
     disk_bytes_per_s = max(measure_disk_rate(directory, count) for count in PROBE_WRITER_COUNTS)
     overrides = {"dump": config["dump"], "simulation.seed": config["simulation"]["seed"]}
-    single_slot = measure_drain(build_even_profile(SINGLE_SLOT_PROFILE, overrides), directory)
+    single_slot_config = build_even_profile(SINGLE_SLOT_PROFILE, overrides)
+    roofline, single_slot = measure_roofline(directory), measure_drain(single_slot_config, directory)
+    cpu_roofline, memory_roofline = measure_roofline(None), measure_roofline(MEMORY_DIRECTORY)
+    memory_single_slot, memory_six_slots = (
+        measure_drain(item, MEMORY_DIRECTORY) for item in (single_slot_config, config)
+    )
     storage = measure_drain(build_even_profile(STORAGE_PROFILE, overrides), directory, has_single_owner=False)
-    drains = figures, single_slot, storage
+    drains = figures, single_slot, storage, memory_single_slot, memory_six_slots
     return figures | {
         "disk_bytes_per_s": disk_bytes_per_s,
         # All replicas share this machine's disk.
         "disk_rate_fraction": config["replica_count"] * storage["payload_bytes_per_s"] / disk_bytes_per_s,
         "single_slot_bytes_per_s": single_slot["payload_bytes_per_s"],
+        "roofline_bytes_per_s": roofline.bytes_per_s,
+        "single_slot_roofline_fraction": single_slot["payload_bytes_per_s"] / roofline.bytes_per_s,
+        "memory_roofline_bytes_per_s": memory_roofline.bytes_per_s,
+        "memory_single_slot_bytes_per_s": memory_single_slot["payload_bytes_per_s"],
+        "memory_six_slot_bytes_per_s": memory_six_slots["payload_bytes_per_s"],
+        "relay_bytes_per_cpu_s": cpu_roofline.bytes_per_cpu_s,
+        "readout_cpu_ratio": cpu_roofline.bytes_per_cpu_s / figures["readout_bytes_per_cpu_s"],
         "healthy_moves": sum(drain["healthy_moves"] for drain in drains),
         "lost_ticks": str(sum(int(drain["lost_ticks"]) for drain in drains)),
         "violations": [violation for drain in drains for violation in drain["violations"]],

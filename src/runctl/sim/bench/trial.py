@@ -33,6 +33,8 @@ class TrialSettings:
     # The share of one core that each controller gets in a failover trial. None is unlimited.
     controller_cpu_percent: float | None
     report_progress: Callable[[str], None]
+    # The dump rate as a fraction of the roofline, or 0 for the profile's own rate.
+    load_fraction: float = 0.0
 
 
 def compute_p99(samples: Sequence[float]) -> float:
