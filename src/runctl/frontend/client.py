@@ -35,7 +35,7 @@ class FrontendClient:
         self._peers = peers
         self._address = address
         self._clock = clock
-        self.get_geometry = get_geometry
+        self._get_geometry = get_geometry
         self._checker = ReplyChecker(address, clock.state)
         self._failure_count = 0
         self._request_time: float | None = None
@@ -64,7 +64,7 @@ class FrontendClient:
         """Return the tick before which unread data has left the ring, and may be recorded as lost."""
         if not self.is_down:
             return self._oldest_tick
-        depth_ticks, grid_ticks = self.get_geometry()
+        depth_ticks, grid_ticks = self._get_geometry()
         time = self._clock.state.get_time(get_monotonic_time())
         newest_tick = time.earliest_tick - self._checker.latency_ticks if time and time.is_confirmed else MIN_TICK
         return max(MIN_TICK, floor_to_grid(newest_tick - depth_ticks, grid_ticks))
@@ -74,7 +74,7 @@ class FrontendClient:
 
         The streams of `monitored_slots` that are not being read are probed for `get_slot_fault`.
         """
-        request_time, geometry = get_monotonic_time(), self.get_geometry()
+        request_time, geometry = get_monotonic_time(), self._get_geometry()
         self._request_time = self._request_time or request_time
         all_reads = reads + self._checker.plan_probes(monitored_slots, reads, geometry, request_time)
         try:

@@ -11,6 +11,7 @@ from runctl.log.copysets import NodeStatus, select_targets
 from runctl.log.writer import Batch, LogWriter
 from runctl.model.extents import Extent, Replica
 from runctl.model.identifiers import Address
+from runctl.model.ticks import MIN_TICK, count_ticks, to_seconds
 from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.protocol.storage import Append, AppendEntry, AppendReply, AppendResult, Priority
 from runctl.transport.errors import RefusedError
@@ -28,8 +29,11 @@ MIN_PROBED_BYTES = 2**18
 PROBE_TIMEOUT_S = 2 * JITTER_S
 MAX_MESSAGE_BYTES = 4 * 2**20
 # Limits the bytes that are sent but not saved, so that a backlog waits here, where urgent data can overtake it.
-# The window is the minimum plus what is saved in this time.
-MIN_WINDOW_BYTES = 8 * 2**20
+# The window is a base, plus what is saved in WINDOW_S. The base holds BASE_WINDOW_S of the queued logs' data, so that
+# writers share storage in proportion to their rates.
+MIN_BASE_WINDOW_BYTES = 2 * 2**20
+MAX_BASE_WINDOW_BYTES = 8 * 2**20
+BASE_WINDOW_S = 0.25
 WINDOW_S = 0.1
 
 
@@ -57,7 +61,10 @@ class Replicator:
         self._on_stale_epoch = on_stale_epoch
         self._on_node_change = on_node_change
         self._is_flush_scheduled = False
-        self._throttled_writers: set[LogWriter] = set()
+        # Earlier ticks have little headroom.
+        self.urgent_tick = MIN_TICK
+        # Those with a batch that waits for the window.
+        self.throttled_writers: set[LogWriter] = set()
         self._pending_by_batch: dict[Batch, dict[Replica, PendingAppend]] = {}
         self._pending_by_node: defaultdict[str, dict[PendingAppend, None]] = defaultdict(dict)
         self._reply_times: defaultdict[str, float] = defaultdict(float)
@@ -86,10 +93,6 @@ class Replicator:
             if node.boot_id is None or node.min_priority is not Priority.RUN or silent_s > STALL_TIMEOUT_S / 4:
                 self._probe_node(name)
 
-    def is_throttled(self, writer: LogWriter) -> bool:
-        """Return whether a batch of `writer` is waiting for the window."""
-        return writer in self._throttled_writers
-
     def schedule_flush(self) -> None:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
@@ -97,17 +100,17 @@ class Replicator:
 
     def _flush_batches(self) -> None:
         self._is_flush_scheduled = False
-        self._throttled_writers.clear()
+        self.throttled_writers.clear()
         batches = [batch for writer in self.writers for batch in writer.queue]
-        batches.sort(key=lambda batch: (-batch.priority, batch.tick_range))
-        window_bytes = MIN_WINDOW_BYTES + self._add_saved_bytes(0)
+        batches.sort(key=lambda batch: (not self._is_urgent(batch), batch.tick_range[0], -batch.priority))
+        window_bytes = self._compute_base_window() + self._add_saved_bytes(0)
         window_bytes -= sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
         messages: defaultdict[Replica, list[Batch]] = defaultdict(list)
         message_sizes: defaultdict[Replica, int] = defaultdict(int)
         for batch in batches:
             unanswered = self._pending_by_batch.get(batch, ())
             if not unanswered and window_bytes <= 0:
-                self._throttled_writers.add(batch.writer)
+                self.throttled_writers.add(batch.writer)
                 continue
             targets = select_targets(
                 batch.lease, batch.priority, self.nodes, batch.synced_replicas.values(), unanswered
@@ -122,6 +125,17 @@ class Replicator:
                     self._send_append(replica, messages.pop(replica))
         for replica, message in messages.items():
             self._send_append(replica, message)
+
+    def _is_urgent(self, batch: Batch) -> bool:
+        """The oldest data goes first, except that a dump with little headroom precedes every run."""
+        return batch.priority is Priority.DUMP and batch.tick_range[0] < self.urgent_tick
+
+    def _compute_base_window(self) -> float:
+        batches = [next(iter(writer.queue)) for writer in self.writers if writer.queue]
+        if any(batch.tick_range[0] < self.urgent_tick for batch in batches):
+            return MAX_BASE_WINDOW_BYTES
+        bytes_per_s = sum([batch.byte_count / to_seconds(count_ticks([batch.tick_range])) for batch in batches])
+        return min(max(BASE_WINDOW_S * bytes_per_s, MIN_BASE_WINDOW_BYTES), MAX_BASE_WINDOW_BYTES)
 
     def _add_saved_bytes(self, byte_count: int) -> float:
         """Return the bytes saved in about the last WINDOW_S."""
@@ -142,7 +156,8 @@ class Replicator:
             self._pending_by_batch.setdefault(batch, {})[replica] = pending
             slot, stream = batch.writer.slot, batch.writer.stream
             entries.append(AppendEntry(slot, stream, batch.lease.epoch, replica.boot_id, batch.priority, batch.chunks))
-        connection.call(Append(entries), CALL_TIMEOUT_S).add_done_callback(partial(self._handle_reply, pending))
+        request = Append(entries, is_urgent=self._is_urgent(batches[0]))
+        connection.call(request, CALL_TIMEOUT_S).add_done_callback(partial(self._handle_reply, pending))
 
     def _handle_deadline(self, pending: PendingAppend, probe_time: float | None = None) -> None:
         """A node that is only busy is not late, because sending its appends twice would add to an overload."""
@@ -152,7 +167,7 @@ class Replicator:
             self._probe_node(name)
             pending.timer = self._loop.call_later(PROBE_TIMEOUT_S, self._handle_deadline, pending, now)
             if now - pending.send_time >= STALL_TIMEOUT_S:
-                self.nodes[name].late_time = now
+                self.nodes[name].late_time = self.nodes[name].late_time or now
         else:
             self._mark_late(pending)
 
@@ -180,7 +195,7 @@ class Replicator:
             return
         self._update_node(replica.node, call)
         self._reply_times[replica.node], node.is_stalled = now, False
-        if self._throttled_writers or pending.is_late:
+        if self.throttled_writers or pending.is_late:
             self.schedule_flush()
         reply = call.result()
         for index, (batch, result) in enumerate(zip(pending.batches, reply.results, strict=True)):

@@ -63,6 +63,8 @@ class Append(Request[AppendReply]):
     """With no entries, this asks for the node's state and is answered at once."""
 
     entries: list[AppendEntry]
+    # It has dump data with little headroom. A node writes such appends first, and otherwise the oldest ticks first.
+    is_urgent: bool = False
 
 
 class HeldRange(Struct, frozen=True, array_like=True, gc=False):

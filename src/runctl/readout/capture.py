@@ -5,7 +5,7 @@ leaves that work to a writer that precedes it, which is the owner or one with a 
 reports and keeps up. A wrong guess costs only duplicate bytes.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from itertools import groupby
 
 from runctl.log.requests import LogRequest
@@ -27,6 +27,7 @@ from runctl.model.ticks import (
     count_ticks,
     subtract_ranges,
     to_seconds,
+    to_ticks,
 )
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import (
@@ -43,6 +44,11 @@ from runctl.protocol.storage import Priority
 MAX_QUEUED_BYTES = 64 * 2**20
 MAX_QUEUED_RING_DEPTHS = 2
 MAX_READ_TICKS = TICKS_PER_SECOND
+# A backlog is read in steps of this duration, so that all slots advance together, or of this size if that is longer.
+READ_STEP_S = 0.25
+MIN_READ_STEP_BYTES = 2**18
+# Below this fraction of the ring as headroom, data is read into memory even if storage cannot take it yet.
+BUFFERING_HEADROOM_FRACTION = 0.2
 # Below this fraction of the ring as headroom, a standby shares the backlog of an owner that is still saving.
 LOW_HEADROOM_FRACTION = 0.3
 RATE_AVERAGING_S = 1.0
@@ -116,8 +122,17 @@ class SlotCapture:
         """Whether this writer holds unsaved data while another is saving too."""
         return bool(self._peer_reports) and self._has_queued_data()
 
-    def plan_reads(self, present_tick: Tick, oldest_tick: Tick) -> Iterator[tuple[Stream, TickRange]]:
-        """Yield the oldest range of each stream from `oldest_tick` on that this writer should read."""
+    def get_urgent_tick(self, present_tick: Tick) -> Tick:
+        """Return the tick before which headroom is low."""
+        return Tick(present_tick - round((1 - LOW_HEADROOM_FRACTION) * self._ring_depth_ticks))
+
+    def plan_reads(
+        self, present_tick: Tick, oldest_tick: Tick, throttled_writers: Collection[LogWriter] = ()
+    ) -> Iterator[tuple[Stream, TickRange]]:
+        """Yield the oldest range of each stream from `oldest_tick` on that this writer should read.
+
+        `throttled_writers` are the logs of this process whose data is waiting for storage to take more.
+        """
         self._merge_peer_reports()
         is_preceded = self.is_preceded
         for stream, writer in self.writers.items():
@@ -136,13 +151,18 @@ class SlotCapture:
             if not missing or (queued and self._is_queue_full(writer, queued)):
                 continue
             start_tick, end_tick = missing[0]
+            headroom_ticks = start_tick + self._ring_depth_ticks - present_tick
+            if writer in throttled_writers and headroom_ticks > BUFFERING_HEADROOM_FRACTION * self._ring_depth_ticks:
+                continue
             if is_preceded:
-                age_ticks, headroom_ticks = request.measure_lag(start_tick, present_tick)
+                age_ticks, _ = request.measure_lag(start_tick, present_tick)
                 # The other writer's schedule probably lacks this window.
                 is_neglected = not claimed and to_seconds(age_ticks) > STALL_TIMEOUT_S
-                if not is_neglected and headroom_ticks > LOW_HEADROOM_FRACTION * self._ring_depth_ticks:
+                if not is_neglected and (throttled_writers or start_tick > self.get_urgent_tick(present_tick)):
                     continue
-            limit_tick = max(start_tick, present_tick - self._ring_depth_ticks) + MAX_READ_TICKS
+            bytes_per_s = self.spec.raw_bytes_per_s if stream is Stream.RAW else self.spec.reduced_bytes_per_s
+            step_ticks = min(MAX_READ_TICKS, to_ticks(max(READ_STEP_S, MIN_READ_STEP_BYTES / max(1, bytes_per_s))))
+            limit_tick = max(start_tick, present_tick - self._ring_depth_ticks) + step_ticks
             yield stream, (start_tick, min(end_tick, ceil_to_grid(limit_tick, self._grid_ticks)))
 
     def add_chunks(self, stream: Stream, chunks: list[Chunk]) -> None:

@@ -1,26 +1,22 @@
 """Reads all the slots that one process has on one front-end, with one request per flush."""
 
 import asyncio
+import math
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection
 
 from runctl.frontend.client import FrontendClient
 from runctl.log.replication import MAX_MESSAGE_BYTES
 from runctl.log.writer import LogWriter
 from runctl.model.chunks import split_chunks
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import Tick, TickRange, ceil_to_grid, to_seconds, to_ticks
+from runctl.model.ticks import TickRange, to_seconds
 from runctl.model.timing import JITTER_S
 from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingRead
 from runctl.readout.capture import SlotCapture
 
 MAX_REPLY_BYTES = 16 * 2**20
-# A backlog is read in steps of this duration, so that all slots advance together, or of this size if that is longer.
-READ_STEP_S = 0.25
-MIN_READ_STEP_BYTES = 2**18
-# With less than this fraction of the ring as headroom, data is read into memory even if storage cannot take it yet.
-BUFFERING_HEADROOM_FRACTION = 0.4
 MIN_DELAY_S = 0.002
 # An idle standby checks this often that its front-end answers and that its owner misses nothing.
 STANDBY_POLL_INTERVAL_S = 0.5
@@ -32,60 +28,62 @@ class FrontendPoller:
         frontend: FrontendClient,
         get_delay: Callable[[float | None], float],
         request_flush: Callable[[], None],
-        is_throttled: Callable[[LogWriter], bool],
+        throttled_writers: Collection[LogWriter],
     ) -> None:
         """`get_delay` returns the time until a timer of the given period, or else the flush timer, is due."""
         self.frontend = frontend
         self.captures: list[SlotCapture] = []
-        self.read_requested = Signal()
+        self._read_requested = Signal()
         # The ranges of the request in flight.
         self.reads: dict[SlotId, dict[Stream, TickRange]] = {}
-        self._standby_check_time = 0.0
+        # Until the next poll, only backlogs are read, so that the other logs keep one batch per flush.
+        self._poll_time = self._standby_check_time = 0.0
         self._get_delay = get_delay
         self._request_flush = request_flush
-        self._is_throttled = is_throttled
+        self._throttled_writers = throttled_writers
         # The logs whose last read did not reach the ring's newest tick.
         self._backlogged_writers: weakref.WeakSet[LogWriter] = weakref.WeakSet()
 
     def check_all_slots(self) -> None:
         self._standby_check_time = 0.0
-        self.read_requested.notify()
+        self.request_poll()
+
+    def request_poll(self) -> None:
+        self._poll_time = 0.0
+        self._read_requested.notify()
 
     def handle_save(self, writer: LogWriter) -> None:
         if writer in self._backlogged_writers:
-            self.read_requested.notify()
+            self._read_requested.notify()
 
     async def run(self) -> None:
+        loop = asyncio.get_running_loop()
         while True:
-            await self.read_requested.wait(await self._read_slots() if self.captures else None)
+            if self.captures:
+                is_poll = loop.time() + MIN_DELAY_S >= self._poll_time
+                if is_poll:
+                    self._poll_time = math.inf
+                delay_s = await self._read_slots(is_poll)
+                self._poll_time = min(self._poll_time, loop.time() + delay_s)
+            await self._read_requested.wait(max(0.0, self._poll_time - loop.time()) if self.captures else None)
 
-    def _plan_reads(
-        self, capture: SlotCapture, present_tick: Tick, expired_tick: Tick
-    ) -> Iterator[tuple[Stream, TickRange]]:
-        for stream, (start_tick, end_tick) in capture.plan_reads(present_tick, expired_tick):
-            depth_ticks, grid_ticks = self.frontend.get_geometry()
-            headroom_ticks = max(0, start_tick + depth_ticks - present_tick)
-            if headroom_ticks > BUFFERING_HEADROOM_FRACTION * depth_ticks and self._is_throttled(
-                capture.writers[stream]
-            ):
-                continue
-            bytes_per_s = capture.spec.raw_bytes_per_s if stream is Stream.RAW else capture.spec.reduced_bytes_per_s
-            step_ticks = to_ticks(max(READ_STEP_S, MIN_READ_STEP_BYTES / max(1, bytes_per_s)))
-            limit_tick = ceil_to_grid(present_tick - depth_ticks + headroom_ticks + step_ticks, grid_ticks)
-            yield stream, (start_tick, min(end_tick, limit_tick))
-
-    async def _read_slots(self) -> float:
-        """Return the time until the next read."""
+    async def _read_slots(self, is_poll: bool) -> float:
+        """Return the time until the next poll."""
         frontend = self.frontend
         present_tick, expired_tick = frontend.get_present_tick(), frontend.get_expired_tick()
         captures, now = self.captures, asyncio.get_running_loop().time()
-        if now - self._standby_check_time > STANDBY_POLL_INTERVAL_S - JITTER_S:
+        if is_poll and now - self._standby_check_time > STANDBY_POLL_INTERVAL_S - JITTER_S:
             self._standby_check_time = now
         else:
             captures = [capture for capture in captures if capture.is_saving]
         planned = [
-            (capture, *read) for capture in captures for read in self._plan_reads(capture, present_tick, expired_tick)
+            (capture, stream, tick_range)
+            for capture in captures
+            for stream, tick_range in capture.plan_reads(present_tick, expired_tick, self._throttled_writers)
+            if is_poll or capture.writers[stream] in self._backlogged_writers
         ]
+        if not planned and not is_poll:
+            return math.inf
         max_bytes = MAX_REPLY_BYTES // (len(planned) or 1)
         for capture, stream, tick_range in planned:
             self.reads.setdefault(capture.spec.slot, {})[stream] = tick_range
@@ -103,7 +101,7 @@ class FrontendPoller:
                 self._backlogged_writers.discard(capture.writers[stream])
                 if (chunks and chunks[-1].end_tick < data.newest_tick) or end_tick <= data.oldest_tick:
                     self._backlogged_writers.add(capture.writers[stream])
-                    self.read_requested.notify()
+                    self._read_requested.notify()
                 elif end_tick > data.newest_tick:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.
                     delay_s = min(

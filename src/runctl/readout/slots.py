@@ -145,7 +145,10 @@ class CaptureSet:
             address = capture.spec.frontend
             if address not in self.pollers:
                 self.pollers[address] = FrontendPoller(
-                    self._create_frontend(address), self._get_delay, self._request_flush, self._replicator.is_throttled
+                    self._create_frontend(address),
+                    self._get_delay,
+                    self._request_flush,
+                    self._replicator.throttled_writers,
                 )
                 self._group.create_task(self.pollers[address].run())
             self.pollers[address].captures.append(capture)
@@ -168,6 +171,9 @@ class CaptureSet:
         if self._flush_timer:
             self._flush_timer.cancel()
             self._flush_timer = None
+        if capture := next(iter(self.captures.values()), None):
+            present_tick = self.pollers[capture.spec.frontend].frontend.get_present_tick()
+            self._replicator.urgent_tick = capture.get_urgent_tick(present_tick)
         self._replicator.schedule_flush()
         # Writers that share a backlog must know at once what the other has taken.
         if any(capture.is_shared for capture in self.captures.values()):
@@ -208,4 +214,4 @@ class CaptureSet:
             was_preceded = capture.is_preceded
             capture.set_peer_report(report.node, slots.get(capture.spec.slot))
             if was_preceded and not capture.is_preceded:
-                self.pollers[capture.spec.frontend].read_requested.notify()
+                self.pollers[capture.spec.frontend].request_poll()

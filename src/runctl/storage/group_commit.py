@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.node.signals import Broadcast, Signal
-from runctl.protocol.storage import AppendResult, Priority
+from runctl.protocol.storage import AppendResult
 from runctl.storage.batch import Batch
 from runctl.storage.disk import DiskFailedError, NoSpaceError
 from runctl.storage.log_files import LogFiles
@@ -36,12 +36,12 @@ LATENCY_SAMPLE_COUNT = 5
 class Rank(NamedTuple):
     """In a backlog, the lowest is written first."""
 
-    negated_priority: int
+    can_wait: bool
     start_tick: Tick
 
 
-FIRST_RANK = Rank(-Priority.ESSENTIAL, MIN_TICK)
-LAST_RANK = Rank(-Priority.RUN, MAX_TICK)
+FIRST_RANK = Rank(False, MIN_TICK)
+LAST_RANK = Rank(True, MAX_TICK)
 
 
 class PendingWrite(NamedTuple):

@@ -66,7 +66,7 @@ class StorageService:
             ]
 
         payload_bytes = sum([count_payload_bytes(entry.chunks) for entry in admitted])
-        ranks = [Rank(-entry.priority, entry.chunks[0].start_tick) for entry in admitted if entry.chunks]
+        ranks = [Rank(not request.is_urgent, entry.chunks[0].start_tick) for entry in admitted if entry.chunks]
         write = (
             self.committer.submit_write(add_entries, payload_bytes, min(ranks, default=LAST_RANK)) if admitted else None
         )

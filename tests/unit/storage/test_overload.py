@@ -18,15 +18,16 @@ def limit_commits_to_one_chunk(monkeypatch):
     monkeypatch.setattr(group_commit, "MAX_COMMIT_BYTES", CHUNK_BYTES)
 
 
-def submit_append(node, tick, priority, log_id=LOG_ID):
+def submit_append(node, tick, priority, log_id=LOG_ID, is_urgent=True):
     entry = node.build_entry([build_chunk(tick, tick + 1, CHUNK_BYTES)], log_id, priority=priority)
-    return asyncio.ensure_future(node.service.append_entries(Append([entry])))
+    return asyncio.ensure_future(node.service.append_entries(Append([entry], is_urgent and priority is Priority.DUMP)))
 
 
 @run_in_loop
-async def test_oldest_dump_data_goes_first_then_runs_then_reads():
+async def test_urgent_dump_data_goes_first_then_the_oldest_data_then_reads():
     node, finished = await start_storage(MemoryDisk(get_latency=lambda: 0.001)), []
     requests = {
+        "recent dump": submit_append(node, 20, Priority.DUMP, is_urgent=False),
         "run": submit_append(node, 1, Priority.RUN),
         "new dump": submit_append(node, 9, Priority.DUMP),
         "old dump": submit_append(node, 5, Priority.DUMP),
@@ -36,7 +37,8 @@ async def test_oldest_dump_data_goes_first_then_runs_then_reads():
         request.add_done_callback(lambda _, name=name: finished.append(name))
     assert (await node.service.append_entries(Append([]))).is_busy
     await asyncio.gather(*requests.values())
-    assert finished == ["old dump", "new dump", "run", "read"]
+    # A read waits until one commit can take all that remains.
+    assert finished == ["old dump", "new dump", "run", "read", "recent dump"]
     assert not (await node.service.append_entries(Append([]))).is_busy
 
 
