@@ -27,6 +27,8 @@ AVOIDANCE_S = 10.0
 # Before an append of this size is sent to a spare node too, its node has this long to answer that it is busy.
 MIN_PROBED_BYTES = 2**18
 PROBE_TIMEOUT_S = 2 * JITTER_S
+# The probe waits behind the appends, so it is sent once they have had time to arrive at this rate.
+MIN_LINK_BYTES_PER_S = 20e6
 MAX_MESSAGE_BYTES = 4 * 2**20
 # Limits the bytes that are sent but not saved, so that a backlog waits here, where urgent data can overtake it.
 # The window is a base, plus what is saved in WINDOW_S. The base holds BASE_WINDOW_S of the queued logs' data, so that
@@ -41,6 +43,7 @@ WINDOW_S = 0.1
 class PendingAppend:
     replica: Replica
     batches: list[Batch]
+    byte_count: int
     send_time: float
     deadline: float
     timer: asyncio.TimerHandle = field(init=False)
@@ -148,7 +151,7 @@ class Replicator:
         if connection is None:
             return
         now = self._loop.time()
-        pending = PendingAppend(replica, batches, now, now + STALL_TIMEOUT_S)
+        pending = PendingAppend(replica, batches, sum([batch.byte_count for batch in batches]), now, now + STALL_TIMEOUT_S)
         pending.timer = self._loop.call_at(pending.deadline, self._handle_deadline, pending)
         self._pending_by_node[replica.node][pending] = None
         entries = []
@@ -163,7 +166,7 @@ class Replicator:
         """A node that is only busy is not late, because sending its appends twice would add to an overload."""
         name, now = pending.replica.node, self._loop.time()
         is_busy = self._busy_times[name] >= (probe_time or now - PROBE_TIMEOUT_S)
-        if is_busy or (probe_time is None and sum([batch.byte_count for batch in pending.batches]) >= MIN_PROBED_BYTES):
+        if is_busy or (probe_time is None and pending.byte_count >= MIN_PROBED_BYTES):
             self._probe_node(name)
             pending.timer = self._loop.call_later(PROBE_TIMEOUT_S, self._handle_deadline, pending, now)
             if now - pending.send_time >= STALL_TIMEOUT_S:
@@ -215,7 +218,11 @@ class Replicator:
             self._on_save(batch, extent)
             return
         for other in self._pending_by_batch.get(batch, {}).values():
-            deadline = max(other.send_time + LATENCY_FACTOR * latency_s, now + JITTER_S)
+            unanswered_bytes = sum([pending.byte_count for pending in self._pending_by_node[other.replica.node]])
+            deadline = other.send_time + LATENCY_FACTOR * latency_s
+            if other.byte_count >= MIN_PROBED_BYTES:
+                deadline = min(deadline, now + unanswered_bytes / MIN_LINK_BYTES_PER_S)
+            deadline = max(deadline, now + JITTER_S)
             if deadline < other.deadline:
                 other.timer.cancel()
                 other.deadline, other.timer = deadline, self._loop.call_at(deadline, self._handle_deadline, other)

@@ -26,7 +26,9 @@ def retain_freed_memory() -> None:
 
 async def release_freed_memory() -> None:
     """Return free pages to the kernel. Otherwise a process stays as large as its largest backlog made it."""
-    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", lambda _: None)
+    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
+    if trim_heap is None:
+        return
     for index in itertools.count(1):
         initial_cpu_time_s = time.process_time()
         await asyncio.sleep(RELEASE_INTERVAL_S)

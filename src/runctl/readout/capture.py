@@ -47,8 +47,8 @@ MAX_READ_TICKS = TICKS_PER_SECOND
 # A backlog is read in steps of this duration, so that all slots advance together, or of this size if that is longer.
 READ_STEP_S = 0.25
 MIN_READ_STEP_BYTES = 2**18
-# Below this fraction of the ring as headroom, data is read into memory even if storage cannot take it yet.
-BUFFERING_HEADROOM_FRACTION = 0.2
+# While storage works but is the bottleneck, more memory would only delay a loss. This much is held at low headroom.
+MAX_THROTTLED_BYTES = 2 * 2**20
 # Below this fraction of the ring as headroom, a standby shares the backlog of an owner that is still saving.
 LOW_HEADROOM_FRACTION = 0.3
 RATE_AVERAGING_S = 1.0
@@ -151,14 +151,14 @@ class SlotCapture:
             if not missing or (queued and self._is_queue_full(writer, queued)):
                 continue
             start_tick, end_tick = missing[0]
-            headroom_ticks = start_tick + self._ring_depth_ticks - present_tick
-            if writer in throttled_writers and headroom_ticks > BUFFERING_HEADROOM_FRACTION * self._ring_depth_ticks:
+            is_urgent = start_tick <= self.get_urgent_tick(present_tick)
+            if writer in throttled_writers and not (is_urgent and self._can_buffer(writer)):
                 continue
             if is_preceded:
                 age_ticks, _ = request.measure_lag(start_tick, present_tick)
                 # The other writer's schedule probably lacks this window.
                 is_neglected = not claimed and to_seconds(age_ticks) > STALL_TIMEOUT_S
-                if not is_neglected and (throttled_writers or start_tick > self.get_urgent_tick(present_tick)):
+                if not is_neglected and (throttled_writers or not is_urgent):
                     continue
             bytes_per_s = self.spec.raw_bytes_per_s if stream is Stream.RAW else self.spec.reduced_bytes_per_s
             step_ticks = min(MAX_READ_TICKS, to_ticks(max(READ_STEP_S, MIN_READ_STEP_BYTES / max(1, bytes_per_s))))
@@ -233,6 +233,10 @@ class SlotCapture:
                 if progress.stream is stream and report.state in WORKING_STATES:
                     claims += [*progress.queued, progress.reading] if progress.reading else progress.queued
         return claims
+
+    def _can_buffer(self, writer: LogWriter) -> bool:
+        queued_bytes = sum([batch.byte_count for batch in writer.queue])
+        return self.state is CaptureState.STORAGE_UNREACHABLE or queued_bytes < MAX_THROTTLED_BYTES
 
     def _is_queue_full(self, writer: LogWriter, queued: list[TickRange]) -> bool:
         return (

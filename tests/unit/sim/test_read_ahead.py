@@ -15,7 +15,7 @@ def test_read_ahead_never_changes_a_result():
     start_tick = 0
     for _ in range(200):
         end_tick = (start_tick // GRID_TICKS + generator.randint(1, 3)) * GRID_TICKS
-        arguments = start_tick, end_tick, generator.choice([1, 1, 1, 1, 2]) * CHUNK_BYTES
+        arguments = start_tick, end_tick, generator.choice([1, 2, 2, 2, 3]) * CHUNK_BYTES
         actual, expected = (
             [(chunk.start_tick, chunk.end_tick, chunk.checksum) for chunk in source.build_chunks(*arguments)]
             for source in (read_ahead, plain)
