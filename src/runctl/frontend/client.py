@@ -69,7 +69,9 @@ class FrontendClient:
         newest_tick = time.earliest_tick - self._checker.latency_ticks if time and time.is_confirmed else MIN_TICK
         return max(MIN_TICK, floor_to_grid(newest_tick - depth_ticks, grid_ticks))
 
-    async def read_rings(self, reads: list[RingRead], monitored_slots: Iterable[SlotSpec] = ()) -> RingData | None:
+    async def read_rings(
+        self, reads: list[RingRead], monitored_slots: Iterable[SlotSpec] = (), connection_index: int = 0
+    ) -> RingData | None:
         """Return None if the front-end gives no usable reply. The result of a read that failed is an empty list.
 
         The streams of `monitored_slots` that are not being read are probed for `get_slot_fault`.
@@ -78,7 +80,11 @@ class FrontendClient:
         self._request_time = self._request_time or request_time
         all_reads = reads + self._checker.plan_probes(monitored_slots, reads, geometry, request_time)
         try:
-            reply = await self._send_request(ReadRings(all_reads))
+            if connection_index:
+                peers = self._peers.get_parallel_pool(connection_index)
+                reply = await peers.call(self._address, ReadRings(all_reads), READ_TIMEOUT_S)
+            else:
+                reply = await self._send_request(ReadRings(all_reads))
         except TransportError:
             self._failure_count += 1
             return None

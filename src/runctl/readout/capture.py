@@ -44,9 +44,10 @@ from runctl.protocol.storage import Priority
 MAX_QUEUED_BYTES = 64 * 2**20
 MAX_QUEUED_RING_DEPTHS = 2
 MAX_READ_TICKS = TICKS_PER_SECOND
-# A backlog is read in steps of this duration, so that all slots advance together, or of this size if that is longer.
+# A backlog is read in steps of this duration, so that all slots advance together, within these sizes.
 READ_STEP_S = 0.25
 MIN_READ_STEP_BYTES = 2**18
+MAX_READ_STEP_BYTES = 2**27
 # While storage works but is the bottleneck, more memory would only delay a loss. This much is held at low headroom.
 MAX_THROTTLED_BYTES = 2 * 2**20
 # Below this fraction of the ring as headroom, a standby shares the backlog of an owner that is still saving.
@@ -127,11 +128,16 @@ class SlotCapture:
         return Tick(present_tick - round((1 - LOW_HEADROOM_FRACTION) * self._ring_depth_ticks))
 
     def plan_reads(
-        self, present_tick: Tick, oldest_tick: Tick, throttled_writers: Collection[LogWriter] = ()
+        self,
+        present_tick: Tick,
+        oldest_tick: Tick,
+        throttled_writers: Collection[LogWriter] = (),
+        reads: Collection[tuple[Stream, TickRange]] = (),
     ) -> Iterator[tuple[Stream, TickRange]]:
         """Yield the oldest range of each stream from `oldest_tick` on that this writer should read.
 
-        `throttled_writers` are the logs of this process whose data is waiting for storage to take more.
+        `throttled_writers` are the logs of this process whose data is waiting for storage to take more, and
+        `reads` are in flight.
         """
         self._merge_peer_reports()
         is_preceded = self.is_preceded
@@ -143,7 +149,7 @@ class SlotCapture:
             if not unsaved and not writer.resave_ranges:
                 continue
             queued, claimed = writer.list_queued_ranges(), self._list_peer_claims(stream)
-            excluded = [(MIN_TICK, oldest_tick), *queued, *claimed]
+            excluded = [(MIN_TICK, oldest_tick), *queued, *claimed, *[read[1] for read in reads if read[0] is stream]]
             missing = subtract_ranges(unsaved, excluded)
             has_backlog = missing and missing[0][0] < present_tick - MAX_READ_TICKS
             if writer.resave_ranges and self.min_priority is Priority.RUN and not (is_preceded or has_backlog):
@@ -160,9 +166,7 @@ class SlotCapture:
                 is_neglected = not claimed and to_seconds(age_ticks) > STALL_TIMEOUT_S
                 if not is_neglected and (throttled_writers or not is_urgent):
                     continue
-            bytes_per_s = self.spec.raw_bytes_per_s if stream is Stream.RAW else self.spec.reduced_bytes_per_s
-            step_ticks = min(MAX_READ_TICKS, to_ticks(max(READ_STEP_S, MIN_READ_STEP_BYTES / max(1, bytes_per_s))))
-            limit_tick = max(start_tick, present_tick - self._ring_depth_ticks) + step_ticks
+            limit_tick = max(start_tick, present_tick - self._ring_depth_ticks) + self._compute_read_step(stream)
             yield stream, (start_tick, min(end_tick, ceil_to_grid(limit_tick, self._grid_ticks)))
 
     def add_chunks(self, stream: Stream, chunks: list[Chunk]) -> None:
@@ -233,6 +237,11 @@ class SlotCapture:
                 if progress.stream is stream and report.state in WORKING_STATES:
                     claims += [*progress.queued, progress.reading] if progress.reading else progress.queued
         return claims
+
+    def _compute_read_step(self, stream: Stream) -> int:
+        bytes_per_s = max(1, self.spec.raw_bytes_per_s if stream is Stream.RAW else self.spec.reduced_bytes_per_s)
+        step_bytes = min(max(READ_STEP_S * bytes_per_s, MIN_READ_STEP_BYTES), MAX_READ_STEP_BYTES)
+        return min(MAX_READ_TICKS, to_ticks(step_bytes / bytes_per_s))
 
     def _can_buffer(self, writer: LogWriter) -> bool:
         queued_bytes = sum([batch.byte_count for batch in writer.queue])

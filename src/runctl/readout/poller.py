@@ -17,6 +17,8 @@ from runctl.protocol.frontend import RingRead
 from runctl.readout.capture import SlotCapture
 
 MAX_REPLY_BYTES = 16 * 2**20
+# A backlog that fills replies is striped over this many connections, each with one request in flight.
+CONNECTION_COUNT = 3
 MIN_DELAY_S = 0.002
 # An idle standby checks this often that its front-end answers and that its owner misses nothing.
 STANDBY_POLL_INTERVAL_S = 0.5
@@ -34,15 +36,16 @@ class FrontendPoller:
         self.frontend = frontend
         self.captures: list[SlotCapture] = []
         self._read_requested = Signal()
-        # The ranges of the request in flight.
-        self.reads: dict[SlotId, dict[Stream, TickRange]] = {}
+        # The ranges of the requests in flight.
+        self.reads: dict[SlotId, list[tuple[Stream, TickRange]]] = {}
+        self._parallel_reads_requested = [Signal() for _ in range(1, CONNECTION_COUNT)]
         # Until the next poll, only backlogs are read, so that the other logs keep one batch per flush.
         self._poll_time = self._standby_check_time = 0.0
         self._get_delay = get_delay
         self._request_flush = request_flush
         self._throttled_writers = throttled_writers
-        # The logs whose last read did not reach the ring's newest tick.
-        self._backlogged_writers: weakref.WeakSet[LogWriter] = weakref.WeakSet()
+        # The logs whose last read did not reach the ring's newest tick, and whether its size limit ended it.
+        self._backlogged_writers: weakref.WeakKeyDictionary[LogWriter, bool] = weakref.WeakKeyDictionary()
 
     def check_all_slots(self) -> None:
         self._standby_check_time = 0.0
@@ -52,11 +55,31 @@ class FrontendPoller:
         self._poll_time = 0.0
         self._read_requested.notify()
 
-    def handle_save(self, writer: LogWriter) -> None:
+    def get_read_ranges(self, slot: SlotId) -> dict[Stream, TickRange]:
+        """Return, for each stream, the range that covers its reads in flight."""
+        ranges: dict[Stream, TickRange] = {}
+        for stream, tick_range in sorted(self.reads.get(slot, ())):
+            ranges[stream] = ranges.get(stream, tick_range)[0], tick_range[1]
+        return ranges
+
+    def continue_backlog(self, writer: LogWriter) -> None:
         if writer in self._backlogged_writers:
             self._read_requested.notify()
+            for signal in self._parallel_reads_requested if self._backlogged_writers[writer] else ():
+                signal.notify()
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for connection_index, signal in enumerate(self._parallel_reads_requested, 1):
+                group.create_task(self._read_backlogs(connection_index, signal))
+            await self._poll_slots()
+
+    async def _read_backlogs(self, connection_index: int, read_requested: Signal) -> None:
+        while True:
+            await read_requested.wait()
+            await self._read_slots(False, connection_index)
+
+    async def _poll_slots(self) -> None:
         loop = asyncio.get_running_loop()
         while True:
             if self.captures:
@@ -67,7 +90,7 @@ class FrontendPoller:
                 self._poll_time = min(self._poll_time, loop.time() + delay_s)
             await self._read_requested.wait(max(0.0, self._poll_time - loop.time()) if self.captures else None)
 
-    async def _read_slots(self, is_poll: bool) -> float:
+    async def _read_slots(self, is_poll: bool, connection_index: int = 0) -> float:
         """Return the time until the next poll."""
         frontend = self.frontend
         present_tick, expired_tick = frontend.get_present_tick(), frontend.get_expired_tick()
@@ -79,29 +102,34 @@ class FrontendPoller:
         planned = [
             (capture, stream, tick_range)
             for capture in captures
-            for stream, tick_range in capture.plan_reads(present_tick, expired_tick, self._throttled_writers)
+            for stream, tick_range in capture.plan_reads(
+                present_tick, expired_tick, self._throttled_writers, self.reads.get(capture.spec.slot, ())
+            )
             if is_poll or capture.writers[stream] in self._backlogged_writers
         ]
         if not planned and not is_poll:
             return math.inf
         max_bytes = MAX_REPLY_BYTES // (len(planned) or 1)
         for capture, stream, tick_range in planned:
-            self.reads.setdefault(capture.spec.slot, {})[stream] = tick_range
+            self.reads.setdefault(capture.spec.slot, []).append((stream, tick_range))
         data = await frontend.read_rings(
             [RingRead(capture.spec.slot, stream, *tick_range, max_bytes) for capture, stream, tick_range in planned],
             [capture.spec for capture in self.captures],
+            connection_index,
         )
-        self.reads = {}
+        for capture, stream, tick_range in planned:
+            self.reads[capture.spec.slot].remove((stream, tick_range))
+        self.reads = {slot: reads for slot, reads in self.reads.items() if reads}
         is_standby = not planned and all(capture.is_preceded for capture in self.captures)
         delay_s = self._get_delay(STANDBY_POLL_INTERVAL_S if is_standby else None)
         if data:
             for (capture, stream, (_, end_tick)), chunks in zip(planned, data.results, strict=True):
                 for group in split_chunks(chunks or [], MAX_MESSAGE_BYTES):
                     capture.add_chunks(stream, group)
-                self._backlogged_writers.discard(capture.writers[stream])
+                self._backlogged_writers.pop(writer := capture.writers[stream], None)
                 if (chunks and chunks[-1].end_tick < data.newest_tick) or end_tick <= data.oldest_tick:
-                    self._backlogged_writers.add(capture.writers[stream])
-                    self._read_requested.notify()
+                    self._backlogged_writers[writer] = sum([len(chunk.data) for chunk in chunks or ()]) >= max_bytes
+                    self.continue_backlog(writer)
                 elif end_tick > data.newest_tick:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.
                     delay_s = min(

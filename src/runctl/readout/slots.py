@@ -86,7 +86,7 @@ class CaptureSet:
             if capture.is_saving or capture.has_new_statistics or capture.state is not CaptureState.CAPTURING:
                 poller = self.pollers[capture.spec.frontend]
                 lag = capture.update_statistics(elapsed_s, poller.frontend.get_present_tick())
-                slots.append(capture.build_progress(poller.reads.get(slot, {}), lag))
+                slots.append(capture.build_progress(poller.get_read_ranges(slot), lag))
             else:
                 idle_epochs[slot] = capture.lease.epoch
         return slots, idle_epochs
@@ -187,7 +187,7 @@ class CaptureSet:
         capture = self.captures.get(slot)
         if capture and capture.writers.get(stream) is batch.writer:
             poller = self.pollers[capture.spec.frontend]
-            poller.handle_save(batch.writer)
+            poller.continue_backlog(batch.writer)
             if capture.record_save(batch, poller.frontend.get_present_tick()):
                 self.changed.notify()
             if not any(writer.queue for writer in self._replicator.writers):
@@ -206,7 +206,7 @@ class CaptureSet:
         for slot, capture in self.captures.items():
             if capture.is_saving:
                 capture.has_unreported_extent = False
-                yield capture.peers, capture.build_progress(self.pollers[capture.spec.frontend].reads.get(slot, {}))
+                yield capture.peers, capture.build_progress(self.pollers[capture.spec.frontend].get_read_ranges(slot))
 
     def _apply_peer_report(self, report: PeerReport) -> None:
         slots = {progress.slot: progress for progress in report.slots}

@@ -1,6 +1,6 @@
 """Moves the bytes of one TCP socket: small amounts on the event loop, and bulk data by blocking calls in threads.
 
-At most one call per direction is in progress. A thread starts only on a socket that is ready and returns within
+At most one call per direction is in progress. A thread starts only on a socket that is ready and returns within twice
 BLOCKING_TIMEOUT_S, so a stalled peer occupies none.
 """
 
@@ -18,6 +18,7 @@ from runctl.transport.buffers import MAX_BUFFERS_PER_CALL, discard_prefix
 from runctl.transport.errors import FrameError
 
 BLOCKING_TIMEOUT_S = 0.05
+LOW_WATER_BYTES = 2**19
 NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 
 ItemT = TypeVar("ItemT")
@@ -80,19 +81,27 @@ class SocketChannel(Generic[ItemT]):
         receiver = self._receiver
         try:
             if not receiver.is_receiving_bulk:
-                receiver.handle_received(self._receive_items(socket.MSG_DONTWAIT))
+                receiver.handle_received(self._receive_items(receiver.get_buffer(), socket.MSG_DONTWAIT))
         except BlockingIOError:
             pass
         except (OSError, FrameError) as error:
             receiver.handle_error(error)
         if receiver.is_receiving_bulk and not self._is_closed:
             self._loop.remove_reader(self._descriptor)
-            self._run_in_thread(
-                lambda: list(self._receive_items(socket.MSG_WAITALL)), self._finish_receive, list[ItemT]()
-            )
+            self._run_in_thread(self._receive_bulk, self._finish_receive, list[ItemT]())
 
-    def _receive_items(self, flags: int) -> Iterable[ItemT]:
-        if byte_count := self.socket.recv_into(self._receiver.get_buffer(), 0, flags):
+    def _receive_bulk(self) -> list[ItemT]:
+        # The thread wakes once per LOW_WATER_BYTES instead of once per packet, while at least that much is to come.
+        if head := self._receiver.get_buffer()[:-LOW_WATER_BYTES]:
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, LOW_WATER_BYTES)
+            try:
+                list(self._receive_items(head, socket.MSG_WAITALL))
+            finally:
+                self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        return list(self._receive_items(self._receiver.get_buffer(), socket.MSG_WAITALL))
+
+    def _receive_items(self, buffer: memoryview, flags: int) -> Iterable[ItemT]:
+        if byte_count := self.socket.recv_into(buffer, 0, flags):
             return self._receiver.decode_received(byte_count)
         raise ConnectionError("closed by the peer")
 

@@ -14,6 +14,13 @@ class PeerPool:
         self._network = network
         self._connections: dict[Address, Connection] = {}
         self._dials: dict[Address, asyncio.Task[Connection | UnreachableError]] = {}
+        self._parallel_pools: dict[int, PeerPool] = {}
+
+    def get_parallel_pool(self, index: int) -> "PeerPool":
+        """Return a pool with its own connections, which closes with this one. Index 0 is this pool."""
+        if index and index not in self._parallel_pools:
+            self._parallel_pools[index] = PeerPool(self._network)
+        return self._parallel_pools.get(index, self)
 
     async def call(self, address: Address, request: Request[ReplyT], timeout_s: float) -> ReplyT:
         """Send `request` once. `timeout_s` includes dialling."""
@@ -47,6 +54,8 @@ class PeerPool:
         return result
 
     def close(self) -> None:
+        for pool in self._parallel_pools.values():
+            pool.close()
         for dial in self._dials.values():
             dial.cancel()
         for connection in self._connections.values():
