@@ -162,9 +162,9 @@ class SlotCapture:
                 continue
             if is_preceded:
                 age_ticks, _ = request.measure_lag(start_tick, present_tick)
-                # The other writer's schedule probably lacks this window.
-                is_neglected = not claimed and to_seconds(age_ticks) > STALL_TIMEOUT_S
-                if not is_neglected and (throttled_writers or not is_urgent):
+                # Without a claim, the other writer's schedule probably lacks this window.
+                can_help = not claimed or (is_urgent and not throttled_writers)
+                if not can_help or to_seconds(age_ticks) <= STALL_TIMEOUT_S:
                     continue
             limit_tick = max(start_tick, present_tick - self._ring_depth_ticks) + self._compute_read_step(stream)
             yield stream, (start_tick, min(end_tick, ceil_to_grid(limit_tick, self._grid_ticks)))
