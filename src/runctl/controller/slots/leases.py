@@ -106,12 +106,14 @@ class LeaseReconciler:
         for slot in sorted(self._unchecked_slots):
             records[slot], causes[slot] = self._check_slot(self._table.get_record(slot))
         if not self._can_commit():
+            self._table.reserved_slots.clear()
             return
         if (moves or resets_nodesets or self._is_placement_due or any(causes.values())) and not self._is_booting():
             self._is_placement_due = False
             self._place_writers(records, causes, moves, resets_nodesets)
         old_records = {slot: old for slot, record in records.items() if record != (old := self._table.get_record(slot))}
         slots = [slot for slot in old_records if not self._table.is_busy(slot)]
+        self._table.reserved_slots = old_records.keys() - slots
         outcomes = await asyncio.gather(*(self._table.commit_change(records[slot]) for slot in slots))
         applied = [slot for slot, outcome in zip(slots, outcomes, strict=True) if outcome is Outcome.APPLIED]
         self._is_placement_due |= len(applied) < len(old_records)

@@ -77,7 +77,7 @@ class LogReconciler:
                     scan_time, slots = self._clock.time, set(table.records)
                 ring_tick = self._find_ring_tick(0.0)
                 for index, slot in enumerate(sorted(slots), 1):
-                    if not table.is_busy(slot):
+                    if not table.is_busy(slot) and slot not in table.reserved_slots:
                         self._reconcile_slot(table.get_record(slot), ring_tick)
                     if index % SLICE_SIZE == 0:
                         await asyncio.sleep(0)

@@ -47,6 +47,8 @@ class SlotTable:
         self.record_listeners: list[Callable[[SlotRecord, SlotRecord], None]] = []
         # The slots whose reported extents the log reconciler must commit now.
         self.due_slots: set[SlotId] = set()
+        # Their lease changes wait for a commit in flight, and go before the next commit of their logs.
+        self.reserved_slots: set[SlotId] = set()
         self.commit_requested = Signal()
         self._trimmed_ticks = {parse_log_key(TRIMS, key): tick for key, tick in self._trims.values.items()}
         self._trims.listeners.append(self._index_trim)
