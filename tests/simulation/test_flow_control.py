@@ -1,6 +1,7 @@
 """A writer with a backlog, on a link of limited bandwidth."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -70,3 +71,48 @@ async def measure_drain_rate(link, slot_count, chunk_count):
 def test_backlog_drains_at_link_rate_without_replica_change(bytes_per_s, latency_s, slot_count, chunk_count):
     drain = measure_drain_rate(SharedLink(bytes_per_s, latency_s), slot_count, chunk_count)
     assert VirtualLoop().run_until_complete(drain) > 0.9 * bytes_per_s / 2
+
+
+class DelayedNode(SharedLink):
+    """It answers probes at once if it is busy, and never otherwise."""
+
+    def __init__(self, latency_s, is_busy):
+        super().__init__(1e9, latency_s)
+        self.is_busy, self.append_count = is_busy, 0
+
+    def call(self, request, timeout_s):
+        self.append_count += bool(request.entries)
+        if request.entries:
+            return super().call(request, timeout_s)
+        future = asyncio.get_running_loop().create_future()
+        if self.is_busy or not self.append_count:
+            future.set_result(AppendReply([], 1, Priority.RUN, is_busy=self.append_count > 0))
+        return future
+
+
+@pytest.mark.parametrize(("is_busy", "expected_spare_append_count"), [(True, 0), (False, 1)])
+def test_large_append_goes_to_the_spare_node_unless_its_node_is_busy(is_busy, expected_spare_append_count):
+    nodes = {"a": DelayedNode(0.01, False), "b": DelayedNode(3.0, is_busy), "c": DelayedNode(0.01, False)}
+
+    async def connect(address):
+        return nodes[address.host]
+
+    async def save_batch():
+        lease = Lease(1, Role.OWNER, None, tuple(Replica(name, 1, name) for name in nodes), 2)
+        writer = LogWriter(0, Stream.RAW, lease)
+        replicator = Replicator(SimpleNamespace(connect=connect), lambda *_: None, pytest.fail, lambda: None)
+        replicator.set_writers([writer], {name: Address(name, 7405) for name in nodes})
+        await asyncio.sleep(1)
+        writer.queue_chunks([Chunk(0, 1, 1, None, 1, 0, PAYLOAD)], Priority.DUMP)
+        replicator.schedule_flush()
+        for _ in range(10):
+            await asyncio.sleep(0.25)
+            replicator.refresh_nodes()
+        assert replicator.nodes["b"].is_stalled is not is_busy
+        await asyncio.sleep(1)
+        assert not writer.queue
+        replicator.set_writers([], {})
+        await asyncio.sleep(0)
+
+    VirtualLoop().run_until_complete(save_batch())
+    assert nodes["c"].append_count == expected_spare_append_count
