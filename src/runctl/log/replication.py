@@ -151,7 +151,9 @@ class Replicator:
         if connection is None:
             return
         now = self._loop.time()
-        pending = PendingAppend(replica, batches, sum([batch.byte_count for batch in batches]), now, now + STALL_TIMEOUT_S)
+        pending = PendingAppend(
+            replica, batches, sum([batch.byte_count for batch in batches]), now, now + STALL_TIMEOUT_S
+        )
         pending.timer = self._loop.call_at(pending.deadline, self._handle_deadline, pending)
         self._pending_by_node[replica.node][pending] = None
         entries = []
