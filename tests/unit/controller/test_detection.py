@@ -59,7 +59,7 @@ def test_timeout_grows_after_consecutive_short_terms():
         election = Election()
         for term in range(1, 6):
             record = TermRecord(term, "controller", term)
-            election.decide_campaign(term * term_duration_s, record, [], 100, 0.4)
+            election.decide_campaign(term * term_duration_s, record, [], 100, 0.4, **options)
         return election.decide_campaign(5 * term_duration_s + 1, record, [], 100, 0.4, **options)
 
     assert decide_after_terms(term_duration_s=10)
