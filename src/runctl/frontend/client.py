@@ -1,7 +1,7 @@
 """Reads the rings of one front-end. A caller gets only checked replies, and the cause when there is none."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from runctl.frontend.clock import ProcessClock, get_monotonic_time
 from runctl.frontend.replies import ReplyChecker, RingGeometry
@@ -29,7 +29,10 @@ class FrontendClient:
         clock: ProcessClock,
         get_geometry: Callable[[], RingGeometry],
         stall_timeout_s: float,
+        on_reply: Callable[[float], Awaitable[None]] | None = None,
     ) -> None:
+        """`on_reply` is awaited before data is returned, with the time for which the front-end had not answered."""
+        self._on_reply = on_reply
         self._stall_timeout_s = stall_timeout_s
         self._was_read_quick = False
         self._peers = peers
@@ -77,7 +80,7 @@ class FrontendClient:
         The streams of `monitored_slots` that are not being read are probed for `get_slot_fault`.
         """
         request_time, geometry = get_monotonic_time(), self._get_geometry()
-        self._request_time = self._request_time or request_time
+        first_request_time = self._request_time = self._request_time or request_time
         all_reads = reads + self._checker.plan_probes(monitored_slots, reads, geometry, request_time)
         try:
             if connection_index:
@@ -92,6 +95,8 @@ class FrontendClient:
         if data := self._checker.check_reply(all_reads, reply, geometry, request_time, self.reply_time):
             self._oldest_tick = data.oldest_tick
             del data.results[len(reads) :]
+            if self._on_reply:
+                await self._on_reply(self.reply_time - first_request_time)
         return data
 
     async def _send_request(self, request: ReadRings) -> RingData:

@@ -90,7 +90,14 @@ class Readout:
 
     def _create_frontend(self, address: Address) -> FrontendClient:
         stall_timeout_s = STALLED_READ_FLUSH_COUNT * self._link.timing.flush_interval_s
-        return FrontendClient(self._frontend_peers, address, self._clock, self._get_geometry, stall_timeout_s)
+        return FrontendClient(
+            self._frontend_peers,
+            address,
+            self._clock,
+            self._get_geometry,
+            stall_timeout_s,
+            self.slots.peers.fetch_missed_reports,
+        )
 
     def _get_geometry(self) -> RingGeometry:
         assert self._assignment
