@@ -6,7 +6,7 @@ The gateway omits fields that have their zero value, and encodes 64-bit integers
 
 import asyncio
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Iterator
 from contextlib import asynccontextmanager, closing, contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -16,7 +16,6 @@ import aiohttp
 import msgspec
 from grpclib.client import Channel, StreamStreamMethod, UnaryUnaryMethod
 from grpclib.exceptions import GRPCError, StreamTerminatedError
-from grpclib.utils import Wrapper
 from h2.exceptions import H2Error
 from msgspec import Struct, field
 
@@ -124,29 +123,6 @@ class VersionResponse(Struct):
     etcdcluster: str
 
 
-class _CancellationWrapper(Wrapper):
-    """Separates grpclib's cancellation of a task from the caller's.
-
-    grpclib interrupts a call by cancelling its task, once each time that the connection is closed. Its own wrapper
-    then discards a simultaneous cancellation by the caller, and leaves `Task.cancelling()` raised, so that Python
-    3.11.2 turns the task's next timeout into a cancellation.
-    """
-
-    def __enter__(self) -> None:
-        super().__enter__()
-        [self._task] = self._tasks
-        self._initial_cancel_count = self._task.cancelling()
-
-    def __exit__(self, *exception_info: Any) -> None:
-        if self.cancelled and self._task.uncancel() > self._initial_cancel_count:
-            raise asyncio.CancelledError
-        super().__exit__(*exception_info)
-
-    def cancel(self, error: Exception) -> None:
-        if not self.cancelled:
-            super().cancel(error)
-
-
 class Gateway:
     def __init__(self, session: aiohttp.ClientSession, grpc_tls_context: ssl.SSLContext) -> None:
         self._session = session
@@ -177,12 +153,11 @@ class Gateway:
             request_type, response_type = MESSAGE_CLASSES["WatchRequest"], MESSAGE_CLASSES["WatchResponse"]
             method = StreamStreamMethod(channel, "/etcdserverpb.Watch/Watch", request_type, response_type)
             async with method.open(metadata=GRPC_METADATA) as stream:
-                stream._wrapper = _CancellationWrapper()
                 async with asyncio.timeout(idle_timeout_s):
-                    await stream.send_message(request_type(create_request=request))
+                    await _run_in_task(stream.send_message(request_type(create_request=request)))
                 while True:
                     async with asyncio.timeout(idle_timeout_s):
-                        response = await stream.recv_message()
+                        response = await _run_in_task(stream.recv_message())
                     if response is None:
                         raise GatewayError(f"{url} ended the watch")
                     yield msgspec.convert(convert_message(response), WatchResponse)
@@ -204,11 +179,8 @@ class Gateway:
         grpc_method = UnaryUnaryMethod(channel, f"/etcdserverpb.{service}/{name}", request_type, response_type)
         try:
             with _convert_grpc_errors(url):
-                async with asyncio.timeout(timeout_s), grpc_method.open(metadata=GRPC_METADATA) as stream:
-                    stream._wrapper = _CancellationWrapper()
-                    await stream.send_message(request_type(**request), end=True)
-                    response = await stream.recv_message()
-            assert response is not None
+                async with asyncio.timeout(timeout_s):
+                    response = await _run_in_task(grpc_method(request_type(**request), metadata=GRPC_METADATA))
             return convert_message(response)
         except NoAnswerError:
             self._drop_channel(url, channel)
@@ -235,6 +207,19 @@ class Gateway:
             return msgspec.json.decode(content, type=response_type, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise NoAnswerError(f"{url} did not answer: {str(error) or type(error).__name__}") from error
+
+
+async def _run_in_task(operation: Awaitable[ResponseT]) -> ResponseT:
+    """Keep grpclib's cancellations out of the caller's task.
+
+    grpclib interrupts `operation` by cancelling its task. It then discards a simultaneous cancellation by the caller,
+    and leaves `Task.cancelling()` raised, so that Python 3.11.2 turns the task's next timeout into a cancellation.
+    """
+    # With `return_exceptions`, the caller's cancellation takes precedence over an exception of `operation`.
+    [result] = await asyncio.gather(operation, return_exceptions=True)
+    if isinstance(result, BaseException):
+        raise result
+    return result
 
 
 @contextmanager
