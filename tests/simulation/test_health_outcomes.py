@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.context import ActiveContext
+from runctl.controller.publisher import DesiredStatePublisher
 from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import floor_to_grid, to_ticks
@@ -43,7 +43,7 @@ async def pause_all_writers(world, _operator):
 
 async def withhold_dump_from_writers(_world, operator):
     """The run is still saved, and no writer knows that anything is missing."""
-    patch.object(ActiveContext, "broadcast", lambda *_: None).start()
+    patch.object(DesiredStatePublisher, "broadcast", lambda *_: None).start()
     await operator.send_alert()
 
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from runctl.archive.source import DataSource
-from runctl.controller.context import ActiveContext
+from runctl.controller.publisher import DesiredStatePublisher
 from runctl.model.blocks import LogRange, mark_requested
 from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import NodeKind, Stream
@@ -78,7 +78,7 @@ def test_delayed_alert_has_an_overrun_where_another_alert_was_late(is_same_dump,
 def test_raw_run_has_an_overrun_where_an_owner_knew_only_of_an_alert(monkeypatch):
     async def play_script(world, operator, _oracle):
         with monkeypatch.context() as patch:
-            patch.setattr(ActiveContext, "broadcast", lambda *_: None)
+            patch.setattr(DesiredStatePublisher, "broadcast", lambda *_: None)
             await operator.start_run(is_raw=True)
             await asyncio.sleep(7)
             alert = operator.build_alert(0.0)

@@ -30,7 +30,7 @@ def test_server_that_is_removed_as_it_expires_loses_its_slots(heartbeats_before_
 def test_stalled_reconciler_ends_its_term():
     async def play_script(world, operator):
         term, owner = world.read_table(TERM)[TERM.prefix], world.read_slot_record(1).owner
-        batches = world.daemons[term.node].active.batches
+        batches = world.daemons[term.node].active.store.batches
         batches.submit = lambda *_, **__: world.loop.create_future()
         world.kill_node(owner.node)
         await asyncio.sleep(45)

@@ -2,10 +2,16 @@
 
 import asyncio
 import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
+from runctl.controller.watchdog import Watchdog
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.alarms import CONSEQUENCE_KEYS, RACK_KEY_PREFIX, Alarm, advance_alarm, group_conditions
@@ -25,10 +31,19 @@ FIRST_BOOT_TIMEOUT_S = 60.0
 WEBHOOK_RETRY_INTERVAL_S = 5.0
 
 
+@dataclass(eq=False)
 class AlarmReconciler:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
-        self._alarms = context.mirror.get_view(ALARMS)
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _watchdog: Watchdog
+    _list_conditions: Callable[[], list[Condition]]
+    # These raise alarms but do not affect health.
+    _list_loss_conditions: Callable[[], Iterable[Condition]]
+
+    def __post_init__(self) -> None:
+        self._alarms = self._store.mirror.get_view(ALARMS)
         # For each key, the number of consecutive polls in which the record differed from the condition.
         self._mismatch_counts: dict[str, int] = {}
         self._polls_since_rack_failure = RACK_RECOVERY_POLL_COUNT
@@ -40,20 +55,20 @@ class AlarmReconciler:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._deliver_notifications())
             while True:
-                await asyncio.sleep(max(POLL_INTERVAL_S, self._context.timing.progress_interval_s))
-                with self._context.watchdog.monitor_pass("alarms"):
+                await asyncio.sleep(max(POLL_INTERVAL_S, self._membership.timing.progress_interval_s))
+                with self._watchdog.monitor_pass("alarms"):
                     await self._reconcile_alarms()
 
     async def _wait_for_first_boot(self) -> None:
-        if not self._context.slots.records:
+        if not self._table.records:
             for _ in range(round(FIRST_BOOT_TIMEOUT_S / POLL_INTERVAL_S)):
                 await asyncio.sleep(POLL_INTERVAL_S)
-                if self._context.progress.reports.keys() >= self._context.spec.slots_by_id.keys():
+                if self._progress.reports.keys() >= self._membership.spec.slots_by_id.keys():
                     break
 
     async def _reconcile_alarms(self) -> None:
-        conditions = {item.key: item for item in group_conditions(self._context.list_conditions())}
-        for condition in [item for source in self._context.alarm_sources for item in source()]:
+        conditions = {item.key: item for item in group_conditions(self._list_conditions())}
+        for condition in self._list_loss_conditions():
             # Health knows of losses that are not committed yet.
             if not conditions.get(condition.key, condition).exceeds_condition(condition):
                 conditions[condition.key] = condition
@@ -61,24 +76,24 @@ class AlarmReconciler:
         self._polls_since_rack_failure = 0 if is_rack_down else self._polls_since_rack_failure + 1
         if self._polls_since_rack_failure < RACK_RECOVERY_POLL_COUNT:
             conditions = {key: item for key, item in conditions.items() if key not in CONSEQUENCE_KEYS}
-        self._onset_times = {key: self._onset_times.get(key, self._context.membership.clock.time) for key in conditions}
+        self._onset_times = {key: self._onset_times.get(key, self._membership.clock.time) for key in conditions}
         keys = sorted(conditions.keys() | {alarm.condition.key for alarm in self._alarms.values.values()})
         self._mismatch_counts = {key: self._mismatch_counts.get(key, 0) + 1 for key in keys}
-        if self._context.is_store_reachable:
+        if self._store.is_reachable:
             await asyncio.gather(*(self._reconcile_alarm(key, conditions.get(key)) for key in keys))
 
     async def _reconcile_alarm(self, key: str, condition: Condition | None) -> None:
         now = time.time()
         old = self._alarms.get(key)
-        new = advance_alarm(old, condition, now, self._context.spec.alarm_webhook_url is not None)
+        new = advance_alarm(old, condition, now, self._membership.spec.alarm_webhook_url is not None)
         is_transition = new is not None and (old is None or new.change_count != old.change_count)
         required_count = CLEAR_POLL_COUNT
         if condition:
             required_count = RAISE_POLL_COUNT if is_transition else TEXT_UPDATE_POLL_COUNT
             if is_transition and key.startswith(RACK_KEY_PREFIX):
                 # Until the agents have timed out, a lost rack looks like a few failed processes.
-                duration_s = self._context.membership.clock.time - self._onset_times[key]
-                if duration_s < self._context.timing.agent_timeout_s:
+                duration_s = self._membership.clock.time - self._onset_times[key]
+                if duration_s < self._membership.timing.agent_timeout_s:
                     return
         if new == old:
             self._mismatch_counts[key] = 0
@@ -91,19 +106,19 @@ class AlarmReconciler:
             self._mismatch_counts[key] = 0
             if new and is_transition:
                 kind = "alarm_raised" if condition else "alarm_cleared"
-                self._context.record_event(kind, f"{key}: {new.condition.cause}")
+                self._store.record_event(kind, f"{key}: {new.condition.cause}")
 
     async def _store_alarm(self, key: str, alarm: Alarm | None, other_puts: dict[str, bytes]) -> bool:
         store_key = ALARMS.build_key(key)
         puts = {store_key: ALARMS.encode(alarm), **other_puts} if alarm else {}
         transaction = Transaction({store_key: self._alarms.get_revision(key)}, puts, [] if alarm else [store_key])
-        return (await self._context.commit(transaction)).outcome is Outcome.APPLIED
+        return (await self._store.commit(transaction)).outcome is Outcome.APPLIED
 
     async def _deliver_notifications(self) -> None:
         """Delivery is recorded in the alarm, so a successor sends whatever this controller did not."""
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            spec = self._context.spec
+            spec = self._membership.spec
             has_failed = False
             for alarm in list(self._alarms.values.values()):
                 if spec.alarm_webhook_url is None or not alarm.needs_notification(time.time()):

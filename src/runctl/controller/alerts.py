@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
 from runctl.etcd.store import StoreUnavailableError, Transaction
+from runctl.frontend.clock import DetectorClock
 from runctl.model.control import Alert
 from runctl.model.identifiers import DumpNumber
 from runctl.model.ticks import MIN_TICK, to_ticks
@@ -13,7 +16,7 @@ from runctl.protocol.runs import AlertStatusList, ReportAlerts
 from runctl.runs.alert_commit import commit_alert
 from runctl.runs.dumps import sort_acceptances
 from runctl.runs.tables import ALERTS, CONTROL
-from runctl.transport.connection import Connection
+from runctl.transport.connection import Connection, Router
 
 ALERT_ID_RETENTION_S = 30 * 86400.0
 PRUNE_INTERVAL_S = 60.0
@@ -22,15 +25,20 @@ PRUNE_PAGE_SIZE = 200
 FIRST_REPORT_DELAY_S = 1.0
 
 
+@dataclass(eq=False)
 class AlertRecorder:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
+    _store: TermStore
+    _membership: Membership
+    _clock: DetectorClock
+    _router: Router
+
+    def __post_init__(self) -> None:
         self._unrecorded: dict[Alert, None] = {}
         # A cache, because every agent reports the same alerts.
         self._dump_numbers: dict[Alert, DumpNumber] = {}
         self._reported = Signal()
         self._first_report_deadline = asyncio.get_running_loop().time() + FIRST_REPORT_DELAY_S
-        context.router.add(ReportAlerts, self._handle_report)
+        self._router.add(ReportAlerts, self._handle_report)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -39,7 +47,7 @@ class AlertRecorder:
 
     def may_have_unrecorded_alerts(self) -> bool:
         is_term_new = asyncio.get_running_loop().time() < self._first_report_deadline
-        return is_term_new or bool(self._unrecorded) or not self._context.is_store_reachable
+        return is_term_new or bool(self._unrecorded) or not self._store.is_reachable
 
     def _handle_report(self, _: Connection, report: ReportAlerts) -> AlertStatusList:
         unrecorded = [alert for alert in report.alerts if alert not in self._dump_numbers]
@@ -50,36 +58,33 @@ class AlertRecorder:
 
     def _is_expired(self, alert: Alert) -> bool:
         """Return whether `alert` is recorded, and its dump is settled or its window has left the rings."""
-        context = self._context
-        number, control = self._dump_numbers.get(alert), context.mirror.get_view(CONTROL).get()
+        number, control = self._dump_numbers.get(alert), self._store.mirror.get_view(CONTROL).get()
         if number is None or control is None or control.last_dump_number < number:
             return False
-        oldest_tick = (context.clock.get_present_tick() or MIN_TICK) - to_ticks(context.spec.ring_depth_s)
+        oldest_tick = (self._clock.get_present_tick() or MIN_TICK) - to_ticks(self._membership.spec.ring_depth_s)
         return number not in control.dumps or alert.stop_tick < oldest_tick
 
     async def _record_alerts(self) -> None:
-        context = self._context
         while True:
             await self._reported.wait()
             # Agents repeat their reports, which retries a failure.
             with contextlib.suppress(StoreUnavailableError):
                 for alert in sort_acceptances(self._unrecorded):
-                    record = await commit_alert(context.mirror, context.commit, context.spec, alert)
+                    record = await commit_alert(self._store.mirror, self._store.commit, self._membership.spec, alert)
                     self._dump_numbers[alert] = record.dump_number
                     del self._unrecorded[alert]
 
     async def _prune_alerts(self) -> None:
-        context = self._context
         start_key = ALERTS.prefix
         while True:
             await asyncio.sleep(PRUNE_INTERVAL_S)
             self._dump_numbers = {
                 alert: number for alert, number in self._dump_numbers.items() if not self._is_expired(alert)
             }
-            horizon_tick = (context.clock.get_present_tick() or MIN_TICK) - to_ticks(ALERT_ID_RETENTION_S)
+            horizon_tick = (self._clock.get_present_tick() or MIN_TICK) - to_ticks(ALERT_ID_RETENTION_S)
             with contextlib.suppress(StoreUnavailableError):
-                entries, _ = await context.store.get_range(start_key, ALERTS.prefix_end, limit=PRUNE_PAGE_SIZE)
+                entries, _ = await self._store.etcd.get_range(start_key, ALERTS.prefix_end, limit=PRUNE_PAGE_SIZE)
                 start_key = entries[-1].key if len(entries) == PRUNE_PAGE_SIZE else ALERTS.prefix
                 for key, value, revision in entries:
                     if value and ALERTS.decode(value).alert.stop_tick < horizon_tick:
-                        context.batches.submit(Transaction({key: revision}, deletes=[key]))
+                        self._store.batches.submit(Transaction({key: revision}, deletes=[key]))

@@ -1,9 +1,12 @@
 """The conditions that follow from the controller's polls of the front-ends' clocks."""
 
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
-from runctl.frontend.clock import get_monotonic_time
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.requests import RequestIndex
+from runctl.frontend.clock import DetectorClock, get_monotonic_time
 from runctl.frontend.cluster_clock import MAX_SAMPLE_AGE_S
 from runctl.frontend.streams import FAULT_HOLD_S
 from runctl.model.health import Condition, Health, format_slots
@@ -17,68 +20,74 @@ STEP_NOTICE_S = 600.0
 MAX_SAVED_LEAD_S = 1.0
 
 
-def list_clock_conditions(context: ActiveContext) -> Iterator[Condition]:
-    clock, now = context.clock, get_monotonic_time()
+@dataclass(eq=False)
+class ClockHealth:
+    _membership: Membership
+    _progress: ProgressTable
+    _requests: RequestIndex
+    _clock: DetectorClock
 
-    def build_condition(kind: str, address: Address, cause: str, remedy: str) -> Iterator[Condition]:
-        if slots := _select_included(context, (slot for slot in context.spec.slots if slot.frontend == address)):
+    def list_conditions(self) -> Iterator[Condition]:
+        clock, now = self._clock, get_monotonic_time()
+
+        def build_condition(kind: str, address: Address, cause: str, remedy: str) -> Iterator[Condition]:
+            if slots := self._select_included(slot for slot in self._membership.spec.slots if slot.frontend == address):
+                yield Condition(
+                    key=f"{kind}/{address}",
+                    health=Health.AT_RISK,
+                    cause=cause,
+                    remedy=f"{remedy}, or `runctl exclude` its slots",
+                    modules=tuple(sorted({slot.module for slot in slots})),
+                    slots=tuple(sorted(slot.slot for slot in slots)),
+                )
+
+        for address, (time, error_ticks) in clock.latest_errors.items():
+            if now - time < FAULT_HOLD_S:
+                error = f"{abs(to_seconds(error_ticks)):.1f} s {'ahead of' if error_ticks > 0 else 'behind'}"
+                cause = f"the clock of front-end {address} was measured {error} the cluster clock"
+                yield from build_condition("frontend_clock", address, cause, "check the front-end's timing link")
+        for address, time in clock.invalid_reply_times.items():
+            if now - time < FAULT_HOLD_S:
+                cause = f"front-end {address} answered a clock request with a reply that violates the protocol"
+                yield from build_condition("frontend_reply", address, cause, "check the front-end with `runctl doctor`")
+        if (step := clock.state.latest_step) and now - step.time < STEP_NOTICE_S:
+            cause = f"the cluster clock stepped by {to_seconds(step.step_ticks):+.1f} s to follow the front-ends"
+            yield Condition(key="clock_step", health=Health.HEALTHY, cause=cause, remedy="check the timing system")
+        yield from self._list_repeated_tick_conditions(now)
+
+    def _list_repeated_tick_conditions(self, now: float) -> Iterator[Condition]:
+        """After a clock steps back, a slot seems to have nothing to save until the clock reaches its saved tick."""
+        if (present_tick := self._clock.get_present_tick()) is None:
+            return
+        max_tick, errors = present_tick + to_ticks(MAX_SAVED_LEAD_S), self._clock.latest_errors
+        # Writers still save from a front-end that leads by less than its ring.
+        max_lead_ticks = to_ticks(self._membership.spec.ring_depth_s)
+        leading = {
+            address
+            for address, (time, ticks) in errors.items()
+            if 0 < ticks < max_lead_ticks and now - time < MAX_SAMPLE_AGE_S
+        }
+        slots = {
+            spec
+            for report in self._progress.reports.values()
+            for stream in report.streams
+            if self._progress.get_saved_tick(report.slot, stream.stream) > max_tick
+            and (spec := self._membership.spec.slots_by_id.get(report.slot))
+            and spec.frontend not in leading
+        }
+        if slots := self._select_included(slots):
+            slot_ids = sorted(slot.slot for slot in slots)
             yield Condition(
-                key=f"{kind}/{address}",
-                health=Health.AT_RISK,
-                cause=cause,
-                remedy=f"{remedy}, or `runctl exclude` its slots",
+                key="slots_ahead_of_clock",
+                health=Health.DEGRADED,
+                cause=f"slots {format_slots(slot_ids)} save nothing, "
+                "because they have saved later ticks than the present",
+                remedy="restore the clock that stepped back, or wait until it passes their saved_tick",
                 modules=tuple(sorted({slot.module for slot in slots})),
-                slots=tuple(sorted(slot.slot for slot in slots)),
+                slots=tuple(slot_ids),
             )
 
-    for address, (time, error_ticks) in clock.latest_errors.items():
-        if now - time < FAULT_HOLD_S:
-            error = f"{abs(to_seconds(error_ticks)):.1f} s {'ahead of' if error_ticks > 0 else 'behind'}"
-            cause = f"the clock of front-end {address} was measured {error} the cluster clock"
-            yield from build_condition("frontend_clock", address, cause, "check the front-end's timing link")
-    for address, time in clock.invalid_reply_times.items():
-        if now - time < FAULT_HOLD_S:
-            cause = f"front-end {address} answered a clock request with a reply that violates the protocol"
-            yield from build_condition("frontend_reply", address, cause, "check the front-end with `runctl doctor`")
-    if (step := clock.state.latest_step) and now - step.time < STEP_NOTICE_S:
-        cause = f"the cluster clock stepped by {to_seconds(step.step_ticks):+.1f} s to follow the front-ends"
-        yield Condition(key="clock_step", health=Health.HEALTHY, cause=cause, remedy="check the timing system")
-    yield from _list_repeated_tick_conditions(context, now)
-
-
-def _list_repeated_tick_conditions(context: ActiveContext, now: float) -> Iterator[Condition]:
-    """After a clock has stepped back, a slot seems to have nothing to save until the clock reaches its saved tick."""
-    if (present_tick := context.clock.get_present_tick()) is None:
-        return
-    max_tick, errors = present_tick + to_ticks(MAX_SAVED_LEAD_S), context.clock.latest_errors
-    # Writers still save from a front-end that leads by less than its ring.
-    max_lead_ticks = to_ticks(context.spec.ring_depth_s)
-    leading = {
-        address
-        for address, (time, ticks) in errors.items()
-        if 0 < ticks < max_lead_ticks and now - time < MAX_SAMPLE_AGE_S
-    }
-    slots = {
-        spec
-        for report in context.progress.reports.values()
-        for stream in report.streams
-        if context.progress.get_saved_tick(report.slot, stream.stream) > max_tick
-        and (spec := context.spec.slots_by_id.get(report.slot))
-        and spec.frontend not in leading
-    }
-    if slots := _select_included(context, slots):
-        slot_ids = sorted(slot.slot for slot in slots)
-        yield Condition(
-            key="slots_ahead_of_clock",
-            health=Health.DEGRADED,
-            cause=f"slots {format_slots(slot_ids)} save nothing, because they have saved later ticks than the present",
-            remedy="restore the clock that stepped back, or wait until it passes their saved_tick",
-            modules=tuple(sorted({slot.module for slot in slots})),
-            slots=tuple(slot_ids),
-        )
-
-
-def _select_included(context: ActiveContext, slots: Iterable[SlotSpec]) -> set[SlotSpec]:
-    exclusions = context.schedule.exclusions if context.schedule else ()
-    excluded_slots = collect_slots(exclusion for exclusion in exclusions if exclusion.stop_tick == MAX_TICK)
-    return {slot for slot in slots if slot.slot not in excluded_slots}
+    def _select_included(self, slots: Iterable[SlotSpec]) -> set[SlotSpec]:
+        exclusions = self._requests.schedule.exclusions
+        excluded_slots = collect_slots(exclusion for exclusion in exclusions if exclusion.stop_tick == MAX_TICK)
+        return {slot for slot in slots if slot.slot not in excluded_slots}

@@ -4,8 +4,7 @@ import asyncio
 import itertools
 import logging
 
-from runctl.controller.active import run_reconcilers
-from runctl.controller.context import ActiveContext
+from runctl.controller.active import ActiveTerm
 from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerReport
 from runctl.controller.servers.membership import Membership
 from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
@@ -51,7 +50,7 @@ class Controller(Router):
         self._reconcilers: asyncio.Task[None] | None = None
         self._mirror.on_rollback = self._abandon_term
         self.rollback_detector = RollbackDetector(self._mirror, observed_state or ObservedState())
-        self.active: ActiveContext | None = None
+        self.active: ActiveTerm | None = None
         # A standby decodes the large tables as they change, so that taking over does not have to.
         self._mirror.get_view(SLOTS)
         self._mirror.get_view(EXTENTS)
@@ -95,7 +94,7 @@ class Controller(Router):
     def _abandon_term(self) -> None:
         """Stop at once, before any reconciler can pass the content of an older store on to the daemons."""
         if self.active:
-            self.active.is_store_rolled_back = True
+            self.active.store.is_rolled_back = True
             self._stop_reconcilers()
 
     def _stop_reconcilers(self) -> None:
@@ -115,7 +114,7 @@ class Controller(Router):
             if self.rollback_detector.add_marks([registration.marks]) and self.rollback_detector.describe_regression():
                 self._abandon_term()
             if self.active:
-                self.active.send_desired_state(member)
+                self.active.publisher.send_desired_state(member)
             self._membership.notify_change(member)
 
     async def _observe_heartbeats(self, datagrams: DatagramListener) -> None:
@@ -145,7 +144,7 @@ class Controller(Router):
             self._node.node.name,
             self._node.incarnation,
             next(self._heartbeat_sequences),
-            active_term=self.active.term if self.active and self.active.is_claiming_term() else 0,
+            active_term=self.active.store.term if self.active and self.active.is_claiming_term() else 0,
             heard_term=0 if self.active else self._election.heard_term,
             alive_count=self._membership.alive_count,
             marks=self.rollback_detector.state.marks,
@@ -241,20 +240,24 @@ class Controller(Router):
         logger.info("became the active controller with term=%d", term)
         self._served_term = term
         await migrate_store(self._mirror, self._membership.spec)
-        context = ActiveContext(self._node, term, self._mirror, self._membership, self._clock)
+
+        def record_message() -> None:
+            if self.active:
+                self._record_message()
+
+        active = ActiveTerm(self._node, term, self._mirror, self._membership, self._clock, record_message)
 
         def activate() -> None:
-            self.active = context
-            context.record_message = self._record_message
-            context.broadcast_desired_state()
+            self.active = active
+            active.publisher.broadcast_desired_state()
 
         def is_replaced() -> bool:
-            return context.is_replaced() or any(peer.heartbeat.active_term > term for peer in self._list_peer_reports())
+            return active.is_replaced() or any(peer.heartbeat.active_term > term for peer in self._list_peer_reports())
 
         async with asyncio.TaskGroup() as group:
-            self._reconcilers = group.create_task(run_reconcilers(context, self.rollback_detector, activate))
+            self._reconcilers = group.create_task(active.run_reconcilers(self.rollback_detector, activate))
             await self._checked.wait_until(is_replaced)
-            if stalled := context.watchdog.list_stalled_reconcilers():
+            if stalled := active.watchdog.list_stalled_reconcilers():
                 logger.error("ending term=%d, because reconcilers=%s have stalled", term, stalled)
             self._stop_reconcilers()
         self._election.record_deposition(self._membership.clock.time)

@@ -1,96 +1,107 @@
 """The conditions that follow from the state of servers and spare capacity."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 
 MONITORED_KINDS = (NodeKind.AGENT, NodeKind.CONTROLLER, NodeKind.STORAGE, NodeKind.READOUT)
 
 
-def list_live_servers(context: ActiveContext) -> set[str]:
-    return set(context.membership.alive_nodes.values())
+@dataclass(eq=False)
+class ClusterHealth:
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _list_drain_blockers: Callable[[str], list[str]]
 
-
-def list_cluster_conditions(context: ActiveContext, unreserved_slots: Collection[SlotId]) -> Iterator[Condition]:
-    live_servers = list_live_servers(context)
-    if not context.is_store_reachable:
-        yield Condition(
-            key="store_unavailable",
-            health=Health.AT_RISK,
-            cause="the controller cannot reach a quorum of etcd: capture goes on, and survives the loss of one rack",
-            remedy="restore the servers that have the etcd role",
-        )
-    yield from _list_server_conditions(context, live_servers)
-    if shortages := dict(_list_redundancy_shortages(context, live_servers, unreserved_slots)):
-        cause = "; ".join(shortages.values())
-        remedy = "restore or undrain servers, or add capacity in another rack"
-        yield Condition(
-            key="no_spare_capacity", health=Health.AT_RISK, cause=cause, remedy=remedy, subjects=tuple(shortages)
-        )
-
-
-def _list_server_conditions(context: ActiveContext, live_servers: set[str]) -> Iterator[Condition]:
-    """Yield at most one notice per rack, so that a lost rack raises one alarm. A drained server may be off."""
-    drained_servers = {
-        server
-        for server in context.directives.draining_servers
-        if server in context.spec.servers_by_name and not context.list_drain_blockers(server)
-    }
-    failed_nodes: defaultdict[str, list[str]] = defaultdict(list)
-    for kind in MONITORED_KINDS:
-        for member in context.membership.list_members(kind):
-            if not member.is_alive and member.node.server.name not in drained_servers:
-                failed_nodes[member.node.server.rack].append(member.node.name)
-    servers_by_rack: defaultdict[str, list[str]] = defaultdict(list)
-    for spec in context.spec.servers if failed_nodes else ():
-        servers_by_rack[spec.rack].append(spec.name)
-    for rack, nodes in failed_nodes.items():
-        servers = servers_by_rack[rack]
-        down_servers = [server for server in servers if server not in live_servers and server not in drained_servers]
-        site = context.spec.servers_by_name[servers[0]].site
-        remedy = f"check the power and network of rack {rack}; when it is back, `runctl rebalance`"
-        if all(context.spec.servers_by_name[server].site != site for server in live_servers):
-            cause = (
-                f"site {site} is unreachable: no server answers in rack {rack} ({len(servers)} servers) or any other"
+    def list_conditions(self, unreserved_slots: Collection[SlotId]) -> Iterator[Condition]:
+        live_servers = self._membership.list_live_servers()
+        if not self._store.is_reachable:
+            yield Condition(
+                key="store_unavailable",
+                health=Health.AT_RISK,
+                cause="the controller cannot reach a quorum of etcd: "
+                "capture goes on, and survives the loss of one rack",
+                remedy="restore the servers that have the etcd role",
             )
-            remedy = f"check the network link to site {site}, and its power"
-        elif live_servers.isdisjoint(servers):
-            cause = f"rack {rack} is down ({len(servers)} servers)"
-        elif down_servers:
-            cause = f"in rack {rack}, servers {format_names(down_servers)} are down"
-        else:
-            cause = f"in rack {rack}, processes {format_names(nodes)} do not respond"
-            remedy = "if they do not restart by themselves, read their logs with `runctl logs`"
-        yield Condition(
-            key=f"rack_down/{rack}", health=Health.HEALTHY, cause=cause, remedy=remedy, subjects=tuple(nodes)
-        )
+        yield from self._list_server_conditions(live_servers)
+        if shortages := dict(self._list_redundancy_shortages(live_servers, unreserved_slots)):
+            cause = "; ".join(shortages.values())
+            remedy = "restore or undrain servers, or add capacity in another rack"
+            yield Condition(
+                key="no_spare_capacity", health=Health.AT_RISK, cause=cause, remedy=remedy, subjects=tuple(shortages)
+            )
 
+    def _list_server_conditions(self, live_servers: set[str]) -> Iterator[Condition]:
+        """Yield at most one notice per rack, so that a lost rack raises one alarm. A drained server may be off."""
+        drained_servers = {
+            server
+            for server in self._store.directives.draining_servers
+            if server in self._membership.spec.servers_by_name and not self._list_drain_blockers(server)
+        }
+        failed_nodes: defaultdict[str, list[str]] = defaultdict(list)
+        for kind in MONITORED_KINDS:
+            for member in self._membership.list_members(kind):
+                if not member.is_alive and member.node.server.name not in drained_servers:
+                    failed_nodes[member.node.server.rack].append(member.node.name)
+        servers_by_rack: defaultdict[str, list[str]] = defaultdict(list)
+        for spec in self._membership.spec.servers if failed_nodes else ():
+            servers_by_rack[spec.rack].append(spec.name)
+        for rack, nodes in failed_nodes.items():
+            servers = servers_by_rack[rack]
+            down_servers = [name for name in servers if name not in live_servers and name not in drained_servers]
+            site = self._membership.spec.servers_by_name[servers[0]].site
+            remedy = f"check the power and network of rack {rack}; when it is back, `runctl rebalance`"
+            if all(self._membership.spec.servers_by_name[server].site != site for server in live_servers):
+                cause = (
+                    f"site {site} is unreachable: "
+                    f"no server answers in rack {rack} ({len(servers)} servers) or any other"
+                )
+                remedy = f"check the network link to site {site}, and its power"
+            elif live_servers.isdisjoint(servers):
+                cause = f"rack {rack} is down ({len(servers)} servers)"
+            elif down_servers:
+                cause = f"in rack {rack}, servers {format_names(down_servers)} are down"
+            else:
+                cause = f"in rack {rack}, processes {format_names(nodes)} do not respond"
+                remedy = "if they do not restart by themselves, read their logs with `runctl logs`"
+            yield Condition(
+                key=f"rack_down/{rack}", health=Health.HEALTHY, cause=cause, remedy=remedy, subjects=tuple(nodes)
+            )
 
-def _list_redundancy_shortages(
-    context: ActiveContext, live_servers: set[str], unreserved_slots: Collection[SlotId]
-) -> Iterator[tuple[NodeKind, str]]:
-    spec, membership = context.spec, context.membership
-    racks = {slot: member.node.server.rack for slot in unreserved_slots if (member := context.find_owner(slot))}
-    for rack, _ in Counter(racks.values()).most_common(1):
-        slots = [slot for slot in racks if racks[slot] == rack]
-        yield NodeKind.READOUT, f"losing rack {rack} would leave no capacity for slots {format_slots(slots)}"
-    storage_racks = {
-        member.node.server.rack for member in membership.list_members(NodeKind.STORAGE) if member.is_serving_storage
-    }
-    if len(storage_racks) <= spec.replica_count:
-        yield (
-            NodeKind.STORAGE,
-            f"storage works in only {len(storage_racks)} racks, and replica_count is {spec.replica_count}",
-        )
-    etcd_nodes = [member.node for member in membership.list_members(NodeKind.ETCD)]
-    etcd_racks = Counter(node.server.rack for node in etcd_nodes if node.server.name in live_servers)
-    if etcd_racks and etcd_racks.total() - max(etcd_racks.values()) <= len(etcd_nodes) // 2:
-        yield (
-            NodeKind.ETCD,
-            f"only {etcd_racks.total()} of {len(etcd_nodes)} etcd servers are up, so losing one would end the quorum",
-        )
-    if sum(member.is_alive for member in membership.list_members(NodeKind.CONTROLLER)) < 2:
-        yield NodeKind.CONTROLLER, "no standby controller is up"
+    def _list_redundancy_shortages(
+        self, live_servers: set[str], unreserved_slots: Collection[SlotId]
+    ) -> Iterator[tuple[NodeKind, str]]:
+        spec, membership = self._membership.spec, self._membership
+        racks = {
+            slot: member.node.server.rack
+            for slot in unreserved_slots
+            if (member := self._membership.find_writer_member(self._table.get_record(slot).owner))
+        }
+        for rack, _ in Counter(racks.values()).most_common(1):
+            slots = [slot for slot in racks if racks[slot] == rack]
+            yield NodeKind.READOUT, f"losing rack {rack} would leave no capacity for slots {format_slots(slots)}"
+        storage_racks = {
+            member.node.server.rack for member in membership.list_members(NodeKind.STORAGE) if member.is_serving_storage
+        }
+        if len(storage_racks) <= spec.replica_count:
+            yield (
+                NodeKind.STORAGE,
+                f"storage works in only {len(storage_racks)} racks, and replica_count is {spec.replica_count}",
+            )
+        etcd_nodes = [member.node for member in membership.list_members(NodeKind.ETCD)]
+        etcd_racks = Counter(node.server.rack for node in etcd_nodes if node.server.name in live_servers)
+        if etcd_racks and etcd_racks.total() - max(etcd_racks.values()) <= len(etcd_nodes) // 2:
+            yield (
+                NodeKind.ETCD,
+                f"only {etcd_racks.total()} of {len(etcd_nodes)} etcd servers are up, "
+                "so losing one would end the quorum",
+            )
+        if sum(member.is_alive for member in membership.list_members(NodeKind.CONTROLLER)) < 2:
+            yield NodeKind.CONTROLLER, "no standby controller is up"

@@ -6,9 +6,10 @@ The limits are counts, not ages, so a wrong wall clock cannot empty a table.
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any
 
-from runctl.controller.context import ActiveContext
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, Table
 from runctl.etcd.shift_tables import ALARM_HISTORY, COMMAND_INDEX, COMMANDS, SAMPLES
 from runctl.etcd.store import Entry, StoreUnavailableError, Transaction
@@ -24,9 +25,9 @@ MAX_RECORD_COUNTS: dict[Table[Any], int] = {
 }
 
 
+@dataclass(eq=False)
 class HistoryPruner:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
+    _store: TermStore
 
     async def run(self) -> None:
         while True:
@@ -37,7 +38,7 @@ class HistoryPruner:
 
     async def prune_table(self, table: Table[Any], max_count: int) -> None:
         """Delete all but the `max_count` highest keys. Small pages keep the controller's loop responsive."""
-        store, end_key = self._context.store, table.prefix_end
+        store, end_key = self._store.etcd, table.prefix_end
         while entries := (await store.get_range(table.prefix, end_key, limit=PAGE_SIZE, descending=True)).entries:
             if expired := entries[max_count:]:
                 await self._delete_entries(table, expired)
@@ -49,4 +50,4 @@ class HistoryPruner:
         keys = [entry.key for entry in entries]
         if table is COMMAND_INDEX:
             keys += [COMMANDS.build_key(table.split_key(key)[1]) for key in keys]
-        await self._context.commit(Transaction({entries[0].key: entries[0].revision}, deletes=keys))
+        await self._store.commit(Transaction({entries[0].key: entries[0].revision}, deletes=keys))

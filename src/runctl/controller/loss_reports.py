@@ -6,10 +6,12 @@ can drop it.
 
 import time
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.context import ActiveContext
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import Transaction
@@ -29,18 +31,20 @@ CLOSING_EVENT_KINDS = ("run_stopped", "run_settled", "dump_ended", "dump_settled
 STORAGE_LOSS_KEY = "data_lost/storage"
 
 
+@dataclass(eq=False)
 class LossReporter:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
-        self._alarms = context.mirror.get_view(ALARMS)
+    _store: TermStore
+    _table: SlotTable
+
+    def __post_init__(self) -> None:
+        self._alarms = self._store.mirror.get_view(ALARMS)
         # The end of each log's latest loss, so that logs without a recent one cost nothing.
         self._loss_end_ticks: dict[LogId, Tick] = {}
         # `declare-lost` also affects runs and dumps that are closed. These slots' losses have no alarm yet.
         self._storage_lost_slots: set[SlotId] = set()
-        for key, loss in context.slots.losses.view.values.items():
+        for key, loss in self._table.losses.view.values.items():
             self._observe_loss(key, loss, loss)
-        context.slots.losses.view.listeners.append(self._observe_loss)
-        context.alarm_sources.append(self._list_conditions)
+        self._table.losses.view.listeners.append(self._observe_loss)
 
     def build_transaction(self, change: ControlChange, control_revision: int, spec_revision: int) -> Transaction:
         """Return the transaction of `change`, with the losses of the records that it closes."""
@@ -77,12 +81,12 @@ class LossReporter:
         losses = []
         for (slot, stream), end_tick in self._loss_end_ticks.items():
             if end_tick > record.start_tick and (coverage := compute_coverage(record, slot).get(stream)):
-                indexed = self._context.slots.losses.list_losses(slot, stream, record.start_tick, record.stop_tick)
+                indexed = self._table.losses.list_losses(slot, stream, record.start_tick, record.stop_tick)
                 losses += [LogGap(slot, stream, gap) for gap in intersect_gaps(indexed, coverage.requested)]
         return LossSummary(record, losses)
 
-    def _list_conditions(self) -> Iterator[Condition]:
-        for summary in map(self._summarize_losses, self._context.control.list_records()):
+    def list_conditions(self) -> Iterator[Condition]:
+        for summary in map(self._summarize_losses, self._store.control.list_records()):
             if summary.slots:
                 yield summary.build_condition()
         alarm = self._alarms.get(STORAGE_LOSS_KEY)

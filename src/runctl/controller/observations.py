@@ -6,10 +6,15 @@ also measured here, from the saved ticks, the published schedule and the cluster
 
 import asyncio
 import math
+from dataclasses import dataclass
 from typing import NamedTuple
 
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.requests import RequestIndex
+from runctl.controller.slots.table import SlotTable
 from runctl.etcd.keys import LOSSES, parse_log_key
+from runctl.frontend.clock import DetectorClock
 from runctl.model.gaps import Gap, intersect_gaps, list_gap_ranges
 from runctl.model.identifiers import SlotId
 from runctl.model.outcomes import STALL_TIMEOUT_S, OutcomeTracker, SlotObservation
@@ -33,14 +38,20 @@ class LogPosition(NamedTuple):
     saved_tick_sum: float
 
 
+@dataclass(eq=False)
 class SlotObserver:
-    def __init__(self, context: ActiveContext, tracker: OutcomeTracker) -> None:
-        self._context = context
-        self._tracker = tracker
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _requests: RequestIndex
+    _clock: DetectorClock
+    _tracker: OutcomeTracker
+
+    def __post_init__(self) -> None:
         self._positions: dict[SlotId, LogPosition] = {}
-        context.progress.listeners.append(self._observe_reports)
-        context.slots.losses.view.listeners.append(self._observe_loss)
-        for key, loss in context.slots.losses.view.values.items():
+        self._progress.listeners.append(self._observe_reports)
+        self._table.losses.view.listeners.append(self._observe_loss)
+        for key, loss in self._table.losses.view.values.items():
             self._observe_loss(key, None, loss)
 
     def _observe_loss(self, key: str, _old: Gap | None, loss: Gap | None) -> None:
@@ -48,20 +59,19 @@ class SlotObserver:
             self._tracker.record_loss(parse_log_key(LOSSES, key)[0], loss)
 
     def _observe_reports(self, reports: list[SlotProgress]) -> None:
-        context = self._context
-        now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick()
+        now, present_tick = asyncio.get_running_loop().time(), self._clock.get_present_tick()
         # Without the detector time, a slot that saves nothing looks like one that has nothing to save.
         if present_tick is None:
             return
         for report in reports:
-            if slot := context.spec.slots_by_id.get(report.slot):
+            if slot := self._membership.spec.slots_by_id.get(report.slot):
                 observation = self._build_observation(slot, report, now, present_tick)
-                self._tracker.record_observation(observation, now, context.timing)
+                self._tracker.record_observation(observation, now, self._membership.timing)
 
     def _build_observation(
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
     ) -> SlotObservation:
-        saved_ticks = [self._context.progress.get_saved_tick(slot.slot, stream) for stream in slot.streams]
+        saved_ticks = [self._progress.get_saved_tick(slot.slot, stream) for stream in slot.streams]
         # A saved tick has passed, even if the clock has gone back since.
         present_tick = max(present_tick, *saved_ticks)
         unsaved_tick, due_tick = self._find_oldest_unsaved_tick(slot)
@@ -77,7 +87,7 @@ class SlotObserver:
         if unsaved_tick == MAX_TICK:
             has_progressed = saved_tick_sum > previous.saved_tick_sum
         measured_age_s = max(0.0, now - due_time)
-        headroom_s = self._context.spec.ring_depth_s - to_seconds(max(0, present_tick - unsaved_tick))
+        headroom_s = self._membership.spec.ring_depth_s - to_seconds(max(0, present_tick - unsaved_tick))
         # The owner's headroom includes `alert_late` ticks, until it has recorded them with its next flush.
         if report.unsaved_age_s > STALL_TIMEOUT_S / 2:
             headroom_s = min(headroom_s, report.ring_headroom_s)
@@ -92,14 +102,14 @@ class SlotObserver:
 
     def _find_oldest_unsaved_tick(self, slot: SlotSpec) -> tuple[Tick, Tick]:
         """Return the oldest requested tick that is not saved, and the earliest due tick. Both may be MAX_TICK."""
-        context, unsaved_tick, due_tick = self._context, MAX_TICK, MAX_TICK
+        unsaved_tick, due_tick = MAX_TICK, MAX_TICK
         for stream in slot.streams:
-            request = context.requests.get_request(slot, stream)
+            request = self._requests.get_request(slot, stream)
             if not request.timely_ranges:
                 continue
-            unsaved = intersect_ranges(context.progress.list_unsaved_ranges(slot.slot, stream), request.timely_ranges)
+            unsaved = intersect_ranges(self._progress.list_unsaved_ranges(slot.slot, stream), request.timely_ranges)
             # A loss counts from when a writer observes it, which can be a ring's depth before its commit.
-            if losses := context.progress.losses[slot.slot, stream]:
+            if losses := self._progress.losses[slot.slot, stream]:
                 for loss in intersect_gaps(losses, unsaved):
                     self._tracker.record_loss(slot.slot, loss)
                 unsaved = subtract_ranges(unsaved, list_gap_ranges(losses))

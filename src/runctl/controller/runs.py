@@ -4,17 +4,26 @@ Everything is derived from the control record, so a successor finishes any step 
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 
 from runctl.controller.alerts import AlertRecorder
-from runctl.controller.context import ActiveContext
 from runctl.controller.loss_reports import LossReporter
-from runctl.controller.processes.transition_reports import ProcessFailure
+from runctl.controller.processes.transition_reports import ProcessFailure, TransitionReports
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.settlement import CommitTracker
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
 from runctl.controller.throttling import QueryThrottle
+from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import SPEC
+from runctl.frontend.clock import DetectorClock
 from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition, Health, format_names, format_slots
+from runctl.model.schedule import Schedule
 from runctl.model.ticks import MAX_TICK, to_seconds
 from runctl.node.signals import Signal
 from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
@@ -25,6 +34,7 @@ from runctl.runs.coverage import derive_schedule
 from runctl.runs.dumps import close_dump
 from runctl.runs.exclusions import apply_deferred_exclusions
 from runctl.runs.tables import CONTROL
+from runctl.transport.connection import Router
 
 # Timeouts are noticed within this interval. Everything else wakes the reconciler at once.
 POLL_INTERVAL_S = 0.25
@@ -32,23 +42,36 @@ POLL_INTERVAL_S = 0.25
 MAX_EVENTS_PER_CHANGE = 30
 
 
+@dataclass(eq=False)
 class RunReconciler:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
-        self._view = context.mirror.get_view(CONTROL)
-        self._alerts = AlertRecorder(context)
-        self._loss_reporter = LossReporter(context)
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _requests: RequestIndex
+    _clock: DetectorClock
+    _router: Router
+    _watchdog: Watchdog
+    _transitions: TransitionReports
+    _list_conditions: Callable[[], list[Condition]]
+    _publish_schedule: Callable[[Schedule], None]
+    # Returns when this controller's disk has the mirrored control record, or after a timeout.
+    _wait_for_state_file: Callable[[], Awaitable[None]]
+    _loss_reporter: LossReporter
+
+    def __post_init__(self) -> None:
+        self._view = self._store.mirror.get_view(CONTROL)
+        self._alerts = AlertRecorder(self._store, self._membership, self._clock, self._router)
         self._changed = Signal()
         self._trackers: dict[tuple[type, int], CommitTracker] = {}
         # For each partition, its latest sequence and the time at which this controller first saw it.
         self._transition_starts: dict[str, tuple[int, float]] = {}
-        self._view.listeners += [lambda *_: self._publish_schedule(), self._changed.notify]
-        context.transitions.listeners.append(self._changed.notify)
-        context.progress.listeners.append(self._observe_progress)
-        context.slots.record_listeners.append(lambda *_: self._changed.notify() if self._trackers else None)
-        context.condition_sources.append(self._list_conditions)
-        context.router.add(GetLogProgress, QueryThrottle(self._get_log_progress))
-        self._publish_schedule()
+        self._view.listeners += [lambda *_: self._update_schedule(), self._changed.notify]
+        self._transitions.listeners.append(self._changed.notify)
+        self._progress.listeners.append(self._observe_progress)
+        self._table.record_listeners.append(lambda *_: self._changed.notify() if self._trackers else None)
+        self._router.add(GetLogProgress, QueryThrottle(self._get_log_progress))
+        self._update_schedule()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -56,23 +79,22 @@ class RunReconciler:
             group.create_task(self._reconcile_control())
 
     async def _reconcile_control(self) -> None:
-        context = self._context
         while True:
-            revisions = self._view.get_revision(), context.mirror.get_view(SPEC).get_revision()
+            revisions = self._view.get_revision(), self._store.mirror.get_view(SPEC).get_revision()
             control = self._view.get() or ControlRecord()
             # Without a present tick nothing becomes due: an unrecorded alert may extend a dump, or defer a timed stop.
-            present_tick = None if self._alerts.may_have_unrecorded_alerts() else context.clock.get_present_tick()
-            change = ControlChange(control, context.spec, present_tick, context.node.node.name)
+            present_tick = None if self._alerts.may_have_unrecorded_alerts() else self._clock.get_present_tick()
+            change = ControlChange(control, self._membership.spec, present_tick, self._store.controller_name)
             self._decide_change(change)
             if not change.is_empty:
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
-                with context.watchdog.monitor_pass("runs"):
-                    await context.wait_for_state_file()
-                    await context.commit(self._loss_reporter.build_transaction(change, *revisions))
+                with self._watchdog.monitor_pass("runs"):
+                    await self._wait_for_state_file()
+                    await self._store.commit(self._loss_reporter.build_transaction(change, *revisions))
             await self._changed.wait(self._compute_timeout(change))
 
-    def _publish_schedule(self) -> None:
-        self._context.publish_schedule(derive_schedule(self._view.get() or ControlRecord()))
+    def _update_schedule(self) -> None:
+        self._publish_schedule(derive_schedule(self._view.get() or ControlRecord()))
 
     def _observe_progress(self, _: object) -> None:
         for tracker in self._trackers.values():
@@ -82,7 +104,7 @@ class RunReconciler:
                     self._changed.notify()
 
     def _compute_timeout(self, change: ControlChange) -> float:
-        present_tick = self._context.clock.get_present_tick()
+        present_tick = self._clock.get_present_tick()
         if present_tick is None or change.present_tick is None:
             return POLL_INTERVAL_S
         due_ticks = [transitions.compute_due_tick(run, change.spec.grid_ticks) for run in change.control.runs.values()]
@@ -95,11 +117,11 @@ class RunReconciler:
         apply_deferred_exclusions(change)
         for partition in change.spec.partitions:
             self._finish_transition(change, partition.name, now)
-            transitions.apply_due_transitions(change, partition.name, self._context.list_conditions)
+            transitions.apply_due_transitions(change, partition.name, self._list_conditions)
         # A record is closed only in its stored form, which the owners have been sent.
         if change.is_empty:
             self._close_records(change, now)
-        for update_runs in self._context.transitions.run_updaters:
+        for update_runs in self._transitions.run_updaters:
             update_runs(change)
 
     def _finish_transition(self, change: ControlChange, name: str, now: float) -> None:
@@ -109,7 +131,7 @@ class RunReconciler:
         if self._transition_starts.get(name, (0, now))[0] != partition.sequence:
             self._transition_starts[name] = partition.sequence, now
         timeout_s = transitions.compute_process_timeout(change.spec, name)
-        report = self._context.transitions.get_report(name, partition.sequence)
+        report = self._transitions.get_report(name, partition.sequence)
         failures = list(report.failures) if report else []
         is_configuring = partition.state is PartitionState.CONFIGURING
         has_failed = is_configuring and any(failure.is_required for failure in failures)
@@ -156,24 +178,22 @@ class RunReconciler:
         for record in ended:
             tracker = previous.get(key := (type(record), record.number))
             if tracker is None or tracker.record != record or tracker.spec is not change.spec:
-                context, start_time = self._context, tracker.start_time if tracker else now
-                tracker = CommitTracker(
-                    record, change.spec, context.slots, context.progress, context.requests, start_time
-                )
+                start_time = tracker.start_time if tracker else now
+                tracker = CommitTracker(record, change.spec, self._table, self._progress, self._requests, start_time)
             self._trackers[key] = tracker
 
     def _get_log_progress(self, request: GetLogProgress) -> LogProgressList:
-        context, logs = self._context, []
-        for slot in context.spec.slots:
+        logs = []
+        for slot in self._membership.spec.slots:
             for stream in slot.streams:
-                *holes, (saved_tick, _) = context.progress.list_unsaved_ranges(slot.slot, stream)
+                *holes, (saved_tick, _) = self._progress.list_unsaved_ranges(slot.slot, stream)
                 # A request for skipped ticks is about to become a loss.
-                holes += context.slots.get_log_state(slot.slot, stream).skipped
+                holes += self._table.get_log_state(slot.slot, stream).skipped
                 pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > request.start_tick]
                 logs.append(LogProgress(slot.slot, stream, saved_tick, pending))
-        return LogProgressList(context.clock.get_present_tick(), logs)
+        return LogProgressList(self._clock.get_present_tick(), logs)
 
-    def _list_conditions(self) -> list[Condition]:
+    def list_conditions(self) -> list[Condition]:
         conditions = [
             Condition(
                 key=f"alert_source_muted/{source}",
@@ -190,7 +210,7 @@ class RunReconciler:
                 cause=f"partition {name} has no run, because it cannot configure for the queued one: "
                 f"{partition.configure_failure}",
                 remedy="repair the process, or use `runctl queue clear` and start another run",
-                modules=transitions.get_partition_spec(self._context.spec, name).modules,
+                modules=transitions.get_partition_spec(self._membership.spec, name).modules,
             )
             for name, partition in (self._view.get() or ControlRecord()).partitions.items()
             if partition.is_start_pending and partition.configure_failure

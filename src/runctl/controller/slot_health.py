@@ -3,9 +3,14 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterator, Set
+from dataclasses import dataclass
 from typing import NamedTuple
 
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.requests import RequestIndex
+from runctl.controller.term_store import TermStore
+from runctl.frontend.clock import DetectorClock
 from runctl.model.health import Condition, Health, format_slots
 from runctl.model.identifiers import SlotId
 from runctl.model.outcomes import (
@@ -101,10 +106,16 @@ OUTCOME_DIAGNOSES = {
 }
 
 
+@dataclass(eq=False)
 class SlotHealth:
-    def __init__(self, context: ActiveContext, tracker: OutcomeTracker) -> None:
-        self._context = context
-        self._tracker = tracker
+    _store: TermStore
+    _membership: Membership
+    _progress: ProgressTable
+    _requests: RequestIndex
+    _clock: DetectorClock
+    _tracker: OutcomeTracker
+
+    def __post_init__(self) -> None:
         # The key of each degraded slot. An outcome that outlasts its cause keeps it, so it raises no second alarm.
         self._degraded_keys: dict[SlotId, str] = {}
 
@@ -120,19 +131,20 @@ class SlotHealth:
                 health=next(iter(group)).health,
                 cause="; ".join(causes),
                 remedy=next(iter(group)).remedy,
-                modules=tuple(sorted({self._context.spec.slots_by_id[slot].module for slot in slots})),
+                modules=tuple(sorted({self._membership.spec.slots_by_id[slot].module for slot in slots})),
                 slots=tuple(slots),
                 is_latched=key == SMALL_LOSSES_KEY,
             )
 
     def _diagnose_slots(self) -> dict[SlotId, Diagnosis]:
-        context = self._context
-        exclusions = context.schedule.exclusions if context.schedule else ()
+        exclusions = self._requests.schedule.exclusions
         excluded_slots = [exclusion.slots for exclusion in exclusions if exclusion.stop_tick == MAX_TICK]
-        included_slots = set(context.spec.slots_by_id).difference(*excluded_slots)
+        included_slots = set(self._membership.spec.slots_by_id).difference(*excluded_slots)
         diagnoses = self._diagnose_states(included_slots)
-        now, present_tick = asyncio.get_running_loop().time(), context.clock.get_present_tick()
-        for slot, outcome in self._tracker.assess_slots(included_slots, now, present_tick, context.timing).items():
+        now, present_tick = asyncio.get_running_loop().time(), self._clock.get_present_tick()
+        for slot, outcome in self._tracker.assess_slots(
+            included_slots, now, present_tick, self._membership.timing
+        ).items():
             diagnosis = OUTCOME_DIAGNOSES[outcome]
             if diagnosis.health is Health.DEGRADED:
                 diagnosis = diagnosis._replace(key=self._degraded_keys.get(slot, diagnosis.key))
@@ -144,16 +156,15 @@ class SlotHealth:
         return diagnoses
 
     def _diagnose_states(self, slots: Set[SlotId]) -> dict[SlotId, Diagnosis]:
-        slots = slots - self._context.progress.list_confirmed_slots()
+        slots = slots - self._progress.list_confirmed_slots()
         return {slot: diagnosis for slot in slots if (diagnosis := self._diagnose_state(slot))}
 
     def _diagnose_state(self, slot: SlotId) -> Diagnosis | None:
-        context = self._context
-        state, report = context.progress.get_state(slot), context.progress.reports.get(slot)
+        state, report = self._progress.get_state(slot), self._progress.reports.get(slot)
         fault = report.frontend_fault if report else None
         if fault and state in (CaptureState.CAPTURING, CaptureState.FRONTEND_UNREACHABLE):
             health = Health.AT_RISK if state is CaptureState.CAPTURING else Health.DEGRADED
             return Diagnosis(f"slots_frontend_{fault}", health, fault.description, FRONTEND_REMEDY)
-        if state in (CaptureState.UNOWNED, CaptureState.RECOVERING) and not context.is_store_reachable:
+        if state in (CaptureState.UNOWNED, CaptureState.RECOVERING) and not self._store.is_reachable:
             return STATE_DIAGNOSES[state]._replace(remedy="restore the quorum of etcd, without which no slot can move")
         return STATE_DIAGNOSES.get(state)

@@ -1,12 +1,17 @@
 """Stores samples of the data rate and the ring headroom, and an event with the lowest headroom of each failover."""
 
 import asyncio
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
 from runctl.controller.failovers import Failover
-from runctl.controller.queries import estimate_lag
+from runctl.controller.lag import LagEstimator
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
 from runctl.etcd.shift_tables import SAMPLES, SampleRecord
 from runctl.etcd.store import ABSENT_REVISION, Transaction
+from runctl.frontend.clock import DetectorClock
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId
 from runctl.model.leases import SlotRecord
@@ -16,36 +21,43 @@ from runctl.protocol.leases import SlotProgress
 SAMPLE_INTERVAL_S = 5.0
 
 
+@dataclass(eq=False)
 class TrendRecorder:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _clock: DetectorClock
+    _lag: LagEstimator
+
+    def __post_init__(self) -> None:
         self._min_headroom_s = float("inf")
         self._failover: Failover | None = None
         # Each slot's lowest recent headroom and its time. A standby has passed the minimum before it is promoted.
         self._recent_minima: dict[SlotId, tuple[float, float]] = {}
-        context.slots.lease_listeners.append(self._observe_owner)
-        context.progress.listeners.append(self._observe_reports)
+        self._table.lease_listeners.append(self._observe_owner)
+        self._progress.listeners.append(self._observe_reports)
 
     async def run(self) -> None:
-        context = self._context
+        membership = self._membership
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self._store_sample()
             # By then, a slot that has not recovered has no headroom left.
-            if self._failover and context.membership.clock.time - self._failover.start_time > context.spec.ring_depth_s:
+            if self._failover and membership.clock.time - self._failover.start_time > membership.spec.ring_depth_s:
                 self._record_failover(self._failover)
 
     def _observe_owner(self, old: SlotRecord, new: SlotRecord) -> None:
         if old.owner and new.owner and old.owner != new.owner:
-            spec = self._context.spec
-            self._failover = self._failover or Failover(self._context.membership.clock.time, spec.ring_depth_s)
+            spec = self._membership.spec
+            self._failover = self._failover or Failover(self._membership.clock.time, spec.ring_depth_s)
             nodes = filter(None, map(spec.nodes_by_name.get, (old.owner.node, new.owner.node)))
             self._failover.record_move(new.slot, new.epoch, [node.server.name for node in nodes])
             headroom_s, _ = self._recent_minima.get(new.slot, (spec.ring_depth_s, 0.0))
             self._failover.min_ring_headroom_s = min(self._failover.min_ring_headroom_s, headroom_s)
 
     def _observe_reports(self, reports: list[SlotProgress]) -> None:
-        now, max_age_s = self._context.membership.clock.time, 2 * self._context.timing.eviction_timeout_s
+        now, max_age_s = self._membership.clock.time, 2 * self._membership.timing.eviction_timeout_s
         for report in reports:
             minimum = self._recent_minima.get(report.slot)
             if minimum is None or report.ring_headroom_s <= minimum[0] or now - minimum[1] > max_age_s:
@@ -59,9 +71,9 @@ class TrendRecorder:
     def _record_failover(self, failover: Failover) -> None:
         self._failover = None
         unfinished = failover.unfinished_epochs
-        headroom_s = min(failover.min_ring_headroom_s, estimate_lag(self._context, unfinished)[1])
+        headroom_s = min(failover.min_ring_headroom_s, self._lag.estimate_lag(unfinished)[1])
         message = f"slots {format_slots(failover.slots)} changed owner; the lowest ring headroom was {headroom_s:.2f} s"
-        self._context.record_event(
+        self._store.record_event(
             "failover",
             message + (f"; slots {format_slots(unfinished)} have not recovered yet" if unfinished else ""),
             slots=tuple(sorted(failover.slots)),
@@ -71,11 +83,11 @@ class TrendRecorder:
 
     def _store_sample(self) -> None:
         """While nothing can be stored, the minimum carries over to the next sample."""
-        context, slots = self._context, self._context.spec.slots_by_id
-        self._min_headroom_s = min(self._min_headroom_s, estimate_lag(context, slots)[1])
-        if context.is_store_reachable and (tick := context.clock.get_present_tick()):
-            time_s = to_seconds(tick) - context.spec.utc_offset_s
-            sample = SampleRecord(time_s, sum(map(context.progress.get_rate, slots)), self._min_headroom_s)
+        slots = self._membership.spec.slots_by_id
+        self._min_headroom_s = min(self._min_headroom_s, self._lag.estimate_lag(slots)[1])
+        if self._store.is_reachable and (tick := self._clock.get_present_tick()):
+            time_s = to_seconds(tick) - self._membership.spec.utc_offset_s
+            sample = SampleRecord(time_s, sum(map(self._progress.get_rate, slots)), self._min_headroom_s)
             key = SAMPLES.build_key(int(sample.time * 1e6))
-            context.batches.submit(Transaction({key: ABSENT_REVISION}, {key: SAMPLES.encode(sample)}))
+            self._store.batches.submit(Transaction({key: ABSENT_REVISION}, {key: SAMPLES.encode(sample)}))
             self._min_headroom_s = float("inf")

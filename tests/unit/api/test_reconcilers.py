@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from runctl.api_server import outage_alarm
 from runctl.controller import alarms, history_retention
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, LIVE_PREFIX, SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS
@@ -64,20 +65,11 @@ def run_alarm_reconciler(api):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(mirror.run())
             await mirror.wait_for_revision(1)
-            context = SimpleNamespace(
-                mirror=mirror,
-                commit=mirror.commit,
-                spec=mirror.get_view(SPEC).get(),
-                timing=SimpleNamespace(agent_timeout_s=0.1, progress_interval_s=0.0),
-                membership=SimpleNamespace(clock=MonotonicClock()),
-                slots=SimpleNamespace(records={0: None}),
-                is_store_reachable=True,
-                watchdog=SimpleNamespace(monitor_pass=contextlib.nullcontext),
-                list_conditions=lambda: api.conditions,
-                alarm_sources=[],
-                record_event=lambda *_: None,
-            )
-            await alarms.AlarmReconciler(context).run()
+            timing = SimpleNamespace(agent_timeout_s=0.1, progress_interval_s=0.0)
+            membership = SimpleNamespace(spec=mirror.get_view(SPEC).get(), timing=timing, clock=MonotonicClock())
+            store, table = TermStore(mirror, 1, "controller"), SimpleNamespace(records={0: None})
+            watchdog = SimpleNamespace(monitor_pass=contextlib.nullcontext)
+            await alarms.AlarmReconciler(store, membership, table, None, watchdog, lambda: api.conditions, list).run()
 
     async def start_term():
         return asyncio.create_task(run_term())
@@ -202,7 +194,7 @@ def test_pruner_keeps_the_newest_events_and_command_results(api):
         lock = api.client.acquire_lock(request_id=f"r{index}")
         api.client.release_lock()
     events = api.client.list_events()
-    pruner = history_retention.HistoryPruner(SimpleNamespace(store=api.store, commit=api.store.commit))
+    pruner = history_retention.HistoryPruner(SimpleNamespace(etcd=api.store, commit=api.store.commit))
     for table in (EVENTS, COMMAND_INDEX):
         api.run_coroutine(pruner.prune_table(table, 4))
     assert api.client.list_events() == events[-4:]

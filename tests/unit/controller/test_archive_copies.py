@@ -13,7 +13,8 @@ from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.requests import CatalogueService
 from runctl.controller.archive.tasks import TaskAssigner
 from runctl.controller.servers.membership import Membership
-from runctl.etcd.keys import ARCHIVE_LOSSES, LIVE_PREFIX
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import ARCHIVE_LOSSES, DIRECTIVES, LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import Transaction
@@ -55,37 +56,39 @@ class Surface:
     def __init__(self):
         servers = [ServerSpec(name=name, site="s", rack="r", host=name, roles=(NodeKind.ARCHIVER,)) for name in "abc"]
         spec, mirror = ClusterSpec(name="test", servers=tuple(servers)), Mirror(MemoryStore(), LIVE_PREFIX)
-        self.context = SimpleNamespace(
-            spec=spec,
-            mirror=mirror,
-            store=mirror.store,
-            commit=mirror.commit,
-            membership=Membership(spec),
-            directives=Directives(),
-            drain_blocker_sources=[],
-            condition_sources=[],
-            disk_sources=[],
-            record_event=lambda *_, **__: None,
-            router=Router(),
-            is_store_reachable=True,
-            clock=SimpleNamespace(get_present_tick=lambda: 2**62),
-        )
+        self.store = store = TermStore(mirror, 1, "controller")
+        self.membership = membership = Membership(spec)
+        self.router = Router()
+        table, progress, clock = None, None, SimpleNamespace(get_present_tick=lambda: 2**62)
         mirror_task = asyncio.create_task(mirror.run())
         MIRROR_TASKS.add(mirror_task)
         mirror_task.add_done_callback(MIRROR_TASKS.remove)
-        self.catalogue = Catalogue(self.context)
-        pool = ArchiverPool(self.context, self.catalogue.unsettled_names)
-        for member in self.context.membership.list_members(NodeKind.ARCHIVER):
+        self.catalogue = Catalogue(self.store)
+        pool = ArchiverPool(store, membership, progress, self.catalogue.unsettled_names)
+        for member in membership.list_members(NodeKind.ARCHIVER):
             now = asyncio.get_running_loop().time()
             pool.views[member.node.name] = ArchiverView(
                 member, now, report=SimpleNamespace(free_bytes=1, capacity_bytes=1, error=""), is_current=True
             )
         self.views = list(pool.views.values())
-        self.reconciler = CopyReconciler(self.context, self.catalogue, pool)
-        self.losses = ArchiveLossRecorder(self.context, self.catalogue, pool, self.reconciler)
+        self.reconciler = CopyReconciler(store, membership, self.catalogue, pool)
+        self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler)
         self.assigner = TaskAssigner(pool, term=1)
-        self.health = ArchiveHealth(self.context, pool, self.reconciler)
-        CatalogueService(self.context, self.catalogue, SpanHistory(self.context), pool, self.reconciler, self.losses)
+        self.health = ArchiveHealth(store, membership, table, progress, pool, self.reconciler)
+        history = SpanHistory(mirror)
+        CatalogueService(
+            store,
+            membership,
+            table,
+            progress,
+            clock,
+            self.router,
+            self.catalogue,
+            history,
+            pool,
+            self.reconciler,
+            self.losses,
+        )
 
     async def report_copies(self, file, *states):
         for view, state in zip(self.views, states, strict=False):
@@ -96,15 +99,18 @@ class Surface:
         await self.reconciler.reconcile_copies()
         await self.losses.reconcile_losses()
 
+    async def commit_directives(self, directives):
+        await self.store.commit(Transaction({}, {DIRECTIVES.prefix: DIRECTIVES.encode(directives)}))
+
     def list_loss_reasons(self):
-        return [loss.reason for loss in self.context.mirror.get_view(ARCHIVE_LOSSES).values.values()]
+        return [loss.reason for loss in self.store.mirror.get_view(ARCHIVE_LOSSES).values.values()]
 
     def trim_file(self, file):
         self.reconciler.trimmed_ticks[0, Stream.RAW] = file.end_tick
         del self.catalogue.untrimmed_files[file.name]
 
     async def read_stored_files(self):
-        catalogue = Catalogue(self.context)
+        catalogue = Catalogue(self.store)
         await catalogue.load_files()
         return list(catalogue.files.values())
 
@@ -188,12 +194,12 @@ async def test_key_of_a_released_file_is_deleted_after_its_copies_and_its_underg
 @run_in_loop
 async def test_drain_waits_while_only_draining_servers_hold_a_trimmed_file():
     surface = Surface()
-    [list_blockers] = surface.context.drain_blocker_sources
+    list_blockers = surface.reconciler.list_drain_blockers
     await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
     surface.trim_file(FILE)
-    surface.context.directives = Directives(draining_servers=("a",))
+    await surface.commit_directives(Directives(draining_servers=("a",)))
     assert list(list_blockers("a")) == []
-    surface.context.directives = Directives(draining_servers=("a", "b"))
+    await surface.commit_directives(Directives(draining_servers=("a", "b")))
     assert list(list_blockers("a")) == ["it holds the only copy of 1 archive files"]
 
 
@@ -239,7 +245,7 @@ async def test_long_link_cut_is_reported_as_silence_and_not_as_missing_copies():
         view.is_current = False
         view.last_heartbeat_time -= ABSENCE_TOLERANCE_S
     await surface.report_copies(FILE)
-    [list_conditions] = surface.context.condition_sources
+    list_conditions = surface.health.list_conditions
     [cause] = [condition.cause for condition in list_conditions() if condition.health is Health.AT_RISK]
     assert cause.startswith("the archivers on a, b, c do not answer")
 
@@ -285,7 +291,7 @@ async def test_release_of_a_destroyed_file_keeps_its_untrimmed_ticks():
     surface.reconciler.trimmed_ticks[0, Stream.RAW] = 40
     await surface.report_copies(FILE, None, None)
     request = ReleaseArchiveFiles(selection=FileSelection(names=(FILE.name,)), reason="lost", operator="expert")
-    await surface.context.router.dispatch_message(None, request)
+    await surface.router.dispatch_message(None, request)
     assert not surface.reconciler.is_protected(surface.catalogue.files[FILE.name])
     assert surface.catalogue.list_untrimmed_files() == []
     await surface.report_copies(FILE)
@@ -301,8 +307,8 @@ async def test_new_controller_keeps_the_archive_alarms_until_its_first_pass():
         for key in ("archive_backlog", "archive_file_lost")
     ]
     puts = {ALARMS.build_key(item.key): ALARMS.encode(Alarm(condition=item, raised_time=0)) for item in conditions}
-    await surface.context.commit(Transaction(dict.fromkeys(puts, 0), puts))
-    [list_conditions] = surface.context.condition_sources
+    await surface.store.commit(Transaction(dict.fromkeys(puts, 0), puts))
+    list_conditions = surface.health.list_conditions
     assert list_conditions() == conditions
     surface.health.set_backlog(0, 0)
     assert list_conditions() == []
@@ -331,12 +337,12 @@ async def test_only_a_dump_is_archived_without_a_rate_limit_and_only_while_captu
     dump_numbers, is_closed, unsaved_age_s, expected
 ):
     surface = Surface()
-    context, view = surface.context, surface.views[0]
-    context.control = SimpleNamespace(dumps={2: SimpleNamespace(is_closed=is_closed)})
-    context.timing = SimpleNamespace(flush_interval_s=0.1)
-    context.progress = SimpleNamespace(reports={0: SimpleNamespace(unsaved_age_s=unsaved_age_s)})
+    view = surface.views[0]
+    store = SimpleNamespace(control=SimpleNamespace(dumps={2: SimpleNamespace(is_closed=is_closed)}))
+    membership = SimpleNamespace(spec=surface.membership.spec, timing=SimpleNamespace(flush_interval_s=0.1))
+    progress = SimpleNamespace(reports={0: SimpleNamespace(unsaved_age_s=unsaved_age_s)})
     view.assign_task(CopyTask(replace(FILE, dump_numbers=dump_numbers), None))
-    assert ArchiverPool(context, set())._build_poll(view, "1.0").max_bytes_per_s == expected
+    assert ArchiverPool(store, membership, progress, set())._build_poll(view, "1.0").max_bytes_per_s == expected
 
 
 @pytest.mark.parametrize("is_forced", [False, True])
@@ -345,7 +351,7 @@ async def test_dump_without_a_record_is_released_only_if_marked_or_forced(is_for
     surface, selection = Surface(), FileSelection((FILE.name,))
     await surface.catalogue.load_files()
     await surface.report_copies(replace(FILE, dump_numbers=(1,)), CopyState.PUBLISHED, CopyState.PUBLISHED)
-    router = surface.context.router
+    router = surface.router
     with pytest.raises(RefusedError, match="no off-site copy"):
         await router.dispatch_message(None, ReleaseArchiveFiles(selection, "admin", "test"))
     if not is_forced:

@@ -6,8 +6,9 @@ import logging
 import math
 from dataclasses import dataclass, field
 
-from runctl.controller.context import ActiveContext
-from runctl.controller.servers.membership import Member
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.term_store import TermStore
 from runctl.model.archive import ArchiveFile
 from runctl.model.identifiers import NodeKind
 from runctl.node.signals import Signal
@@ -67,12 +68,16 @@ class ArchiverView:
             self.order_added.notify()
 
 
+@dataclass(eq=False)
 class ArchiverPool:
     """Call `run` in a task."""
 
-    def __init__(self, context: ActiveContext, unsettled_names: set[str]) -> None:
-        self._context = context
-        self._unsettled_names = unsettled_names
+    _store: TermStore
+    _membership: Membership
+    _progress: ProgressTable
+    _unsettled_names: set[str]
+
+    def __post_init__(self) -> None:
         self._session_numbers = itertools.count()
         self.views: dict[str, ArchiverView] = {}
         self.changed = Signal()
@@ -86,18 +91,18 @@ class ArchiverPool:
         return [view for view in self.views.values() if view.has_intact_copy(file)]
 
     def has_all_inventories(self) -> bool:
-        members = self._context.membership.list_members(NodeKind.ARCHIVER)
+        members = self._membership.list_members(NodeKind.ARCHIVER)
         return all(member.node.name in self.views and self.views[member.node.name].report for member in members)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             while True:
-                for member in self._context.membership.list_members(NodeKind.ARCHIVER):
+                for member in self._membership.list_members(NodeKind.ARCHIVER):
                     if member.node.name not in self.views:
                         view = self.views[member.node.name] = ArchiverView(member, asyncio.get_running_loop().time())
                         group.create_task(self._follow_archiver(view))
                 for view in self.views.values():
-                    if view.is_draining != (view.member.node.server.name in self._context.directives.draining_servers):
+                    if view.is_draining != (view.member.node.server.name in self._store.directives.draining_servers):
                         view.is_draining = not view.is_draining
                         self._unsettled_names.update(view.copies)
                 await asyncio.sleep(_POLL_INTERVAL_S)
@@ -118,10 +123,10 @@ class ArchiverPool:
         self._unsettled_names.update(view.copies)
 
     def _is_declared(self, view: ArchiverView) -> bool:
-        return self._context.membership.members.get(view.member.node.name) is view.member
+        return self._membership.members.get(view.member.node.name) is view.member
 
     async def _run_session(self, view: ArchiverView, connection: Connection) -> None:
-        session = f"{self._context.term}.{next(self._session_numbers)}"
+        session = f"{self._store.term}.{next(self._session_numbers)}"
         copies: dict[str, FileCopy] = {}
         while self._is_declared(view):
             poll = self._build_poll(view, session)
@@ -153,11 +158,11 @@ class ArchiverPool:
 
     def _can_lift_rate_limit(self) -> bool:
         """A dump is archived at full speed only while no dump is being captured and no slot is behind."""
-        context = self._context
-        if context.spec.archive.max_bytes_per_s or any(not dump.is_closed for dump in context.control.dumps.values()):
+        is_dump_open = any(not dump.is_closed for dump in self._store.control.dumps.values())
+        if self._membership.spec.archive.max_bytes_per_s or is_dump_open:
             return False
-        max_age_s = context.timing.flush_interval_s + _MAX_CAPTURE_LAG_S
-        return all(report.unsaved_age_s <= max_age_s for report in context.progress.reports.values())
+        max_age_s = self._membership.timing.flush_interval_s + _MAX_CAPTURE_LAG_S
+        return all(report.unsaved_age_s <= max_age_s for report in self._progress.reports.values())
 
     def _build_poll(self, view: ArchiverView, session: str) -> PollArchiver:
         busy_count = sum(other.task is not None for other in self.views.values())

@@ -7,10 +7,12 @@ the catalogue's size follows the surface's contents and not the cluster's age.
 import asyncio
 from bisect import bisect_left, insort
 from collections.abc import AsyncIterator, Mapping
+from dataclasses import dataclass
 
 from runctl.controller.archive.planning import Span, build_spans
-from runctl.controller.context import ActiveContext
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import HISTORY_PREFIX, Table, ValueT
+from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, Store, StoreUnavailableError, Transaction
 from runctl.model.archive import ArchiveFile, FileState
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord
@@ -36,9 +38,11 @@ async def _iterate_entries(store: Store, table: Table[ValueT], start_key: str) -
         start_key = entries[-1].key + "\0"
 
 
+@dataclass(eq=False)
 class Catalogue:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
+    _store: TermStore
+
+    def __post_init__(self) -> None:
         self._revisions: dict[str, int] = {}
         self._names_by_end_tick: list[tuple[Tick, str]] = []
         self.files: dict[str, ArchiveFile] = {}
@@ -53,7 +57,7 @@ class Catalogue:
     async def load_files(self) -> None:
         while not self.loaded.is_set():
             try:
-                async for entry in _iterate_entries(self._context.store, CATALOGUE, CATALOGUE.prefix):
+                async for entry in _iterate_entries(self._store.etcd, CATALOGUE, CATALOGUE.prefix):
                     self._apply_entry(entry)
                 self.loaded.set()
             except StoreUnavailableError:
@@ -65,7 +69,7 @@ class Catalogue:
         puts = {key: value for key, value in values.items() if value is not None}
         while any(self.files.get(name) != file for name, file in files.items()):
             compares = {key: self._revisions.get(key, ABSENT_REVISION) for key in values}
-            result = await self._context.commit(Transaction(compares, puts, [key for key in values if key not in puts]))
+            result = await self._store.commit(Transaction(compares, puts, [key for key in values if key not in puts]))
             if result.outcome is Outcome.APPLIED:
                 for key, value in values.items():
                     self._apply_entry(Entry(key, value, result.revision))
@@ -105,9 +109,9 @@ class Catalogue:
 
 
 class SpanHistory:
-    def __init__(self, context: ActiveContext) -> None:
-        self._store = context.store
-        self._control = context.mirror.get_view(CONTROL)
+    def __init__(self, mirror: Mirror) -> None:
+        self._store = mirror.store
+        self._control = mirror.get_view(CONTROL)
         self._control_revision = -1
         self._spans_by_key: dict[str, list[Span]] = {}
         self._last_numbers = {RUNS.prefix: 0, DUMPS.prefix: 0}

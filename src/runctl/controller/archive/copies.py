@@ -6,13 +6,15 @@ after a restore of etcd, is added to the catalogue.
 
 import asyncio
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.catalogue import Catalogue
 from runctl.controller.archive.planning import collect_log_ranges
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
@@ -25,19 +27,20 @@ ABSENCE_TOLERANCE_S = 300.0
 _FILES_PER_STEP = 50
 
 
+@dataclass(eq=False)
 class CopyReconciler:
-    def __init__(self, context: ActiveContext, catalogue: Catalogue, pool: ArchiverPool) -> None:
-        self._context = context
-        self._catalogue = catalogue
-        self._pool = pool
+    _store: TermStore
+    _membership: Membership
+    _catalogue: Catalogue
+    _pool: ArchiverPool
+
+    def __post_init__(self) -> None:
         self.trimmed_ticks: dict[LogId, Tick] = {}
         # The stored files that need another copy.
         self.underreplicated_files: list[ArchiveFile] = []
         # Those of them that are trimmed underground and have lost a copy, or are partly trimmed and have lost all.
         self.at_risk_files: list[ArchiveFile] = []
-        context.list_archived_ranges = self._list_archived_ranges
-        context.drain_blocker_sources.append(self._list_drain_blockers)
-        trims = context.mirror.get_view(TRIMS)
+        trims = self._store.mirror.get_view(TRIMS)
         trims.listeners.append(self._record_trim)
         for key, tick in trims.values.items():
             self._record_trim(key, None, tick)
@@ -46,7 +49,7 @@ class CopyReconciler:
         """Return whether the ticks of `file` may be trimmed underground."""
         if file.state is not FileState.STORED:
             return file.state is FileState.RELEASED
-        return sum(view.is_current for view in self._pool.list_holders(file)) >= self._context.spec.replica_count
+        return sum(view.is_current for view in self._pool.list_holders(file)) >= self._membership.spec.replica_count
 
     def has_no_usable_copy(self, file: ArchiveFile) -> bool:
         views = self._pool.views.values()
@@ -55,7 +58,7 @@ class CopyReconciler:
             if view.report is None or view.has_intact_copy(file) or (copy and copy.state is CopyState.STAGED):
                 return False
         # With every archiver silent, the link is down and the file is not lost.
-        return any(view.is_current for view in views) or not self._context.membership.list_members(NodeKind.ARCHIVER)
+        return any(view.is_current for view in views) or not self._membership.list_members(NodeKind.ARCHIVER)
 
     async def reconcile_copies(self) -> None:
         underreplicated_files: list[ArchiveFile] = []
@@ -79,10 +82,10 @@ class CopyReconciler:
     def _is_at_risk(self, file: ArchiveFile) -> bool:
         if file.name in self._catalogue.untrimmed_files:
             return self.has_no_usable_copy(file) and self.is_partly_trimmed(file)
-        return sum(map(_is_expected_back, self._pool.list_holders(file))) < self._context.spec.replica_count
+        return sum(map(_is_expected_back, self._pool.list_holders(file))) < self._membership.spec.replica_count
 
-    def _list_drain_blockers(self, server: str) -> Iterator[str]:
-        draining_servers = self._context.directives.draining_servers
+    def list_drain_blockers(self, server: str) -> Iterator[str]:
+        draining_servers = self._store.directives.draining_servers
         views = self._pool.views.values()
         remaining = [view for view in views if view.is_current and view.member.node.server.name not in draining_servers]
         for view in views:
@@ -92,7 +95,7 @@ class CopyReconciler:
                 if count := sum(view.has_intact_copy(file) and self.is_partly_trimmed(file) for file in files):
                     yield f"it holds the only copy of {count} archive files"
 
-    def _list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
+    def list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
         if not self._catalogue.loaded.is_set():
             return None
         ranges = [(MIN_TICK, self.trimmed_ticks.get((slot, stream), MIN_TICK))]
@@ -122,7 +125,7 @@ class CopyReconciler:
 
     def _reconcile_stored_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> bool:
         """Publish staged copies and delete needless ones. Return whether `file` needs another copy."""
-        replica_count = self._context.spec.replica_count
+        replica_count = self._membership.spec.replica_count
         intact = [view for view in holders if view.has_intact_copy(file) and not view.is_draining]
         current = sorted((view for view in intact if view.is_current), key=lambda view: view.member.node.name)
         staged = [view for view in holders if view.is_current and view.copies[file.name].state is CopyState.STAGED]
@@ -141,7 +144,7 @@ class CopyReconciler:
         if not self.has_no_usable_copy(file) or self.is_partly_trimmed(file):
             return False
         await self._catalogue.commit_files({file.name: replace(file, state=FileState.WITHDRAWN)})
-        self._context.record_event("file_withdrawn", f"{file.name} has no intact copy, so its data is archived again")
+        self._store.record_event("file_withdrawn", f"{file.name} has no intact copy, so its data is archived again")
         return True
 
     async def _remove_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> None:

@@ -1,10 +1,14 @@
 """The archive's part of `get storage`, and its conditions. None of them is `degraded`, so none refuses a run."""
 
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.copies import CopyReconciler
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
@@ -19,30 +23,32 @@ _MAX_SUBJECT_COUNT = 1000
 _INVENTORY_CONDITION_KEYS = ("surface_filling", "archive_file_lost", "archive_copy_missing")
 
 
+@dataclass(eq=False)
 class ArchiveHealth:
-    def __init__(self, context: ActiveContext, pool: ArchiverPool, copies: CopyReconciler) -> None:
-        self._context = context
-        self._pool = pool
-        self._copies = copies
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _pool: ArchiverPool
+    _copies: CopyReconciler
+
+    def __post_init__(self) -> None:
         self._backlog_bytes = 0
         self._backlog_age_s = 0.0
         self._is_backlog_known = self._are_inventories_assessed = False
-        context.condition_sources.append(self._list_conditions)
-        context.disk_sources.append(self._list_disks)
 
     def set_backlog(self, byte_count: float, age_ticks: int) -> None:
         self._backlog_bytes, self._backlog_age_s = round(byte_count), to_seconds(max(0, age_ticks))
         self._is_backlog_known, self._are_inventories_assessed = True, self._pool.has_all_inventories()
 
-    def _list_disks(self) -> Iterator[DiskStatus]:
-        context = self._context
-        members = context.membership.list_members(NodeKind.ARCHIVER)
-        capture_rate = sum(map(context.progress.get_rate, context.slots.records))
+    def list_disks(self) -> Iterator[DiskStatus]:
+        members = self._membership.list_members(NodeKind.ARCHIVER)
+        capture_rate = sum(map(self._progress.get_rate, self._table.records))
         for member in members:
             server, view = member.node.server, self._pool.views.get(member.node.name)
             report = view.report if view else None
             # Files arrive in bursts, so a disk's rate and backlog are its expected share of the cluster's.
-            share = min(1.0, context.spec.replica_count / len(members))
+            share = min(1.0, self._membership.spec.replica_count / len(members))
             yield DiskStatus(
                 server=server.name,
                 site=server.site,
@@ -56,20 +62,20 @@ class ArchiveHealth:
                 write_bytes_per_s=share * capture_rate if member.is_alive and report else None,
             )
 
-    def _list_conditions(self) -> list[Condition]:
+    def list_conditions(self) -> list[Condition]:
         """A new controller keeps each alarm of its predecessor until it can assess that condition itself."""
         conditions = {condition.key: condition for condition in self._assess_conditions()}
         unknown_keys = [] if self._is_backlog_known else ["archive_backlog"]
         unknown_keys += () if self._are_inventories_assessed else _INVENTORY_CONDITION_KEYS
-        for alarm in map(self._context.mirror.get_view(ALARMS).get, unknown_keys):
+        for alarm in map(self._store.mirror.get_view(ALARMS).get, unknown_keys):
             if alarm and alarm.cleared_time is None:
                 conditions.setdefault(alarm.condition.key, alarm.condition)
         return list(conditions.values())
 
     def _assess_conditions(self) -> Iterator[Condition]:
-        replica_count = self._context.spec.replica_count
-        archiver_count = len(self._context.membership.list_members(NodeKind.ARCHIVER))
-        if self._backlog_age_s > _BACKLOG_TOLERANCE_FILES * self._context.spec.archive.file_duration_s:
+        replica_count = self._membership.spec.replica_count
+        archiver_count = len(self._membership.list_members(NodeKind.ARCHIVER))
+        if self._backlog_age_s > _BACKLOG_TOLERANCE_FILES * self._membership.spec.archive.file_duration_s:
             yield Condition(
                 key="archive_backlog",
                 health=Health.HEALTHY,
@@ -110,7 +116,7 @@ class ArchiveHealth:
                 remedy="use the off-site copy if there is one, and give the file up with `runctl release NAME --force`",
                 subjects=tuple(lost_names[-_MAX_SUBJECT_COUNT:]),
             )
-        replica_count = self._context.spec.replica_count
+        replica_count = self._membership.spec.replica_count
         unreachable_count = sum(len(self._pool.list_holders(file)) >= replica_count for file in files)
         if unreachable_count:
             servers = [view.member.node.server.name for view in self._pool.views.values() if not view.is_current]

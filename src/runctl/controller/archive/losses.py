@@ -7,13 +7,14 @@ from the loss index, because an intact copy that returns, on a disk that is moun
 
 import asyncio
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from runctl.controller.archive.archivers import ArchiverPool
 from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue
 from runctl.controller.archive.copies import CopyReconciler
-from runctl.controller.context import ActiveContext
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import ARCHIVE_LOSSES
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.archive import (
@@ -31,15 +32,15 @@ from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MIN_TICK, Tick
 
 
+@dataclass(eq=False)
 class ArchiveLossRecorder:
-    def __init__(
-        self, context: ActiveContext, catalogue: Catalogue, pool: ArchiverPool, copies: CopyReconciler
-    ) -> None:
-        self._context = context
-        self._catalogue = catalogue
-        self._pool = pool
-        self._copies = copies
-        self._view = context.mirror.get_view(ARCHIVE_LOSSES)
+    _store: TermStore
+    _catalogue: Catalogue
+    _pool: ArchiverPool
+    _copies: CopyReconciler
+
+    def __post_init__(self) -> None:
+        self._view = self._store.mirror.get_view(ARCHIVE_LOSSES)
 
     async def reconcile_losses(self) -> None:
         """Commit one transaction of changes. Call it after `reconcile_copies`."""
@@ -88,7 +89,7 @@ class ArchiveLossRecorder:
     async def _commit_losses(self, changes: dict[str, ArchiveLoss | None]) -> None:
         compares = {ARCHIVE_LOSSES.build_key(name): self._view.get_revision(name) for name in changes}
         puts = {ARCHIVE_LOSSES.build_key(name): ARCHIVE_LOSSES.encode(loss) for name, loss in changes.items() if loss}
-        result = await self._context.commit(Transaction(compares, puts, [key for key in compares if key not in puts]))
+        result = await self._store.commit(Transaction(compares, puts, [key for key in compares if key not in puts]))
         lost_names = [name for name, loss in changes.items() if loss and loss.reason.is_loss]
         if lost_names and result.outcome is Outcome.APPLIED:
-            self._context.record_event("storage_lost", f"the archived data in {format_names(lost_names)} is lost")
+            self._store.record_event("storage_lost", f"the archived data in {format_names(lost_names)} is lost")

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import functools
 import math
+from dataclasses import dataclass
 
 from runctl.controller.archive.archivers import ArchiverPool
 from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
@@ -19,10 +20,15 @@ from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import FilePlanner, LogBacklog, collect_log_ranges
 from runctl.controller.archive.requests import CatalogueService
 from runctl.controller.archive.tasks import TaskAssigner
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.health import classify_disk
+from runctl.controller.term_store import TermStore
+from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
+from runctl.frontend.clock import DetectorClock
 from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import NodeKind, SlotId, Stream
@@ -31,6 +37,7 @@ from runctl.node.pacing import FailoverPacer
 from runctl.protocol.archive import WriteTask
 from runctl.protocol.maintenance import DiskState
 from runctl.protocol.membership import StorageReport
+from runctl.transport.connection import Router
 
 # A new controller first deals with the failure that made it active.
 _START_DELAY_S = 1.0
@@ -56,22 +63,41 @@ _REPAIR_BYTES_PER_S = 500e6
 _LOW_SPACE_STATES = (DiskState.FILLING, DiskState.RESERVE, DiskState.FULL)
 
 
+@dataclass(eq=False)
 class ArchiveReconciler:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
-        self._catalogue = Catalogue(context)
-        self._history = SpanHistory(context)
-        self._pool = ArchiverPool(context, self._catalogue.unsettled_names)
-        self._copies = CopyReconciler(context, self._catalogue, self._pool)
-        self._assigner = TaskAssigner(self._pool, context.term)
-        self._health = ArchiveHealth(context, self._pool, self._copies)
-        self._losses = ArchiveLossRecorder(context, self._catalogue, self._pool, self._copies)
-        self._service = CatalogueService(
-            context, self._catalogue, self._history, self._pool, self._copies, self._losses
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _clock: DetectorClock
+    _router: Router
+    _watchdog: Watchdog
+
+    def __post_init__(self) -> None:
+        store, membership, table, progress = self._store, self._membership, self._table, self._progress
+        self._catalogue = Catalogue(store)
+        self._history = SpanHistory(store.mirror)
+        self._pool = ArchiverPool(store, membership, progress, self._catalogue.unsettled_names)
+        self.copies = CopyReconciler(store, membership, self._catalogue, self._pool)
+        self._assigner = TaskAssigner(self._pool, store.term)
+        self.health = ArchiveHealth(store, membership, table, progress, self._pool, self.copies)
+        self._losses = ArchiveLossRecorder(store, self._catalogue, self._pool, self.copies)
+        CatalogueService(
+            store,
+            membership,
+            table,
+            progress,
+            self._clock,
+            self._router,
+            self._catalogue,
+            self._history,
+            self._pool,
+            self.copies,
+            self._losses,
         )
         self._pacer = FailoverPacer()
-        self._gate = FinalityGate(lambda slot, stream: context.slots.get_log_state(slot, stream).final_tick)
-        context.slots.lease_listeners.append(lambda *_: self._pacer.record_failover())
+        self._gate = FinalityGate(lambda slot, stream: self._table.get_log_state(slot, stream).final_tick)
+        self._table.lease_listeners.append(lambda *_: self._pacer.record_failover())
         # The last non-zero rate of each log that declares none.
         self._measured_rates: dict[LogId, float] = {}
 
@@ -89,53 +115,53 @@ class ArchiveReconciler:
             await self._pool.changed.wait(_PASS_INTERVAL_S)
             with (
                 contextlib.suppress(StoreUnavailableError),
-                self._context.watchdog.monitor_pass("archive", _PASS_TIMEOUT_S),
+                self._watchdog.monitor_pass("archive", _PASS_TIMEOUT_S),
             ):
                 async with self._catalogue.lock:
                     await self._history.refresh_spans()
-                    await self._copies.reconcile_copies()
+                    await self.copies.reconcile_copies()
                     await self._losses.reconcile_losses()
                     if loop.time() >= next_planning_time:
-                        next_planning_time = loop.time() + 2 * len(self._context.slots.records) / _PLANNED_LOGS_PER_S
+                        next_planning_time = loop.time() + 2 * len(self._table.records) / _PLANNED_LOGS_PER_S
                         await self._commit_trims(await self._plan_files())
                         self._forget_trimmed_files()
                         self._pool.max_bytes_per_s = self._compute_rate_limit()
                         self._assigner.is_repair_first = not self._is_underground_filling()
                     self._pool.min_copy_bytes_per_s = self._compute_repair_rate()
                     self._assigner.assign_tasks(
-                        self._copies.underreplicated_files, self._copies.at_risk_files, self._compute_file_bytes()
+                        self.copies.underreplicated_files, self.copies.at_risk_files, self._compute_file_bytes()
                     )
 
     async def _plan_files(self) -> dict[LogId, Tick]:
         """Plan the next files, and return the logs' new trimmed ticks."""
-        context, spec = self._context, self._context.spec
-        present_tick = context.clock.get_present_tick()
+        spec = self._membership.spec
+        present_tick = self._clock.get_present_tick()
         if present_tick is None:
             return {}
         settled_tick = floor_to_grid(
-            present_tick - to_ticks(1 + 2 * context.timing.progress_interval_s), spec.grid_ticks
+            present_tick - to_ticks(1 + 2 * self._membership.timing.progress_interval_s), spec.grid_ticks
         )
         settled_tick = self._gate.start_pass(settled_tick, to_ticks(spec.ring_depth_s + _HOLE_CLOSING_TIMEOUT_S))
         file_ticks = ceil_to_grid(to_ticks(spec.archive.file_duration_s), spec.grid_ticks)
         planner = FilePlanner(self._history.spans, settled_tick, file_ticks, self._compute_file_bytes())
         assigned = collect_log_ranges(self._list_assigned())
         untrimmed_files = self._catalogue.untrimmed_files.values()
-        protected = collect_log_ranges(file for file in untrimmed_files if self._copies.is_protected(file))
+        protected = collect_log_ranges(file for file in untrimmed_files if self.copies.is_protected(file))
         trims = {}
         is_yielding = self._is_yielding_to_dump()
-        logs = [(slot, stream) for slot in context.slots.records for stream in Stream]
+        logs = [(slot, stream) for slot in self._table.records for stream in Stream]
         for index, log in enumerate(logs):
             if index % _LOGS_PER_STEP == 0:
                 await asyncio.sleep(_STEP_INTERVAL_S)
                 if len(logs) > _MAX_UNINTERRUPTED_LOG_COUNT and (is_yielding or self._pacer.compute_deferral()):
                     return {}
             trimmed_tick, saved_tick = (
-                self._copies.trimmed_ticks.get(log, MIN_TICK),
-                context.progress.get_saved_tick(*log),
+                self.copies.trimmed_ticks.get(log, MIN_TICK),
+                self._progress.get_saved_tick(*log),
             )
             if saved_tick <= trimmed_tick:
                 continue
-            state = context.slots.get_log_state(*log)
+            state = self._table.get_log_state(*log)
             unprotected = subtract_ranges([(trimmed_tick, saved_tick)], protected.get(log, ()))
             protected_tick = min(state.final_tick, unprotected[0][0] if unprotected else saved_tick)
             if protected_tick > trimmed_tick:
@@ -149,8 +175,8 @@ class ArchiveReconciler:
         due_files = planner.list_due_files(archiver_count)
         self._assigner.planned_files, awaited_slots = self._gate.select_final_files(due_files)
         if awaited_slots:
-            context.slots.request_commit(awaited_slots)
-        self._health.set_backlog(planner.backlog_bytes, present_tick - planner.oldest_backlog_tick)
+            self._table.request_commit(awaited_slots)
+        self.health.set_backlog(planner.backlog_bytes, present_tick - planner.oldest_backlog_tick)
         return trims
 
     def _list_assigned(self) -> list[ArchiveFile | WriteTask]:
@@ -164,22 +190,22 @@ class ArchiveReconciler:
         ]
 
     async def _commit_trims(self, trims: dict[LogId, Tick]) -> None:
-        revisions = self._context.mirror.get_view(TRIMS).revisions
+        revisions = self._store.mirror.get_view(TRIMS).revisions
         logs = sorted(trims)
         for index in range(0, len(logs), KEYS_PER_TRANSACTION):
             puts = {
                 TRIMS.build_key(*log): TRIMS.encode(trims[log])
                 for log in logs[index : index + KEYS_PER_TRANSACTION]
-                if trims[log] > self._copies.trimmed_ticks.get(log, MIN_TICK)
+                if trims[log] > self.copies.trimmed_ticks.get(log, MIN_TICK)
             }
             compares = {key: revisions.get(key, ABSENT_REVISION) for key in puts}
-            if puts and (await self._context.commit(Transaction(compares, puts))).outcome is not Outcome.APPLIED:
+            if puts and (await self._store.commit(Transaction(compares, puts))).outcome is not Outcome.APPLIED:
                 return
 
     def _forget_trimmed_files(self) -> None:
         @functools.cache
         def get_lowest_trim(stream: Stream, slot_ranges: SlotRanges) -> Tick:
-            return min(self._copies.trimmed_ticks.get((slot, stream), MIN_TICK) for slot in expand_slots(slot_ranges))
+            return min(self.copies.trimmed_ticks.get((slot, stream), MIN_TICK) for slot in expand_slots(slot_ranges))
 
         for file in list(self._catalogue.untrimmed_files.values()):
             if all(
@@ -189,21 +215,21 @@ class ArchiveReconciler:
                 del self._catalogue.untrimmed_files[file.name]
 
     def _estimate_rate(self, slot: SlotId, stream: Stream) -> float:
-        spec = self._context.spec.slots_by_id.get(slot)
+        spec = self._membership.spec.slots_by_id.get(slot)
         if spec and (declared_rate := spec.raw_bytes_per_s if stream is Stream.RAW else spec.reduced_bytes_per_s):
             return declared_rate
-        report = self._context.progress.reports.get(slot)
+        report = self._progress.reports.get(slot)
         for progress in report.streams if report else ():
             if progress.bytes_per_s:
                 self._measured_rates[slot, progress.stream] = progress.bytes_per_s
         return self._measured_rates.get((slot, stream), 0.0)
 
     def _list_storage_reports(self) -> list[StorageReport]:
-        members = self._context.membership.list_members(NodeKind.STORAGE)
+        members = self._membership.list_members(NodeKind.STORAGE)
         return [member.storage_report for member in members if member.storage_report and member.is_serving_storage]
 
     def _compute_file_bytes(self) -> float:
-        spec = self._context.spec
+        spec = self._membership.spec
         underground_bytes = sum(report.capacity_bytes for report in self._list_storage_reports()) / spec.replica_count
         capacities = [view.member.node.server.disk_capacity_bytes for view in self._pool.views.values()]
         capacity_bytes = min(filter(None, [underground_bytes, *capacities]), default=math.inf)
@@ -215,17 +241,18 @@ class ArchiveReconciler:
         return self._history.is_dump_capturing() and has_room
 
     def _is_underground_filling(self) -> bool:
-        members = self._context.membership.list_members(NodeKind.STORAGE)
-        return any(classify_disk(self._context, member) in _LOW_SPACE_STATES for member in members)
+        members = self._membership.list_members(NodeKind.STORAGE)
+        return any(
+            classify_disk(self._membership, self._store.directives, member) in _LOW_SPACE_STATES for member in members
+        )
 
     def _compute_repair_rate(self) -> float:
-        is_limited = self._context.spec.archive.max_bytes_per_s or self._history.is_dump_capturing()
-        return _REPAIR_BYTES_PER_S if self._copies.at_risk_files and not is_limited else 0.0
+        is_limited = self._membership.spec.archive.max_bytes_per_s or self._history.is_dump_capturing()
+        return _REPAIR_BYTES_PER_S if self.copies.at_risk_files and not is_limited else 0.0
 
     def _compute_rate_limit(self) -> float:
-        context = self._context
-        capture_rate = sum(map(context.progress.get_rate, context.slots.records))
+        capture_rate = sum(map(self._progress.get_rate, self._table.records))
         if self._is_yielding_to_dump():
-            return context.spec.replica_count * max(_DUMP_MIN_BYTES_PER_S, _DUMP_RATE_FACTOR * capture_rate)
-        rate = context.spec.archive.max_bytes_per_s or max(_MIN_BYTES_PER_S, _RATE_FACTOR * capture_rate)
-        return context.spec.replica_count * rate
+            return self._membership.spec.replica_count * max(_DUMP_MIN_BYTES_PER_S, _DUMP_RATE_FACTOR * capture_rate)
+        rate = self._membership.spec.archive.max_bytes_per_s or max(_MIN_BYTES_PER_S, _RATE_FACTOR * capture_rate)
+        return self._membership.spec.replica_count * rate

@@ -4,6 +4,7 @@ import asyncio
 import math
 import zlib
 from collections.abc import AsyncIterator
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -12,8 +13,12 @@ from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue,
 from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import Span, collect_log_ranges, list_overlapping_spans
-from runctl.controller.context import ActiveContext
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
 from runctl.etcd.store import StoreUnavailableError
+from runctl.frontend.clock import DetectorClock
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
 from runctl.model.health import format_names
@@ -33,7 +38,7 @@ from runctl.protocol.archive import (
     TickLocation,
 )
 from runctl.runs.tables import DUMPS, RUNS
-from runctl.transport.connection import Connection
+from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
 _PAGE_SIZE = 500
@@ -41,26 +46,25 @@ _PAGE_SIZE = 500
 _COMPARISONS_PER_STEP = 500
 
 
+@dataclass(eq=False)
 class CatalogueService:
-    def __init__(
-        self,
-        context: ActiveContext,
-        catalogue: Catalogue,
-        history: SpanHistory,
-        pool: ArchiverPool,
-        copies: CopyReconciler,
-        losses: ArchiveLossRecorder,
-    ) -> None:
-        self._context = context
-        self._catalogue = catalogue
-        self._history = history
-        self._pool = pool
-        self._copies = copies
-        self._losses = losses
-        context.router.add(LocateArchivedTick, self._locate_tick)
-        context.router.add(GetArchiveFiles, self._list_files)
-        context.router.add(ReleaseArchiveFiles, self._release_files)
-        context.router.add(MarkFilesCopied, self._mark_files_copied)
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _clock: DetectorClock
+    _router: Router
+    _catalogue: Catalogue
+    _history: SpanHistory
+    _pool: ArchiverPool
+    _copies: CopyReconciler
+    _losses: ArchiveLossRecorder
+
+    def __post_init__(self) -> None:
+        self._router.add(LocateArchivedTick, self._locate_tick)
+        self._router.add(GetArchiveFiles, self._list_files)
+        self._router.add(ReleaseArchiveFiles, self._release_files)
+        self._router.add(MarkFilesCopied, self._mark_files_copied)
 
     async def _locate_tick(self, _: Connection, request: LocateArchivedTick) -> TickLocation:
         await self._catalogue.loaded.wait()
@@ -129,7 +133,7 @@ class CatalogueService:
 
     async def _wait_until_writable(self) -> None:
         await self._catalogue.loaded.wait()
-        if not self._context.is_store_reachable:
+        if not self._store.is_reachable:
             raise RefusedError(
                 "etcd has no quorum, so the file catalogue cannot change; try again later", "unavailable"
             )
@@ -148,7 +152,7 @@ class CatalogueService:
             files = [replace(file, offsite_copy=request.copy) for file in selected if file.state is FileState.STORED]
             async for names in self._iterate_committed_names(files):
                 message = f"{names} copied to {request.copy.location}"
-                self._context.record_event("files_copied", message, actor=request.copy.operator)
+                self._store.record_event("files_copied", message, actor=request.copy.operator)
             return MarkedFiles([file.name for file in files])
 
     async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
@@ -174,7 +178,7 @@ class CatalogueService:
             note = " (forced, without a recorded off-site copy)" if uncopied_names else ""
             async for names in self._iterate_committed_names([] if request.is_dry_run else result.released):
                 message = f"released {names}: {request.reason}{note}"
-                self._context.record_event("files_released", message, actor=request.operator)
+                self._store.record_event("files_released", message, actor=request.operator)
             return result
 
     def _lacks_offsite_copy(self, file: ArchiveFile, spans: list[Span]) -> bool:
@@ -194,16 +198,16 @@ class CatalogueService:
         for slot in sorted(span.slots):
             log = (slot, span.stream)
             start_tick = max(span.start_tick, self._copies.trimmed_ticks.get(log, MIN_TICK))
-            end_tick = min(span.stop_tick, self._context.progress.get_saved_tick(*log))
-            skipped = self._context.slots.get_log_state(*log).skipped
+            end_tick = min(span.stop_tick, self._progress.get_saved_tick(*log))
+            skipped = self._table.get_log_state(*log).skipped
             if start_tick < end_tick and subtract_ranges([(start_tick, end_tick)], [*archived.get(log, ()), *skipped]):
                 raise RefusedError(
                     f"slot {slot} of {label} is not archived yet; see `runctl get storage`, and try again"
                 )
 
     def _describe_lookback_hold(self, file: ArchiveFile) -> str:
-        spec = self._context.spec
-        present_tick = self._context.clock.get_present_tick() or file.stop_tick
+        spec = self._membership.spec
+        present_tick = self._clock.get_present_tick() or file.stop_tick
         remaining_s = compute_max_lookback_s(spec) - to_seconds(present_tick - file.stop_tick)
         slots = (spec.slots_by_id.get(item.slot) for item in iterate_log_ranges(file.stream, file.ranges))
         if remaining_s > 0 and any(slot and slot.dump_stream is file.stream for slot in slots):

@@ -3,15 +3,18 @@
 import asyncio
 from collections import deque
 from collections.abc import Iterable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.context import ActiveContext
 from runctl.controller.processes.lost_servers import is_responsive
+from runctl.controller.processes.transition_reports import TransitionReports
 from runctl.controller.servers.agents import AgentTable
-from runctl.controller.servers.membership import Member
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
 from runctl.etcd.process_tables import REPLICAS
+from runctl.frontend.clock import DetectorClock
 from runctl.model.control import ProcessAbsence
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord
@@ -21,10 +24,15 @@ from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, Observation,
 from runctl.runs.change import ControlChange
 
 
+@dataclass(eq=False)
 class AbsenceObserver:
-    def __init__(self, context: ActiveContext, agents: AgentTable) -> None:
-        self._context = context
-        self._agents = agents
+    _store: TermStore
+    _membership: Membership
+    _clock: DetectorClock
+    _transitions: TransitionReports
+    _agents: AgentTable
+
+    def __post_init__(self) -> None:
         self._tracker = AbsenceTracker()
         self._loop = asyncio.get_running_loop()
         # The detector clock minus the monotonic clock. Reading the former for each report would cost too much.
@@ -32,11 +40,13 @@ class AbsenceObserver:
         self._needs_scan = True
         # Their ticks are still those of the monotonic clock.
         self._outages: deque[ProcessAbsence] = deque(maxlen=MAX_ABSENCE_COUNT + 1)
-        agents.report_listeners.append(lambda statuses: self._observe_replicas(status.name for status in statuses))
-        context.membership.change_listeners.append(self._check_member)
-        context.mirror.get_view(SPEC).listeners.append(self._request_scan)
-        context.mirror.get_view(REPLICAS).listeners.append(self._observe_placement)
-        context.transitions.run_updaters.append(self._update_runs)
+        self._agents.report_listeners.append(
+            lambda statuses: self._observe_replicas(status.name for status in statuses)
+        )
+        self._membership.change_listeners.append(self._check_member)
+        self._store.mirror.get_view(SPEC).listeners.append(self._request_scan)
+        self._store.mirror.get_view(REPLICAS).listeners.append(self._observe_placement)
+        self._transitions.run_updaters.append(self._update_runs)
 
     def observe_failure(self, failure: FailureReport, send_time: float) -> None:
         if self._needs_scan or failure.name in self._tracker.requirements:
@@ -54,7 +64,7 @@ class AbsenceObserver:
         self._needs_scan = True
         if old is None or old.name not in self._tracker.requirements or self._clock_offset is None:
             return
-        membership, agent = self._context.membership, self._agents.find_agent(old.server)
+        membership, agent = self._membership, self._agents.find_agent(old.server)
         if agent and not is_responsive(membership, agent):
             time = self._loop.time() - (membership.clock.time - agent.last_heartbeat_time)
             status = ProcessStatus(name=old.name, kind=NodeKind.DECLARED, server=old.server, state=ProcessState.UNKNOWN)
@@ -65,7 +75,7 @@ class AbsenceObserver:
         self._needs_scan |= member.node.kind is NodeKind.AGENT
 
     def _update_runs(self, change: ControlChange) -> None:
-        if (present_tick := self._context.clock.get_present_tick()) is None:
+        if (present_tick := self._clock.get_present_tick()) is None:
             return
         self._clock_offset = present_tick - to_ticks(self._loop.time())
         if self._needs_scan:
@@ -88,7 +98,7 @@ class AbsenceObserver:
             status, time = self._agents.get_replica_status(name), self._loop.time()
             if status.server and (agent := self._agents.find_agent(status.server)):
                 if status.state is ProcessState.UNKNOWN:
-                    time -= self._context.membership.clock.time - agent.last_heartbeat_time
+                    time -= self._membership.clock.time - agent.last_heartbeat_time
                 elif not self._agents.has_reported(status.server):
                     continue
             run_number = status.run_state.run_number if status.run_state else None

@@ -7,9 +7,11 @@ each failure has one event, whichever controllers receive it.
 import asyncio
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
 from runctl.controller.servers.agents import AgentTable
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.events import Event
@@ -23,22 +25,22 @@ COMMIT_DELAY_S = 0.5
 NOTICE_DURATION_S = 60.0
 
 
+@dataclass(eq=False)
 class FailureRecorder:
-    def __init__(
-        self, context: ActiveContext, agents: AgentTable, observe_failure: Callable[[FailureReport, float], None]
-    ) -> None:
-        """`observe_failure` gets each new failure, and the `send_time` of its report."""
-        self._context = context
-        self._agents = agents
-        self._observe_failure = observe_failure
+    _store: TermStore
+    _membership: Membership
+    _agents: AgentTable
+    # Gets each new failure, and the `send_time` of its report.
+    _observe_failure: Callable[[FailureReport, float], None]
+
+    def __post_init__(self) -> None:
         self._changed = Signal()
         self._reported_ids: dict[str, set[str]] = {}
         # Keyed by server and failure ID.
         self._uncommitted: dict[tuple[str, str], FailureReport] = {}
         # By process name: its latest two failures, each with the time of its arrival.
         self._latest: defaultdict[str, deque[tuple[float, FailureReport]]] = defaultdict(lambda: deque(maxlen=2))
-        agents.failure_listeners.append(self._accept_report)
-        context.condition_sources.append(self._list_conditions)
+        self._agents.failure_listeners.append(self._accept_report)
 
     async def run(self) -> None:
         while True:
@@ -55,7 +57,7 @@ class FailureRecorder:
             # The failure of a stale copy says nothing about the replica that has replaced it.
             if replica and replica.server == server and failure.id not in self._reported_ids.get(server, ()):
                 self._observe_failure(failure, report.send_time)
-                self._latest[replica.process.name].append((self._context.membership.clock.time, failure))
+                self._latest[replica.process.name].append((self._membership.clock.time, failure))
         self._reported_ids[server] = {failure.id for failure in report.failures}
         self._changed.notify()
 
@@ -65,14 +67,14 @@ class FailureRecorder:
             time=failure.wall_time, kind="process_failed", actor=f"agent-{server}", message=message, servers=(server,)
         )
         puts = {EVENTS.build_key(int(event.time * 1e6), failure.id): EVENTS.encode(event)}
-        if await self._context.batches.submit(Transaction({}, puts)) is Outcome.APPLIED:
+        if await self._store.batches.submit(Transaction({}, puts)) is Outcome.APPLIED:
             del self._uncommitted[server, failure.id]
             self._agents.send_message(server, FailuresRecorded([failure.id]))
 
-    def _list_conditions(self) -> Iterator[Condition]:
+    def list_conditions(self) -> Iterator[Condition]:
         """An optional process gets a notice only if it fails repeatedly."""
-        start_time = self._context.membership.clock.time - NOTICE_DURATION_S
-        for process in self._context.spec.processes:
+        start_time = self._membership.clock.time - NOTICE_DURATION_S
+        for process in self._membership.spec.processes:
             recent = [failure for time, failure in self._latest.get(process.name, ()) if time > start_time]
             if len(recent) >= (1 if process.required else 2):
                 yield Condition(

@@ -4,9 +4,8 @@ import asyncio
 import itertools
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
-from runctl.controller.health import list_live_servers
 from runctl.controller.processes.lost_servers import list_lost_servers, list_responsive_servers
 from runctl.controller.processes.placement import (
     ProcessPlan,
@@ -17,7 +16,9 @@ from runctl.controller.processes.placement import (
 )
 from runctl.controller.processes.rollouts import RolloutAssessment, RolloutTracker
 from runctl.controller.servers.agents import AgentTable
-from runctl.controller.servers.membership import Member
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.term_store import TermStore
+from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.store import Outcome, Transaction
@@ -36,13 +37,17 @@ BOOT_SETTLE_S = 3.0
 MIN_UPTIME_S = 1.0
 
 
+@dataclass(eq=False)
 class ReplicaReconciler:
-    def __init__(self, context: ActiveContext, agents: AgentTable) -> None:
-        self._context = context
-        self._agents = agents
-        self._clock = context.membership.clock
-        self._view = context.mirror.get_view(REPLICAS)
-        self._epochs = itertools.count(context.term * EPOCHS_PER_TERM + 1)
+    _store: TermStore
+    _membership: Membership
+    _watchdog: Watchdog
+    _agents: AgentTable
+
+    def __post_init__(self) -> None:
+        self._clock = self._membership.clock
+        self._view = self._store.mirror.get_view(REPLICAS)
+        self._epochs = itertools.count(self._store.term * EPOCHS_PER_TERM + 1)
         self._changed = Signal()
         self._changed_servers: set[str] = set()
         self._arrival_time = self._clock.time
@@ -50,17 +55,15 @@ class ReplicaReconciler:
         self._unproven: dict[str, tuple[int | None, float]] = {}
         self._rollouts = RolloutTracker()
         self._assessment = RolloutAssessment()
-        agents.report_listeners.append(self._observe_statuses)
+        self._agents.report_listeners.append(self._observe_statuses)
         self.planned_generation = 0
         self._view.listeners.append(self._record_change)
-        context.mirror.get_view(SPEC).listeners.append(self._changed.notify)
-        context.mirror.get_view(DIRECTIVES).listeners.append(self._changed.notify)
-        context.membership.change_listeners.append(self._check_member)
-        context.drain_blocker_sources.append(self._list_drain_blockers)
+        self._store.mirror.get_view(SPEC).listeners.append(self._changed.notify)
+        self._store.mirror.get_view(DIRECTIVES).listeners.append(self._changed.notify)
+        self._membership.change_listeners.append(self._check_member)
         self._replicas_by_server: defaultdict[str, dict[str, ReplicaRecord]] = defaultdict(dict)
-        for record in agents.replicas.values():
+        for record in self._agents.replicas.values():
             self._replicas_by_server[record.server][record.name] = record
-        context.desired_state_senders.append(self._greet_agent)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -86,8 +89,8 @@ class ReplicaReconciler:
         """A server is lost before its agent times out, so no change of membership announces it."""
         lost_servers: set[str] = set()
         while True:
-            await asyncio.sleep(self._context.timing.heartbeat_interval_s)
-            if self._agents.replicas and lost_servers != (lost_servers := list_lost_servers(self._context.membership)):
+            await asyncio.sleep(self._membership.timing.heartbeat_interval_s)
+            if self._agents.replicas and lost_servers != (lost_servers := list_lost_servers(self._membership)):
                 self._changed.notify()
 
     async def _reconcile_replicas(self) -> None:
@@ -96,14 +99,14 @@ class ReplicaReconciler:
             if self._is_ready_to_place():
                 self._track_unproven_replicas()
                 self._assessment = self._rollouts.assess_rollouts(
-                    self._context.spec.processes,
+                    self._membership.spec.processes,
                     self._agents.replicas,
                     self._agents.get_replica_status,
                     self._clock.time,
                 )
                 snapshot = self._build_snapshot()
                 plan = plan_processes(snapshot)
-                with self._context.watchdog.monitor_pass("processes"):
+                with self._watchdog.monitor_pass("processes"):
                     await self._commit_plan(plan)
                 self.planned_generation = snapshot.spec.generation
                 used_servers = (server for server, replicas in self._replicas_by_server.items() if replicas)
@@ -114,15 +117,15 @@ class ReplicaReconciler:
             self._changed_servers.clear()
             await self._changed.wait(SCAN_INTERVAL_S if needs_scan else None)
             # Merges the registrations of a booting cluster, and stays out of the first moments of a failover.
-            await asyncio.sleep(self._context.timing.flush_interval_s)
+            await asyncio.sleep(self._membership.timing.flush_interval_s)
 
     def _check_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.AGENT:
             self._arrival_time = self._clock.time
             self._changed.notify()
 
-    def _greet_agent(self, member: Member) -> None:
-        if member.node.kind is NodeKind.AGENT and self._context.mirror.get_view(SPEC).get():
+    def send_desired_state(self, member: Member) -> None:
+        if member.node.kind is NodeKind.AGENT and self._store.mirror.get_view(SPEC).get():
             self._send_assignment(member.node.server.name)
 
     def _send_assignment(self, server: str) -> None:
@@ -141,26 +144,24 @@ class ReplicaReconciler:
 
     def _is_ready_to_place(self) -> bool:
         """A new term waits for the agents' reports, because a rollout replaces every replica that does not work."""
-        context = self._context
-        if context.mirror.get_view(SPEC).get() is None:
+        if self._store.mirror.get_view(SPEC).get() is None:
             return False
-        awaited_servers = set(context.spec.servers_by_name)
+        awaited_servers = set(self._membership.spec.servers_by_name)
         if self._agents.replicas:
-            awaited_servers -= list_lost_servers(context.membership)
+            awaited_servers -= list_lost_servers(self._membership)
             awaited_servers = set(filter(self._agents.is_reachable, awaited_servers))
         is_settled = self._clock.time - self._arrival_time > BOOT_SETTLE_S
         return is_settled or all(map(self._agents.has_reported, awaited_servers))
 
     def _build_snapshot(self) -> ProcessSnapshot:
-        context = self._context
         unproven = {*self._unproven, *self._assessment.unproven_replicas}
         return ProcessSnapshot(
-            spec=context.spec,
+            spec=self._membership.spec,
             replicas=self._agents.replicas,
-            reachable_servers=list_responsive_servers(context.membership),
-            lost_servers=list_lost_servers(context.membership),
-            draining_servers=context.directives.draining_servers,
-            is_dump_in_progress=self._context.control.is_dump_in_progress,
+            reachable_servers=list_responsive_servers(self._membership),
+            lost_servers=list_lost_servers(self._membership),
+            draining_servers=self._store.directives.draining_servers,
+            is_dump_in_progress=self._store.control.is_dump_in_progress,
             halted_processes=self._assessment.failures,
             is_available=lambda name: name not in unproven and self._is_working(name),
         )
@@ -171,10 +172,8 @@ class ReplicaReconciler:
     def _track_unproven_replicas(self) -> None:
         for name, (pid, ready_time) in list(self._unproven.items()):
             status = self._agents.get_replica_status(name)
-            partition = find_followed_partition(self._context.spec, self._agents.replicas[name].process)
-            has_replayed = (
-                partition is None or status.run_state == self._context.control.get_partition(partition).target
-            )
+            partition = find_followed_partition(self._membership.spec, self._agents.replicas[name].process)
+            has_replayed = partition is None or status.run_state == self._store.control.get_partition(partition).target
             if not (self._is_working(name) and has_replayed and status.pid == pid):
                 self._unproven[name] = (status.pid, self._clock.time)
             elif self._clock.time - ready_time >= MIN_UPTIME_S:
@@ -192,9 +191,9 @@ class ReplicaReconciler:
                 descriptions[cause].append(f"{name} on {record.server}" if record else name)
         for cause, items in descriptions.items():
             if cause:
-                self._context.record_event("processes_placed", f"started each of {format_names(items)} because {cause}")
+                self._store.record_event("processes_placed", f"started each of {format_names(items)} because {cause}")
             else:
-                self._context.record_event("processes_removed", f"stopped {format_names(items)}: no longer declared")
+                self._store.record_event("processes_removed", f"stopped {format_names(items)}: no longer declared")
 
     def _submit_change(self, name: str, record: ReplicaRecord | None) -> asyncio.Future[Outcome]:
         key = REPLICAS.build_key(name)
@@ -202,13 +201,13 @@ class ReplicaReconciler:
         transaction = (
             Transaction(compares, {key: REPLICAS.encode(record)}) if record else Transaction(compares, {}, [key])
         )
-        return self._context.batches.submit(transaction)
+        return self._store.batches.submit(transaction)
 
-    def _list_drain_blockers(self, server: str) -> Iterator[str]:
+    def list_drain_blockers(self, server: str) -> Iterator[str]:
         """An optional replica that no other server may run does not block: it starts again after the reboot."""
-        if server not in list_live_servers(self._context):
+        if server not in self._membership.list_live_servers():
             return
-        spec = self._context.spec
+        spec = self._membership.spec
         names = {*self._replicas_by_server[server], *self._agents.list_reported_replicas(server)}
         for process, pinned_names in list_pinned_replicas(spec, self._replicas_by_server[server].values(), [server]):
             names.difference_update(pinned_names)

@@ -2,11 +2,13 @@
 
 import asyncio
 from collections import defaultdict
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
 from runctl.controller.processes.transition_plan import Participant, TransitionPlan
+from runctl.controller.processes.transition_reports import TransitionReports
 from runctl.controller.servers.agents import AgentTable
-from runctl.controller.servers.membership import Member
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.model.control import ControlRecord, ProcessTarget
@@ -26,11 +28,15 @@ from runctl.runs.tables import CONTROL
 FIRST_REPORT_TIMEOUT_S = 0.5
 
 
+@dataclass(eq=False)
 class TransitionReconciler:
-    def __init__(self, context: ActiveContext, agents: AgentTable) -> None:
-        self._context = context
-        self._agents = agents
-        self._control = context.mirror.get_view(CONTROL)
+    _store: TermStore
+    _membership: Membership
+    _transitions: TransitionReports
+    _agents: AgentTable
+
+    def __post_init__(self) -> None:
+        self._control = self._store.mirror.get_view(CONTROL)
         self._changed = Signal()
         self._reported = Broadcast()
         self._plans: dict[str, TransitionPlan] = {}
@@ -39,11 +45,10 @@ class TransitionReconciler:
         # By server: the target that its agent last received for each replica.
         self._sent_targets: defaultdict[str, dict[str, ProcessTarget]] = defaultdict(dict)
         self._control.listeners.append(self._changed.notify)
-        context.mirror.get_view(SPEC).listeners.append(self._changed.notify)
-        context.mirror.get_view(REPLICAS).listeners.append(self._forget_replica)
-        context.desired_state_senders.append(self._forget_agent)
-        context.membership.change_listeners.append(self._forget_agent)
-        agents.report_listeners += [self._observe_statuses, self._reported.notify]
+        self._store.mirror.get_view(SPEC).listeners.append(self._changed.notify)
+        self._store.mirror.get_view(REPLICAS).listeners.append(self._forget_replica)
+        self._membership.change_listeners.append(self.forget_agent)
+        self._agents.report_listeners += [self._observe_statuses, self._reported.notify]
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -52,13 +57,13 @@ class TransitionReconciler:
             control = self._control.get() or ControlRecord()
             self._awaited = {}
             deadlines = [
-                self._advance_partition(control, partition.name) for partition in self._context.spec.partitions
+                self._advance_partition(control, partition.name) for partition in self._membership.spec.partitions
             ]
             await self._changed.wait(min((max(0.001, end - loop.time()) for end in deadlines if end), default=None))
 
     async def _wait_for_first_reports(self) -> None:
         """Until its agent has reported in this term, a replica would be taken for one that is only starting."""
-        servers = [server.name for server in self._context.spec.servers if self._agents.is_reachable(server.name)]
+        servers = [server.name for server in self._membership.spec.servers if self._agents.is_reachable(server.name)]
 
         def have_all_reported() -> bool:
             while servers and self._agents.has_reported(servers[-1]):
@@ -72,7 +77,7 @@ class TransitionReconciler:
             self._sent_targets[old.server].pop(old.name, None)
         self._changed.notify()
 
-    def _forget_agent(self, member: Member) -> None:
+    def forget_agent(self, member: Member) -> None:
         if member.node.kind is NodeKind.AGENT:
             sent_targets = self._sent_targets.pop(member.node.server.name, {})
             if sent_targets or self._awaited:
@@ -99,13 +104,13 @@ class TransitionReconciler:
         stage = self._plans[name].compute_stage(participants, asyncio.get_running_loop().time())
         self._awaited[name] = stage.awaited
         self._send_targets(control, name, stage.targets)
-        self._context.transitions.report(name, stage.report)
+        self._transitions.report(name, stage.report)
         return stage.deadline
 
     def _list_participants(self, partition: str) -> list[Participant]:
         participants = []
-        for process in self._context.spec.processes:
-            is_follower = find_followed_partition(self._context.spec, process) == partition
+        for process in self._membership.spec.processes:
+            is_follower = find_followed_partition(self._membership.spec, process) == partition
             if is_follower or (process.required and process.partition in (None, partition)):
                 statuses = map(self._agents.get_replica_status, list_replica_names(process))
                 participants += [Participant(process, status, is_follower) for status in statuses]

@@ -1,9 +1,10 @@
 """The active controller's dealings with agents: it gives them the spec, and keeps their process reports."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
-from runctl.controller.servers.membership import Member
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.model.identifiers import NodeKind
@@ -12,12 +13,16 @@ from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.node.spec_codec import compute_spec_digest, pack_spec
 from runctl.protocol.base import Message
 from runctl.protocol.processes import GetSpec, PackedSpec, ProcessReport, ProcessState, ProcessStatus, SpecVersion
-from runctl.transport.connection import Connection
+from runctl.transport.connection import Connection, Router
 
 
+@dataclass(eq=False)
 class AgentTable:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
+    _store: TermStore
+    _membership: Membership
+    _router: Router
+
+    def __post_init__(self) -> None:
         self._version: SpecVersion | None = None
         self._packed_spec: PackedSpec | None = None
         # Both are keyed by server name. A connection is kept until its server has been told of its removal.
@@ -27,19 +32,18 @@ class AgentTable:
         self.report_listeners: list[Callable[[list[ProcessStatus]], None]] = []
         # Each gets the server's name, and a report that has failures.
         self.failure_listeners: list[Callable[[str, ProcessReport], None]] = []
-        replica_view = context.mirror.get_view(REPLICAS)
+        replica_view = self._store.mirror.get_view(REPLICAS)
         replica_view.listeners.append(self._index_replica)
         self.replicas.update((record.name, record) for record in replica_view.values.values())
-        spec_view = context.mirror.get_view(SPEC)
-        # The context's own listener greets the members, so the version must be current before it runs.
+        spec_view = self._store.mirror.get_view(SPEC)
+        # The publisher's listener sends the version, so this one must run first.
         spec_view.listeners.insert(0, lambda _key, _old, spec: self._set_spec(spec))
         self._set_spec(spec_view.get())
-        context.desired_state_senders.append(self._greet_agent)
-        context.router.add(GetSpec, self._get_spec)
-        context.router.add(ProcessReport, self._record_report)
+        self._router.add(GetSpec, self._get_spec)
+        self._router.add(ProcessReport, self._record_report)
 
     def find_agent(self, server: str) -> Member | None:
-        return self._context.membership.members.get(f"{NodeKind.AGENT}-{server}")
+        return self._membership.members.get(f"{NodeKind.AGENT}-{server}")
 
     def is_reachable(self, server: str) -> bool:
         agent = self.find_agent(server)
@@ -86,18 +90,18 @@ class AgentTable:
             self._connections.pop(server).send(self._version)
             self._statuses.pop(server, None)
 
-    def _greet_agent(self, member: Member) -> None:
+    def send_spec_version(self, member: Member) -> None:
         if member.node.kind is NodeKind.AGENT and member.connection:
             self._connections[member.node.server.name] = member.connection
             if self._version:
                 member.connection.send(self._version)
 
     def _get_spec(self, _connection: Connection, _request: GetSpec) -> PackedSpec:
-        self._packed_spec = self._packed_spec or PackedSpec(pack_spec(self._context.spec))
+        self._packed_spec = self._packed_spec or PackedSpec(pack_spec(self._membership.spec))
         return self._packed_spec
 
     def _record_report(self, connection: Connection, report: ProcessReport) -> None:
-        if member := self._context.membership.find_member(connection):
+        if member := self._membership.find_member(connection):
             self._statuses[member.node.server.name] = {status.name: status for status in report.processes}
             for failure_listener in self.failure_listeners if report.failures else ():
                 failure_listener(member.node.server.name, report)

@@ -85,6 +85,9 @@ class Membership:
     def list_members(self, kind: NodeKind) -> list[Member]:
         return self._members_by_kind[kind]
 
+    def list_live_servers(self) -> set[str]:
+        return set(self.alive_nodes.values())
+
     def find_member(self, connection: Connection) -> Member | None:
         return self._members_by_connection.get(connection)
 

@@ -7,14 +7,15 @@ server reboots twice, whichever controller is active.
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.context import ActiveContext
 from runctl.controller.servers.agents import AgentTable
-from runctl.controller.servers.drain import list_hazards
-from runctl.controller.servers.membership import Member
-from runctl.controller.servers.redundancy import find_missing_redundancy
+from runctl.controller.servers.hazards import DrainHazards
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.servers.redundancy import RedundancyChecker
+from runctl.controller.term_store import TermStore
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import RestartRecord
@@ -24,13 +25,15 @@ from runctl.transport.errors import TransportError
 CALL_TIMEOUT_S = 1.0
 
 
+@dataclass(eq=False)
 class RebootSteps:
-    def __init__(
-        self, context: ActiveContext, agents: AgentTable, is_serving: Callable[[ProcessStatus], Awaitable[bool]]
-    ) -> None:
-        self._context = context
-        self._agents = agents
-        self._is_serving = is_serving
+    _store: TermStore
+    _membership: Membership
+    _hazards: DrainHazards
+    _redundancy: RedundancyChecker
+    _list_drain_blockers: Callable[[str], list[str]]
+    _agents: AgentTable
+    _is_serving: Callable[[ProcessStatus], Awaitable[bool]]
 
     async def advance_reboot(self, record: RestartRecord) -> RestartRecord:
         """The caller commits the result together with the drains that `drained_servers` implies."""
@@ -46,34 +49,35 @@ class RebootSteps:
         return replace(record, old_instances=instances)
 
     def _list_members(self, record: RestartRecord) -> list[Member]:
-        members = self._context.membership.members.values()
+        members = self._membership.members.values()
         return [member for member in members if member.node.server.name in record.batch]
 
     def _find_blocker(self, record: RestartRecord) -> str | None:
-        context = self._context
-        if context.control.is_dump_in_progress:
+        if self._store.control.is_dump_in_progress:
             return "the end of the dump in progress"
-        draining_servers = context.directives.draining_servers
-        for server in filter(context.spec.servers_by_name.__contains__, record.batch):
+        draining_servers = self._store.directives.draining_servers
+        for server in filter(self._membership.spec.servers_by_name.__contains__, record.batch):
             if server in draining_servers:
-                causes = context.list_drain_blockers(server)
+                causes = self._list_drain_blockers(server)
             else:
-                causes = list(list_hazards(context, server, draining_servers)) or ["it is not draining"]
+                causes = list(self._hazards.list_hazards(server, draining_servers)) or ["it is not draining"]
             if causes:
                 return f"the drain of server {server}: {'; '.join(causes)}"
             if record.old_instances is None and not self._agents.has_reported(server):
                 return f"the agent of server {server}"
-        return find_missing_redundancy(context)
+        return self._redundancy.find_missing_redundancy()
 
     def _select_batch(self, record: RestartRecord) -> RestartRecord:
-        context, done = self._context, {*record.rebooted_servers, *record.skipped_servers}
+        done = {*record.rebooted_servers, *record.skipped_servers}
         rack = record.remaining_racks[0]
-        servers = [server.name for server in context.spec.servers if server.rack == rack and server.name not in done]
+        servers = [
+            server.name for server in self._membership.spec.servers if server.rack == rack and server.name not in done
+        ]
         if not servers:
             return replace(record, remaining_racks=record.remaining_racks[1:], rebooted_servers=(), waiting_for="")
         if down := [name for name in servers if not ((agent := self._agents.find_agent(name)) and agent.is_alive)]:
             return replace(record, skipped_servers=(*record.skipped_servers, *down))
-        requested = {*context.directives.draining_servers, *context.directives.pending_drains}
+        requested = {*self._store.directives.draining_servers, *self._store.directives.pending_drains}
         batch: list[str] = []
         for server in servers:
             if hazard := next(self._list_batch_hazards(server, batch, requested), None):
@@ -83,8 +87,8 @@ class RebootSteps:
         return replace(record, batch=tuple(batch), drained_servers=tuple(sorted(set(batch) - requested)))
 
     def _list_batch_hazards(self, server: str, batch: list[str], requested: set[str]) -> Iterator[str]:
-        spec, removed = self._context.spec, {server, *batch, *requested}
-        yield from list_hazards(self._context, server, removed)
+        spec, removed = self._membership.spec, {server, *batch, *requested}
+        yield from self._hazards.list_hazards(server, removed)
         remaining = [other for other in spec.servers if other.name not in removed]
         candidate = spec.servers_by_name[server]
         members = [spec.servers_by_name[name] for name in batch]
@@ -114,7 +118,7 @@ class RebootSteps:
         """Return the cause if the command has failed."""
         with contextlib.suppress(TransportError):
             request = RunRebootCommand(record.start_time)
-            status = await self._context.membership.call_member(agent.node.name, request, CALL_TIMEOUT_S)
+            status = await self._membership.call_member(agent.node.name, request, CALL_TIMEOUT_S)
             if status.failure:
                 return f"on server {agent.node.server.name}, reboot_command {status.failure}"
         return None

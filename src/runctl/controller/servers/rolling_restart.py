@@ -7,14 +7,19 @@ So the successor of a controller, which the restart itself replaces, repeats no 
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.context import ActiveContext
 from runctl.controller.servers.agents import AgentTable
-from runctl.controller.servers.redundancy import find_missing_redundancy
+from runctl.controller.servers.hazards import DrainHazards
+from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.redundancy import RedundancyChecker
 from runctl.controller.servers.rolling_reboot import RebootSteps
 from runctl.controller.slots.capacity import list_owned_slots
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.members import fetch_member_reports
 from runctl.etcd.process_tables import RESTART
@@ -28,6 +33,7 @@ from runctl.protocol.processes import ProcessState, ProcessStatus, RestartAgent,
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.protocol.store_members import MemberState
 from runctl.transport.errors import TransportError
+from runctl.transport.network import Network
 from runctl.transport.peers import PeerPool
 
 logger = logging.getLogger(__name__)
@@ -36,13 +42,30 @@ SCAN_INTERVAL_S = 0.1
 MOVE_TIMEOUT_S = 5.0
 
 
+@dataclass(eq=False)
 class RestartReconciler:
-    def __init__(self, context: ActiveContext, agents: AgentTable) -> None:
-        self._context = context
-        self._agents = agents
-        self._peers = PeerPool(context.node.network)
-        self._view = context.mirror.get_view(RESTART)
-        self._reboot = RebootSteps(context, agents, self._is_serving)
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _node: NodeSpec
+    _network: Network
+    _hazards: DrainHazards
+    _redundancy: RedundancyChecker
+    _list_drain_blockers: Callable[[str], list[str]]
+    _agents: AgentTable
+
+    def __post_init__(self) -> None:
+        self._peers = PeerPool(self._network)
+        self._view = self._store.mirror.get_view(RESTART)
+        self._reboot = RebootSteps(
+            self._store,
+            self._membership,
+            self._hazards,
+            self._redundancy,
+            self._list_drain_blockers,
+            self._agents,
+            self._is_serving,
+        )
         self._changed = Signal()
         self._view.listeners.append(self._changed.notify)
 
@@ -64,25 +87,25 @@ class RestartReconciler:
         key = RESTART.build_key()
         compares, puts = {key: revision}, {key: RESTART.encode(record)}
         if record.drained_servers != old.drained_servers:
-            directives = self._context.directives.remove_drains(old.drained_servers + record.drained_servers)
+            directives = self._store.directives.remove_drains(old.drained_servers + record.drained_servers)
             directives = replace(directives, pending_drains=directives.pending_drains + record.drained_servers)
-            compares[DIRECTIVES.build_key()] = self._context.mirror.get_view(DIRECTIVES).get_revision()
+            compares[DIRECTIVES.build_key()] = self._store.mirror.get_view(DIRECTIVES).get_revision()
             puts[DIRECTIVES.build_key()] = DIRECTIVES.encode(directives)
-        if (await self._context.commit(Transaction(compares, puts))).outcome is not Outcome.APPLIED:
+        if (await self._store.commit(Transaction(compares, puts))).outcome is not Outcome.APPLIED:
             return
         if record.failure:
-            self._context.record_event("restart_failed", f"the rolling reboot has failed: {record.failure}")
+            self._store.record_event("restart_failed", f"the rolling reboot has failed: {record.failure}")
         elif old.batch and not record.batch:
             message = f"servers {format_names(old.batch)} have rebooted"
-            self._context.record_event("servers_rebooted", message, servers=old.batch)
+            self._store.record_event("servers_rebooted", message, servers=old.batch)
         elif not record.remaining_racks:
             noun = "reboot" if record.is_reboot else "restart"
             message = f"the rolling {noun} has finished; skipped servers: {format_names(record.skipped_servers)}"
-            self._context.record_event("restart_finished", message)
+            self._store.record_event("restart_finished", message)
 
     async def _advance_restart(self, record: RestartRecord) -> RestartRecord:
         rack, kind = record.remaining_racks[0], record.kind
-        servers = [server.name for server in self._context.spec.servers if server.rack == rack]
+        servers = [server.name for server in self._membership.spec.servers if server.rack == rack]
         if blocker := await self._find_blocker(kind, servers):
             return replace(record, waiting_for=blocker)
         if record.old_instances is None:
@@ -102,7 +125,7 @@ class RestartReconciler:
             return replace(record, waiting_for=f"{format_names(list(unfinished.values()))} to restart")
         if kind is NodeKind.STORAGE and record.old_instances:
             # Writers must have reported on the new boot IDs before the next step judges their slots.
-            await asyncio.sleep(2 * self._context.timing.progress_interval_s)
+            await asyncio.sleep(2 * self._membership.timing.progress_interval_s)
         next_index = (RESTART_ORDER.index(kind) + 1) % len(RESTART_ORDER)
         racks = record.remaining_racks if next_index else record.remaining_racks[1:]
         return replace(record, remaining_racks=racks, kind=RESTART_ORDER[next_index], old_instances=None)
@@ -114,8 +137,8 @@ class RestartReconciler:
         statuses = self._list_statuses(record.kind, [server for server in servers if server not in skipped_servers])
         if unknown := [status.name for status in statuses if status.state is ProcessState.UNKNOWN]:
             return replace(record, waiting_for=f"the agents of {format_names(unknown)}")
-        members = filter(None, (self._context.membership.members.get(status.name) for status in statuses))
-        slots = sorted(slot for member in members for slot in list_owned_slots(self._context.slots, member))
+        members = filter(None, (self._membership.members.get(status.name) for status in statuses))
+        slots = sorted(slot for member in members for slot in list_owned_slots(self._table, member))
         if slots:
             # Without spare capacity the slots stay, and the ring covers the milliseconds of their owner's restart.
             await self._request_moves(MoveSlots(slots, None, record.operator, excluded_servers=servers))
@@ -124,7 +147,7 @@ class RestartReconciler:
 
     async def _request_moves(self, request: MoveSlots | RebalanceSlots) -> None:
         try:
-            await self._peers.call(self._context.node.node.address, request, MOVE_TIMEOUT_S)
+            await self._peers.call(self._node.address, request, MOVE_TIMEOUT_S)
         except TransportError as error:
             logger.info("the rolling restart moved no slots: %s", error)
 
@@ -132,18 +155,18 @@ class RestartReconciler:
         if kind is NodeKind.DECLARED:
             names = sorted(name for name, replica in self._agents.replicas.items() if replica.server in servers)
             return [self._agents.get_replica_status(name) for name in names]
-        nodes = self._context.spec.list_nodes(kind)
+        nodes = self._membership.spec.list_nodes(kind)
         return [self._agents.get_daemon_status(node) for node in nodes if node.server.name in servers]
 
     def _get_instance(self, status: ProcessStatus) -> int | None:
         """An agent keeps its PID when it executes itself again, so its incarnation stands for it."""
         is_agent = status.kind is NodeKind.AGENT
-        return self._context.membership.members[status.name].incarnation if is_agent else status.pid
+        return self._membership.members[status.name].incarnation if is_agent else status.pid
 
     async def _is_serving(self, status: ProcessStatus) -> bool:
         if status.kind is NodeKind.AGENT:
             return self._agents.is_reachable(str(status.server))
-        member = self._context.membership.members.get(status.name)
+        member = self._membership.members.get(status.name)
         if status.state is not ProcessState.RUNNING or member is None or status.kind is NodeKind.API:
             return status.state is ProcessState.RUNNING
         if status.kind is NodeKind.ETCD:
@@ -155,14 +178,14 @@ class RestartReconciler:
         return member.is_alive and (status.kind is NodeKind.CONTROLLER or member.pid == status.pid)
 
     async def _find_blocker(self, kind: NodeKind, servers: list[str]) -> str | None:
-        context = self._context
-        if context.control.is_dump_in_progress:
+        if self._store.control.is_dump_in_progress:
             return "the end of the dump in progress"
         if any(self._agents.is_reachable(server) and not self._agents.has_reported(server) for server in servers):
             return "the agents' reports"
-        if kind in (NodeKind.AGENT, NodeKind.READOUT, NodeKind.STORAGE) and (cause := find_missing_redundancy(context)):
+        affects_capture = kind in (NodeKind.AGENT, NodeKind.READOUT, NodeKind.STORAGE)
+        if affects_capture and (cause := self._redundancy.find_missing_redundancy()):
             return cause
-        nodes = context.spec.list_nodes(kind)
+        nodes = self._membership.spec.list_nodes(kind)
         others = [node for node in nodes if node.server.name not in servers]
         if len(others) == len(nodes):
             return None
@@ -177,7 +200,7 @@ class RestartReconciler:
     def _count_required_racks(self, kind: NodeKind, nodes: list[NodeSpec]) -> int:
         counts = {
             NodeKind.ETCD: compute_quorum(len(nodes)),
-            NodeKind.STORAGE: self._context.spec.replica_count,
+            NodeKind.STORAGE: self._membership.spec.replica_count,
             NodeKind.CONTROLLER: 1,
             NodeKind.API: 1,
         }

@@ -2,13 +2,13 @@
 
 from collections.abc import Iterator
 
-from runctl.controller.context import ActiveContext
-from runctl.controller.servers.membership import Member
+from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.storage.replication import count_writable_domains
+from runctl.model.directives import Directives
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
-from runctl.protocol.maintenance import DiskState, DiskStatus, DiskStatusList
+from runctl.protocol.maintenance import DiskState, DiskStatus
 from runctl.protocol.membership import StorageReport
 from runctl.protocol.storage import Priority
 
@@ -35,9 +35,9 @@ DISK_CONDITIONS = {
 }
 
 
-def classify_disk(context: ActiveContext, member: Member) -> DiskState:
+def classify_disk(membership: Membership, directives: Directives, member: Member) -> DiskState:
     report = member.storage_report
-    if member.node.name in context.directives.lost_nodes:
+    if member.node.name in directives.lost_nodes:
         return DiskState.LOST
     if not member.is_alive or report is None:
         return DiskState.DOWN
@@ -45,7 +45,7 @@ def classify_disk(context: ActiveContext, member: Member) -> DiskState:
         return DiskState.FAILED
     if report.is_data_link_down:
         return DiskState.UNREACHABLE
-    if member.node.server.name in context.directives.draining_servers:
+    if member.node.server.name in directives.draining_servers:
         return DiskState.DRAINING
     if report.min_priority is not Priority.RUN:
         return DiskState.RESERVE if report.min_priority is Priority.DUMP else DiskState.FULL
@@ -55,10 +55,10 @@ def classify_disk(context: ActiveContext, member: Member) -> DiskState:
         or available_bytes < FILLING_FREE_FRACTION * report.capacity_bytes
     ):
         return DiskState.FILLING
-    return DiskState.SLOW if report.sync_latency_s > context.timing.flush_interval_s else DiskState.READY
+    return DiskState.SLOW if report.sync_latency_s > membership.timing.flush_interval_s else DiskState.READY
 
 
-def describe_disk(context: ActiveContext, member: Member) -> DiskStatus:
+def describe_disk(membership: Membership, directives: Directives, member: Member) -> DiskStatus:
     server, report = member.node.server, member.storage_report or StorageReport(min_priority=Priority.RUN)
     return DiskStatus(
         server=server.name,
@@ -66,7 +66,7 @@ def describe_disk(context: ActiveContext, member: Member) -> DiskStatus:
         rack=server.rack,
         kind=NodeKind.STORAGE,
         path=member.node.disk.path,
-        state=classify_disk(context, member),
+        state=classify_disk(membership, directives, member),
         capacity_bytes=report.capacity_bytes,
         used_bytes=report.used_bytes,
         free_bytes=report.free_bytes,
@@ -77,14 +77,13 @@ def describe_disk(context: ActiveContext, member: Member) -> DiskStatus:
     )
 
 
-def list_disks(context: ActiveContext) -> DiskStatusList:
-    disks = [describe_disk(context, member) for member in context.membership.list_members(NodeKind.STORAGE)]
-    return DiskStatusList(disks + [disk for source in context.disk_sources for disk in source()])
+def list_disks(membership: Membership, directives: Directives) -> list[DiskStatus]:
+    return [describe_disk(membership, directives, member) for member in membership.list_members(NodeKind.STORAGE)]
 
 
-def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
-    spec, members = context.spec, context.membership.list_members(NodeKind.STORAGE)
-    domain_count = count_writable_domains(list_storage_nodes(context.membership, context.directives))
+def list_disk_conditions(membership: Membership, directives: Directives) -> Iterator[Condition]:
+    spec, members = membership.spec, membership.list_members(NodeKind.STORAGE)
+    domain_count = count_writable_domains(list_storage_nodes(membership, directives))
     if domain_count < spec.replica_count:
         yield Condition(
             key="storage_insufficient",
@@ -92,7 +91,7 @@ def list_disk_conditions(context: ActiveContext) -> Iterator[Condition]:
             cause=f"storage takes run data in {domain_count} racks, and replica_count is {spec.replica_count}",
             remedy=f"restore or undrain storage servers; if they are full, {SPACE_REMEDY}",
         )
-    states = {member.node.disk_name: classify_disk(context, member) for member in members}
+    states = {member.node.disk_name: classify_disk(membership, directives, member) for member in members}
     for state, (health, description, remedy) in DISK_CONDITIONS.items():
         if servers := [server for server in states if states[server] is state]:
             cause = f"the storage disks of servers {format_names(servers)} {description}"

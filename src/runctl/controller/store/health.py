@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Iterator
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
-from runctl.controller.health import list_live_servers
-from runctl.controller.servers.membership import Member
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.table import SlotTable
 from runctl.controller.store.recovery import RECOVERY, find_unrecorded_epoch
+from runctl.controller.term_store import TermStore
 from runctl.etcd.addresses import list_member_servers
 from runctl.etcd.members import WaitReasons
 from runctl.etcd.store import ABSENT_REVISION, Transaction
@@ -14,16 +15,21 @@ from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ServerSpec, compute_quorum
 from runctl.node.signals import Signal
+from runctl.transport.network import Network
 
 
+@dataclass(eq=False)
 class StoreHealthReconciler:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _network: Network
+
+    def __post_init__(self) -> None:
         self._returned_members: dict[str, Member] = {}
         self._changed = Signal()
-        self._wait_reasons = WaitReasons(context.node.network, self._list_missing_servers)
-        context.membership.change_listeners.append(self._check_member)
-        context.condition_sources.append(self._list_conditions)
+        self._wait_reasons = WaitReasons(self._network, self._list_missing_servers)
+        self._membership.change_listeners.append(self._check_member)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -34,10 +40,10 @@ class StoreHealthReconciler:
         while True:
             await self._changed.wait()
             members, self._returned_members = self._returned_members.values(), {}
-            if evidence := await find_unrecorded_epoch(self._context, members):
+            if evidence := await find_unrecorded_epoch(self._table, members):
                 puts = {RECOVERY.prefix: RECOVERY.encode(evidence)}
-                await self._context.commit(Transaction({RECOVERY.prefix: ABSENT_REVISION}, puts))
-                self._context.is_store_rolled_back = True
+                await self._store.commit(Transaction({RECOVERY.prefix: ABSENT_REVISION}, puts))
+                self._store.is_rolled_back = True
 
     def _check_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.STORAGE and member.is_reachable:
@@ -45,15 +51,14 @@ class StoreHealthReconciler:
             self._changed.notify()
 
     def _list_missing_servers(self) -> list[ServerSpec]:
-        names = list_live_servers(self._context).difference(self._context.store.list_voting_servers())
-        return [server for server in list_member_servers(self._context.spec) if server.name in names]
+        names = self._membership.list_live_servers().difference(self._store.etcd.list_voting_servers())
+        return [server for server in list_member_servers(self._membership.spec) if server.name in names]
 
-    def _list_conditions(self) -> Iterator[Condition]:
+    def list_conditions(self) -> Iterator[Condition]:
         """A server that is down has its own condition, and so has the loss of the quorum."""
-        context = self._context
-        servers = {server.name for server in list_member_servers(context.spec)}
-        voting_servers = servers.intersection(context.store.list_voting_servers())
-        if voting_servers == servers or not context.is_store_reachable or not voting_servers:
+        servers = {server.name for server in list_member_servers(self._membership.spec)}
+        voting_servers = servers.intersection(self._store.etcd.list_voting_servers())
+        if voting_servers == servers or not self._store.is_reachable or not voting_servers:
             return
         if missing := sorted(server.name for server in self._list_missing_servers()):
             reasons = [

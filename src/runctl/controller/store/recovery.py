@@ -11,13 +11,16 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from runctl.controller.batching import merge_transactions
-from runctl.controller.context import SCHEDULE_RECEIVERS, ActiveContext
-from runctl.controller.servers.membership import Member
+from runctl.controller.publisher import SCHEDULE_RECEIVERS
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.table import SlotTable
 from runctl.controller.store.rollback_detector import RollbackDetector
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, LOSSES, SPEC, STATE_PREFIX, Table, parse_log_key
 from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
@@ -35,7 +38,7 @@ from runctl.protocol.storage import GetInventory
 from runctl.runs.change import ControlChange
 from runctl.runs.restoration import settle_record, skip_used_numbers
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
-from runctl.transport.connection import Connection
+from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
 
 logger = logging.getLogger(__name__)
@@ -67,53 +70,60 @@ async def call_members(members: Iterable[Member], request: Request[ReplyT], time
     return dict(sorted(replies.items()))
 
 
-async def find_unrecorded_epoch(context: ActiveContext, members: Iterable[Member]) -> str | None:
+async def find_unrecorded_epoch(table: SlotTable, members: Iterable[Member]) -> str | None:
     """Name an epoch that one of `members` has seen and the store has not granted."""
     for node, inventory in (await call_members(members, GetInventory([]), QUERY_TIMEOUT_S)).items():
         for slot, epoch in inventory.epochs.items():
-            stored_epoch = context.slots.get_record(slot).last_epoch
+            stored_epoch = table.get_record(slot).last_epoch
             if epoch > stored_epoch:
                 return f"it has epoch {stored_epoch} of slot {slot}, but {node} has seen {epoch}"
     return None
 
 
+@dataclass(eq=False)
 class StoreRecovery:
-    def __init__(self, context: ActiveContext, detector: RollbackDetector) -> None:
-        self._context = context
-        self._detector = detector
-        self._marker = context.mirror.get_view(RECOVERY)
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _router: Router
+    _detector: RollbackDetector
+
+    def __post_init__(self) -> None:
+        self._marker = self._store.mirror.get_view(RECOVERY)
         self._evidence: str | None = None
+        self._is_in_progress = False
 
     async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
-        context = self._context
         self._evidence = self._marker.get() or self._detector.describe_regression()
         if self._evidence is None and self._detector.has_seen_active_controller:
             return
-        context.condition_sources.append(self._list_conditions)
-        context.router.add(CheckDeclareLost, self._check_declaration)
+        self._is_in_progress = True
+        self._router.add(CheckDeclareLost, self._check_declaration)
         activate()
-        self._evidence = self._evidence or await find_unrecorded_epoch(context, self._list_storage_members())
+        self._evidence = self._evidence or await find_unrecorded_epoch(self._table, self._list_storage_members())
         if evidence := self._evidence:
             logger.warning("recovering an older store: %s", evidence)
             await self._collect_run_state_caches()
             while not await self._restore_control(evidence):
                 await asyncio.sleep(RETRY_INTERVAL_S)
-            context.record_event("store_older", f"etcd is older than the cluster: {evidence}")
+            self._store.record_event("store_older", f"etcd is older than the cluster: {evidence}")
             deadline = asyncio.get_running_loop().time() + ABSENT_STORAGE_TIMEOUT_S
             while not await self._retire_leases(deadline):
                 await asyncio.sleep(RETRY_INTERVAL_S)
             while self._marker.get():
-                await context.commit(
+                await self._store.commit(
                     Transaction({RECOVERY.prefix: self._marker.get_revision()}, deletes=[RECOVERY.prefix])
                 )
-            context.record_event("store_recovered", "raised all numbers and epochs; the logs are rebuilt from storage")
-        context.condition_sources.remove(self._list_conditions)
+            self._store.record_event(
+                "store_recovered", "raised all numbers and epochs; the logs are rebuilt from storage"
+            )
+        self._is_in_progress = False
         self._detector.has_seen_active_controller = True
 
     async def _collect_run_state_caches(self) -> None:
         """This controller may have been down, or its disk may have gone back together with etcd's."""
-        members = [member for kind in SCHEDULE_RECEIVERS for member in self._context.membership.list_members(kind)]
+        members = [member for kind in SCHEDULE_RECEIVERS for member in self._membership.list_members(kind)]
         # An agent's cache survives its restart.
         members.sort(
             key=lambda item: (item.is_reachable, item.marks.schedule_version, item.node.kind is NodeKind.AGENT)
@@ -123,10 +133,10 @@ class StoreRecovery:
 
     async def _restore_control(self, evidence: str) -> bool:
         """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""
-        context, seen = self._context, self._detector.state
-        stored = context.control
-        revisions = context.mirror.get_view(CONTROL).get_revision(), context.mirror.get_view(SPEC).get_revision()
-        change = ControlChange(stored, context.spec, None, context.node.node.name)
+        mirror, seen = self._store.mirror, self._detector.state
+        stored = self._store.control
+        revisions = mirror.get_view(CONTROL).get_revision(), mirror.get_view(SPEC).get_revision()
+        change = ControlChange(stored, self._membership.spec, None, self._store.controller_name)
         change.control = max(seen.control, stored, key=lambda control: control.schedule_version)
         if change.control.schedule_version < seen.marks.schedule_version:
             change.add_event(
@@ -147,27 +157,27 @@ class StoreRecovery:
             return False
         if self._marker.get() is None:
             # A node that the older store declares lost may have been readmitted since.
-            puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(context.directives, lost_nodes=()))
+            puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(self._store.directives, lost_nodes=()))
         puts |= self._build_spec_puts()
         puts[RECOVERY.prefix] = RECOVERY.encode(evidence)
         # Declared processes are placed again, with epochs that derive from this term.
-        deletes = [RESTART.prefix, *context.mirror.get_view(REPLICAS).values]
+        deletes = [RESTART.prefix, *self._store.mirror.get_view(REPLICAS).values]
         transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])
-        outcome = (await context.commit(transaction)).outcome
+        outcome = (await self._store.commit(transaction)).outcome
         logger.info("the commit that restores the control record has outcome=%s", outcome.name)
         return outcome is Outcome.APPLIED
 
     def _build_spec_puts(self) -> dict[str, bytes]:
         """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
-        spec, seen_generation = self._context.spec, self._detector.state.marks.spec_generation
-        stored = self._context.mirror.get_view(SPEC).get()
+        spec, seen_generation = self._membership.spec, self._detector.state.marks.spec_generation
+        stored = self._store.mirror.get_view(SPEC).get()
         if (stored.generation if stored else 0) >= seen_generation:
             return {}
         if spec.generation < seen_generation:
             spec = replace(spec, generation=seen_generation + 1)
         changes = ["recovered without its file; apply the file again"]
         record = ConfigRecord(
-            generation=spec.generation, time=time.time(), operator=self._context.node.node.name, changes=changes
+            generation=spec.generation, time=time.time(), operator=self._store.controller_name, changes=changes
         )
         return {SPEC.prefix: SPEC.encode(spec), CONFIGS.build_key(spec.generation): CONFIGS.encode(record)}
 
@@ -178,31 +188,31 @@ class StoreRecovery:
         unsettled = {(type(record), record.number) for record in control.list_records()}
         ended = {table.build_key(item.number): item for item in records if (type(item), item.number) not in unsettled}
         # A run whose stop nobody remembers must not claim ticks that may never have been captured.
-        end_tick = self._context.control.last_tick
+        end_tick = self._store.control.last_tick
         return {
             key: table.encode(settle_record(ended[key], end_tick))
-            for key, value, _ in (await self._context.store.get_keys(list(ended), REGISTRY_READ_TIMEOUT_S)).entries
+            for key, value, _ in (await self._store.etcd.get_keys(list(ended), REGISTRY_READ_TIMEOUT_S)).entries
             if value is None or not table.decode(value).is_settled
         }
 
     def _list_storage_members(self) -> list[Member]:
-        return self._context.membership.list_members(NodeKind.STORAGE)
+        return self._membership.list_members(NodeKind.STORAGE)
 
     def _list_serving_nodes(self) -> list[str]:
         return [member.node.name for member in self._list_storage_members() if member.is_serving_storage]
 
     def _list_absent_members(self, present_nodes: Iterable[str]) -> list[Member]:
-        excluded_nodes = {*present_nodes, *self._context.directives.lost_nodes}
+        excluded_nodes = {*present_nodes, *self._store.directives.lost_nodes}
         return [member for member in self._list_storage_members() if member.node.name not in excluded_nodes]
 
     def _intersects_every_copyset(self, nodes: Iterable[str]) -> bool:
         """A copyset's nodes are in distinct racks, so one is present if fewer racks than that have absent nodes."""
         absent_racks = {member.node.server.rack for member in self._list_absent_members(nodes)}
-        return bool(nodes) and len(absent_racks) < self._context.spec.replica_count
+        return bool(nodes) and len(absent_racks) < self._membership.spec.replica_count
 
     async def _retire_leases(self, deadline: float) -> bool:
         """Writers save under their old leases until this has succeeded and the reconcilers start."""
-        spec, slots, seen = self._context.spec, self._context.slots, self._detector.state
+        spec, slots, seen = self._membership.spec, self._table, self._detector.state
         if asyncio.get_running_loop().time() < deadline and self._list_absent_members(self._list_serving_nodes()):
             return False
         inventories = await call_members(self._list_storage_members(), GetInventory([]), QUERY_TIMEOUT_S)
@@ -229,7 +239,9 @@ class StoreRecovery:
         slots.request_commit(epochs)
         return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
 
-    def _list_conditions(self) -> list[Condition]:
+    def list_conditions(self) -> list[Condition]:
+        if not self._is_in_progress:
+            return []
         cause, remedy = "etcd is being compared with storage after a cold start", "none; this takes a few seconds"
         if self._evidence:
             cause = f"etcd is older than the cluster ({self._evidence}), so it is being recovered from storage"
@@ -240,5 +252,5 @@ class StoreRecovery:
     def _check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
         nodes = [member.node for member in self._list_storage_members() if not member.is_serving_storage]
         if names := [node.name for node in nodes if request.server in (node.server.name, node.disk_name)]:
-            return LossEstimate(names, sorted(self._context.spec.slots_by_id))
+            return LossEstimate(names, sorted(self._membership.spec.slots_by_id))
         raise RefusedError(f"{request.server!r} is not one of the storage servers that the recovery of etcd waits for")

@@ -1,16 +1,11 @@
-"""Everything that the active controller does for supervised processes, and their status and health."""
+"""The status and health of supervised processes, and requests to restart them."""
 
-import asyncio
 from collections.abc import Iterator
+from dataclasses import dataclass
 
-from runctl.controller.context import ActiveContext
-from runctl.controller.processes.absence_observer import AbsenceObserver
-from runctl.controller.processes.failures import FailureRecorder
-from runctl.controller.processes.followers import FollowerMonitor
 from runctl.controller.processes.replicas import ReplicaReconciler
-from runctl.controller.processes.transitions import TransitionReconciler
 from runctl.controller.servers.agents import AgentTable
-from runctl.controller.servers.rolling_restart import RestartReconciler
+from runctl.controller.servers.membership import Membership
 from runctl.controller.throttling import QueryThrottle
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
@@ -26,46 +21,32 @@ from runctl.protocol.processes import (
     RestartProcess,
 )
 from runctl.runs.transitions import get_partition_spec
-from runctl.transport.connection import Connection
+from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
 
-class ProcessReconciler:
-    def __init__(self, context: ActiveContext) -> None:
-        self._context = context
-        self._agents = AgentTable(context)
-        self._replicas = ReplicaReconciler(context, self._agents)
-        self._transitions = TransitionReconciler(context, self._agents)
-        self._restart = RestartReconciler(context, self._agents)
-        self._failures = FailureRecorder(context, self._agents, AbsenceObserver(context, self._agents).observe_failure)
-        self._followers = FollowerMonitor(
-            context.mirror, context.batches, context.membership, context.slots, context.progress
-        )
-        context.follower_statuses = self._followers.statuses
+@dataclass(eq=False)
+class ProcessService:
+    _membership: Membership
+    _router: Router
+    _agents: AgentTable
+    _replicas: ReplicaReconciler
+
+    def __post_init__(self) -> None:
         # Health is asked for far more often than processes change. The key is the spec's and the plan's generation.
         self._conditions: dict[tuple[int, int], list[Condition]] = {}
         self._agents.report_listeners.append(lambda _: self._conditions.clear())
-        context.membership.change_listeners.append(lambda _: self._conditions.clear())
-        context.condition_sources += [
-            self._list_conditions,
-            self._followers.list_conditions,
-            self._replicas.list_conditions,
-        ]
-        context.router.add(GetProcesses, QueryThrottle(self._get_processes))
-        context.router.add(GetReplicas, self._get_replicas)
-        context.router.add(RestartProcess, self._restart_process)
-
-    async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            for reconciler in (self._replicas, self._transitions, self._restart, self._failures, self._followers):
-                group.create_task(reconciler.run())
+        self._membership.change_listeners.append(lambda _: self._conditions.clear())
+        self._router.add(GetProcesses, QueryThrottle(self._get_processes))
+        self._router.add(GetReplicas, self._get_replicas)
+        self._router.add(RestartProcess, self._restart_process)
 
     def _list_daemon_statuses(self) -> list[ProcessStatus]:
-        nodes = self._context.spec.nodes_by_name.values()
+        nodes = self._membership.spec.nodes_by_name.values()
         return [self._agents.get_daemon_status(node) for node in nodes if node.kind is not NodeKind.AGENT]
 
     def _list_statuses(self) -> list[ProcessStatus]:
-        declared_names = [name for process in self._context.spec.processes for name in list_replica_names(process)]
+        declared_names = [name for process in self._membership.spec.processes for name in list_replica_names(process)]
         names = dict.fromkeys([*declared_names, *self._agents.replicas])
         return [*self._list_daemon_statuses(), *map(self._agents.get_replica_status, names)]
 
@@ -81,7 +62,7 @@ class ProcessReconciler:
         return ProcessStatusList(self._list_statuses() if request.name is None else [self._get_status(request.name)])
 
     def _get_replicas(self, _: Connection, request: GetReplicas) -> ProcessStatusList:
-        processes = (process for process in self._context.spec.processes if process.name == request.process_name)
+        processes = (process for process in self._membership.spec.processes if process.name == request.process_name)
         statuses = [self._agents.get_replica_status(name) for spec in processes for name in list_replica_names(spec)]
         # Otherwise a change of controller would look like a restart of every replica.
         for server in filter(None, (status.server for status in statuses)):
@@ -95,14 +76,14 @@ class ProcessReconciler:
             raise RefusedError(f"the agent of process {request.name} is unreachable; see `runctl get servers`")
         self._agents.send_message(server, request)
 
-    def _list_conditions(self) -> list[Condition]:
-        key = self._context.spec.generation, self._replicas.planned_generation
+    def list_conditions(self) -> list[Condition]:
+        key = self._membership.spec.generation, self._replicas.planned_generation
         if key not in self._conditions:
             self._conditions = {key: list(self._compute_conditions())}
         return self._conditions[key]
 
     def _compute_conditions(self) -> Iterator[Condition]:
-        for process in self._context.spec.processes:
+        for process in self._membership.spec.processes:
             if condition := self._check_process(process):
                 yield condition
         if crashing := [status for status in self._list_daemon_statuses() if status.state is ProcessState.BACKOFF]:
@@ -117,7 +98,7 @@ class ProcessReconciler:
 
     def _check_process(self, process: ProcessSpec) -> Condition | None:
         """An optional process is only a notice, and not even that while it starts or while its server is down."""
-        spec = self._context.spec
+        spec = self._membership.spec
         states = set(ProcessState) - {ProcessState.RUNNING} if process.required else {ProcessState.BACKOFF}
         if self._replicas.planned_generation == spec.generation:
             states.add(ProcessState.UNPLACED)

@@ -1,0 +1,92 @@
+"""Says what would fail if servers were drained."""
+
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+
+from runctl.controller.processes.placement import describe_pinned_replicas, list_pinned_replicas
+from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.slots.capacity import CapacitySnapshot, list_owned_slots
+from runctl.controller.slots.placement import place_slots
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.storage.replication import count_writable_domains
+from runctl.controller.term_store import TermStore
+from runctl.etcd.process_tables import REPLICAS
+from runctl.model.health import format_slots
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import ReplicaRecord
+from runctl.model.spec import compute_quorum, list_server_nodes
+
+
+@dataclass(eq=False)
+class DrainHazards:
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+
+    def list_hazards(self, server_name: str, other_servers: Collection[str]) -> Iterator[str]:
+        """Yield what would fail without `server_name`, given that `other_servers` are drained too."""
+        removed_servers = {server_name, *other_servers}
+        yield from self._list_readout_hazards(server_name, removed_servers)
+        nodes = list_server_nodes(self._membership.spec.servers_by_name[server_name], NodeKind.STORAGE)
+        if any(self._membership.members[node.name].is_serving_storage for node in nodes):
+            yield from self._list_storage_hazards(removed_servers)
+        yield from self.list_quorum_hazards(server_name, removed_servers)
+        replicas = self.list_live_replicas(server_name)
+        for process, names in list_pinned_replicas(self._membership.spec, replicas, removed_servers):
+            if process.required:
+                yield describe_pinned_replicas(names)
+
+    def list_live_replicas(self, server_name: str) -> list[ReplicaRecord]:
+        is_live = server_name in self._membership.list_live_servers()
+        replicas = self._store.mirror.get_view(REPLICAS).values.values() if is_live else ()
+        return [replica for replica in replicas if replica.server == server_name]
+
+    def list_quorum_hazards(self, server_name: str, removed_servers: Collection[str]) -> Iterator[str]:
+        server = self._membership.spec.servers_by_name[server_name]
+        controllers = self._membership.list_members(NodeKind.CONTROLLER)
+        working_servers = {
+            NodeKind.ETCD: set(self._store.etcd.list_voting_servers()) if NodeKind.ETCD in server.roles else set(),
+            NodeKind.CONTROLLER: {member.node.server.name for member in controllers if member.is_alive},
+            NodeKind.API: self._membership.list_live_servers(),
+        }
+        for kind, servers in working_servers.items():
+            members = self._membership.list_members(kind)
+            remaining_count = sum(member.node.server.name in servers.difference(removed_servers) for member in members)
+            min_count = compute_quorum(len(members)) if kind is NodeKind.ETCD else 1
+            if kind in server.roles and remaining_count < min_count:
+                yield f"{remaining_count} of {len(members)} {kind} servers would remain; the minimum is {min_count}"
+
+    def _list_readout_hazards(self, server_name: str, removed_servers: set[str]) -> Iterator[str]:
+        owners = {
+            slot: member.node.server.name
+            for member in self._membership.list_members(NodeKind.READOUT)
+            if member.node.server.name in removed_servers
+            for slot in list_owned_slots(self._table, member)
+            if slot in self._membership.spec.slots_by_id
+        }
+        if server_name in owners.values():
+            draining_servers = {*removed_servers, *self._store.directives.draining_servers}
+            snapshot = CapacitySnapshot(self._table, self._progress, self._membership, draining_servers)
+            candidates = list(snapshot.candidates.values())
+            placement = place_slots([snapshot.build_load(slot) for slot in owners], candidates)
+            if unplaced := [slot for slot in owners if slot not in placement]:
+                yield f"no other server has capacity for slots {format_slots(unplaced)}"
+
+    def _list_storage_hazards(self, removed_servers: set[str]) -> Iterator[str]:
+        members = self._membership.list_members(NodeKind.STORAGE)
+        removed_nodes = {member.node.name for member in members if member.node.server.name in removed_servers}
+        spec, nodes = self._membership.spec, list_storage_nodes(self._membership, self._store.directives)
+        domain_count = count_writable_domains(node for node in nodes if node.name not in removed_nodes)
+        if domain_count < spec.replica_count:
+            yield f"storage would remain in {domain_count} racks, and replica_count is {spec.replica_count}"
+        moved_bytes = spare_bytes = 0
+        for member in members:
+            if (report := member.storage_report) and member.node.name in removed_nodes:
+                moved_bytes += report.backlog_bytes
+            elif report and member.is_serving_storage:
+                spare_bytes += max(0, report.free_bytes - report.dump_reserve_bytes)
+        if moved_bytes > spare_bytes:
+            yield f"{moved_bytes} bytes must be copied, and the other storage nodes have {spare_bytes} bytes available"

@@ -1,0 +1,88 @@
+"""The store as one term uses it. Every commit compares the term, so a replaced controller changes nothing."""
+
+import asyncio
+import logging
+import time
+from typing import Any
+
+from runctl.controller.batching import BatchCommitter
+from runctl.controller.servers.detector import ObserverClock
+from runctl.etcd.keys import DIRECTIVES, EVENTS, TERM, build_event_key
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult
+from runctl.model.control import ControlRecord
+from runctl.model.directives import Directives
+from runctl.model.events import Event
+from runctl.runs.tables import CONTROL
+
+logger = logging.getLogger(__name__)
+
+STORE_PROBE_INTERVAL_S = 0.25
+# Longer than an etcd election.
+STORE_PROBE_TIMEOUT_S = 1.0
+SLOW_STORE_TIMEOUT_S = 2.5
+
+
+class TermStore:
+    def __init__(self, mirror: Mirror, term: int, controller_name: str) -> None:
+        self.mirror = mirror
+        self.etcd = mirror.store
+        self.term = term
+        self.controller_name = controller_name
+        self.batches = BatchCommitter(self.commit)
+        self.is_reachable = True
+        # Setting this ends the term. The next one starts by recovering the store.
+        self.is_rolled_back = False
+        self._term_revision = mirror.get_view(TERM).get_revision()
+
+    @property
+    def directives(self) -> Directives:
+        return self.mirror.get_view(DIRECTIVES).get() or Directives()
+
+    @property
+    def control(self) -> ControlRecord:
+        return self.mirror.get_view(CONTROL).get() or ControlRecord()
+
+    async def commit(self, transaction: Transaction) -> TransactionResult:
+        """Commit under the guard of this term. The mirror shows the result when this returns."""
+        compares = {**transaction.compares, TERM.prefix: self._term_revision}
+        return await self.mirror.commit(Transaction(compares, transaction.puts, transaction.deletes))
+
+    def record_event(self, kind: str, message: str, *, actor: str | None = None, **subjects: Any) -> None:
+        """Add to the event log in the background. `subjects` are the optional fields of Event."""
+        logger.info("%s: %s", kind, message)
+        event = Event(time=time.time(), kind=kind, actor=actor or self.controller_name, message=message, **subjects)
+        key = build_event_key(event)
+        self.batches.submit(Transaction({key: ABSENT_REVISION}, {key: EVENTS.encode(event)}))
+
+    def has_term_ended(self) -> bool:
+        return self.is_rolled_back or self.mirror.get_view(TERM).get_revision() != self._term_revision
+
+    async def monitor_reachability(self, clock: ObserverClock) -> None:
+        while True:
+            await asyncio.sleep(STORE_PROBE_INTERVAL_S)
+            loop = asyncio.get_running_loop()
+            previous_stall_s = loop.time() - clock.time
+            is_reachable = await self._probe_store()
+            # A probe that timed out while this process was stalled says nothing about etcd.
+            if is_reachable or loop.time() - clock.time - previous_stall_s < STORE_PROBE_TIMEOUT_S / 4:
+                self.is_reachable = is_reachable
+
+    async def _probe_store(self) -> bool:
+        """Return whether etcd has a quorum and still records this term."""
+        probe = asyncio.create_task(self._confirm_term())
+        try:
+            await asyncio.wait([probe], timeout=STORE_PROBE_TIMEOUT_S)
+            # While its leader answers, etcd is only slow, and it would be no faster for a standby.
+            while not probe.done() and self.etcd.get_leader_server() in self.etcd.list_voting_servers():
+                await asyncio.wait([probe], timeout=STORE_PROBE_INTERVAL_S)
+            return probe.done() and probe.result()
+        finally:
+            probe.cancel()
+
+    async def _confirm_term(self) -> bool:
+        try:
+            snapshot = await self.etcd.get_keys([TERM.prefix], SLOW_STORE_TIMEOUT_S)
+        except StoreUnavailableError:
+            return False
+        return snapshot.entries[0].revision == self._term_revision
