@@ -95,9 +95,9 @@ def test_dump_on_the_reserve_displaces_the_run_and_is_read_only_by_the_owner():
     assert plan_reads(owner, 125) == []
     for capture in (owner, standby):
         capture.state, capture.min_priority = CaptureState.STORAGE_FULL, Priority.DUMP
+    assert plan_reads(owner, 125) == [(120, 121)]
     owner.record_overruns(to_ticks(115))
     assert owner.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(115), GapReason.STORAGE_FULL)]
-    assert plan_reads(owner, 125) == [(120, 121)]
     read_ring(owner, 120, 121)
     send_report(owner, standby)
     assert plan_reads(standby, 125) == []
