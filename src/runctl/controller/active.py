@@ -160,7 +160,7 @@ class ActiveTerm:
 
     def _create_services(self, detector: RollbackDetector) -> None:
         store, membership, slots, progress, clock = self.store, self.membership, self.slots, self._progress, self._clock
-        SlotObserver(membership, slots, progress, self._requests, clock, self._outcomes)
+        observer = SlotObserver(membership, slots, progress, self._requests, clock, self._outcomes)
         QueryService(
             store,
             membership,
@@ -178,7 +178,7 @@ class ActiveTerm:
         self._condition_sources += [
             SlotHealth(store, membership, progress, self._requests, clock, self._outcomes).list_conditions,
             lambda: list_disk_conditions(membership, store.directives),
-            ClockHealth(membership, progress, self._requests, clock).list_conditions,
+            ClockHealth(membership, progress, self._requests, clock, observer.leading_slots).list_conditions,
         ]
         self._disk_sources.append(lambda: list_disks(membership, store.directives))
         self.router.add(ReportProgress, progress.handle_report)

@@ -10,7 +10,7 @@ from runctl.frontend.clock import DetectorClock, get_monotonic_time
 from runctl.frontend.cluster_clock import MAX_SAMPLE_AGE_S
 from runctl.frontend.streams import FAULT_HOLD_S
 from runctl.model.health import Condition, Health, format_slots
-from runctl.model.identifiers import Address
+from runctl.model.identifiers import Address, SlotId
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
 from runctl.runs.exclusions import collect_slots
@@ -26,6 +26,7 @@ class ClockHealth:
     _progress: ProgressTable
     _requests: RequestIndex
     _clock: DetectorClock
+    _leading_slots: Iterable[SlotId]
 
     def list_conditions(self) -> Iterator[Condition]:
         clock, now = self._clock, get_monotonic_time()
@@ -69,11 +70,9 @@ class ClockHealth:
         }
         slots = {
             spec
-            for report in self._progress.reports.values()
-            for stream in report.streams
-            if self._progress.get_saved_tick(report.slot, stream.stream) > max_tick
-            and (spec := self._membership.spec.slots_by_id.get(report.slot))
-            and spec.frontend not in leading
+            for spec in filter(None, map(self._membership.spec.slots_by_id.get, self._leading_slots))
+            for stream in spec.streams
+            if self._progress.get_saved_tick(spec.slot, stream) > max_tick and spec.frontend not in leading
         }
         if slots := self._select_included(slots):
             slot_ids = sorted(slot.slot for slot in slots)

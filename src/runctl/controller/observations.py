@@ -49,6 +49,8 @@ class SlotObserver:
 
     def __post_init__(self) -> None:
         self._positions: dict[SlotId, LogPosition] = {}
+        # The slots that had saved a later tick than the present at their latest report.
+        self.leading_slots: set[SlotId] = set()
         self._progress.listeners.append(self._observe_reports)
         self._table.losses.view.listeners.append(self._observe_loss)
         for key, loss in self._table.losses.view.values.items():
@@ -72,6 +74,7 @@ class SlotObserver:
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
     ) -> SlotObservation:
         saved_ticks = [self._progress.get_saved_tick(slot.slot, stream) for stream in slot.streams]
+        (self.leading_slots.add if max(saved_ticks) > present_tick else self.leading_slots.discard)(slot.slot)
         # A saved tick has passed, even if the clock has gone back since.
         present_tick = max(present_tick, *saved_ticks)
         unsaved_tick, due_tick = self._find_oldest_unsaved_tick(slot)

@@ -68,7 +68,6 @@ class QueryService:
         self._health_report: HealthReport | None = None
         self._health_inputs: tuple[object, ...] = ()
         self._health_expiry_time = 0.0
-        self._answer_health = QueryThrottle(self._get_health_report)
         self._answer_slots = QueryThrottle(self._list_slots)
         self._answer_layouts = QueryThrottle(self._list_log_layouts)
         self._router.add(GetServers, QueryThrottle(self._list_servers))
@@ -76,12 +75,13 @@ class QueryService:
         self._router.add(GetSlots, self._get_slots)
         self._router.add(GetLogLayouts, self._get_log_layouts)
 
-    async def _get_health(self, connection: Connection, request: GetHealth) -> HealthReport:
+    async def _get_health(self, _connection: Connection, _request: GetHealth) -> HealthReport:
         """A slot is `degraded` until it has reported in this term, which an ordinary failover need not show."""
         deadline, outcomes = self._start_time + FIRST_HEALTH_TIMEOUT_S, self._outcomes
         while self._get_time() < deadline and not outcomes.has_observed_slots(self._membership.spec.slots_by_id.keys()):
             await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
-        return await self._answer_health(connection, request)
+        # It needs no throttle, because each API server shares one request among all its clients.
+        return self._get_health_report()
 
     async def _wait_for_first_reports(self) -> None:
         """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""
@@ -100,7 +100,7 @@ class QueryService:
     def _find_owner(self, slot: SlotId) -> Member | None:
         return self._membership.find_writer_member(self._table.get_record(slot).owner)
 
-    def _get_health_report(self, _request: GetHealth) -> HealthReport:
+    def _get_health_report(self) -> HealthReport:
         """Above 200 servers, a report is reused for about half a progress interval, unless a command intervenes."""
         now, timing = self._membership.clock.time, self._membership.timing
         inputs = self._membership.spec, self._store.directives, self._store.control, self._store.is_reachable
