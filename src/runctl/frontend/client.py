@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from runctl.frontend.clock import ProcessClock, get_monotonic_time
 from runctl.frontend.replies import ReplyChecker, RingGeometry
 from runctl.model.frontend_faults import FrontendFault
-from runctl.model.identifiers import Address, SlotId, Stream
+from runctl.model.identifiers import Address
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MIN_TICK, Tick, floor_to_grid
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
@@ -49,9 +49,6 @@ class FrontendClient:
     def is_down(self) -> bool:
         """Whether no stream can be read, for any cause."""
         return self._failure_count >= DOWN_FAILURE_COUNT or self._checker.fault is not None
-
-    def is_stream_down(self, slot: SlotId, stream: Stream) -> bool:
-        return self.is_down or self._checker.is_stream_blocked(slot, stream)
 
     def get_slot_fault(self, slot: SlotSpec) -> FrontendFault | None:
         now = get_monotonic_time()

@@ -59,9 +59,6 @@ class ReplyChecker:
             faults.append(FrontendFault.LATENCY)
         return max(filter(None, faults), key=lambda fault: fault.blocks_reading, default=None)
 
-    def is_stream_blocked(self, slot: SlotId, stream: Stream) -> bool:
-        return self._streams[slot, stream].blocking_fault is not None
-
     def plan_probes(
         self, slots: Iterable[SlotSpec], reads: list[RingRead], geometry: RingGeometry, now: float
     ) -> list[RingRead]:
