@@ -28,3 +28,14 @@ class FailoverPacer:
     async def wait_until_quiet(self) -> None:
         while (remaining_s := self.compute_deferral()) >= 0.001:
             await asyncio.sleep(remaining_s)
+
+
+def measure_iteration() -> asyncio.Future[float]:
+    """Return the future duration of the event loop's current iteration, the caller's own work included."""
+    loop = asyncio.get_running_loop()
+    start_time = loop.time()
+
+    async def compute_duration() -> float:
+        return loop.time() - start_time
+
+    return loop.create_task(compute_duration())

@@ -23,10 +23,13 @@ from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.leases import LogState, Role, SlotRecord, Writer
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.node.pacing import measure_iteration
 from runctl.node.signals import Signal
 
 # After a cold start, placement waits for every readout process, or until none has arrived for this long.
 BOOT_SETTLE_S = 3.0
+# A pass blocks the event loop, and the next one waits this many times as long, so that etcd's replies are read in time.
+PASS_DELAY_FACTOR = 4
 
 
 class LeaseReconciler:
@@ -77,7 +80,10 @@ class LeaseReconciler:
         while True:
             with self._watchdog.monitor_pass("leases"):
                 async with self.placement_lock:
+                    iteration = measure_iteration()
                     await self.reconcile_leases()
+            if delay_s := min(PASS_DELAY_FACTOR * await iteration, self._membership.timing.eviction_timeout_s):
+                await asyncio.sleep(delay_s)
             await self._changed.wait(self._membership.timing.progress_interval_s / 2)
 
     def check_all_slots(self, *_: object) -> None:
