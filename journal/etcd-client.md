@@ -47,3 +47,36 @@ with the route. Keeping it on a follower would avoid this, but make the loss of 
 
 The 250 ms election timeout is short for an overloaded machine. At a load average above 100, one test saw the store
 unavailable for several seconds with no fault injected. The cause was not isolated.
+
+## One transport
+
+The client had come to use gRPC for transactions, probes and watches, and the JSON gateway for the rest. It also replaced a
+private attribute of grpclib's streams, because grpclib interrupts a call by cancelling the caller's task (`two-core-slack.md`).
+
+Every call now uses gRPC, and each grpclib operation runs in a task of its own. `promise-check.md` had rejected that task for
+its extra event loop iterations, but their cost is below the variation between trials. grpclib does not limit the size of a
+response, so the shrinking pages and the 4 MB limit on a value are gone. A test reads, lists and watches a value of 8 MiB.
+
+Only transactions and probes share a connection. Any other call has one to itself, as it had over HTTP. One connection for all
+was rejected on paper: a probe's timeout closes it, and a member answers no probe while it defragments.
+
+Three alternating trials against one cluster: etcd 3.4.16, three members on loopback, 400-byte values, no compares, an
+otherwise idle event loop, and a load average of 43 on 32 cores. All values are ms per operation; etcd's is for all members.
+
+| Operation | Version | Median latency | Client CPU time | etcd CPU time |
+|---|---|---|---|---|
+| Commit of 1 key (500 per trial) | Before | 3.5, 4.5, 4.6 | 1.6, 1.8, 1.8 | 6.7, 8.7, 8.1 |
+| | After | 4.3, 3.9, 3.5 | 1.9, 1.7, 1.7 | 9.7, 8.0, 7.7 |
+| Commit of 300 keys (40) | Before | 10.1, 8.4, 10.5 | 3.6, 2.9, 3.6 | 30, 25, 24 |
+| | After | 9.2, 10.4, 8.0 | 3.5, 3.4, 3.1 | 28, 26, 23 |
+| Listing of 3,000 keys (20) | Before | 91, 81, 98 | 15, 16, 16 | 137, 111, 110 |
+| | After | 34, 48, 33 | 25, 26, 23 | 31, 28, 24 |
+
+Commits already used gRPC, so their rows show the task alone. A listing costs the client half as much CPU time again, probably
+because each message is converted in Python. That was not profiled.
+
+Two requests of the member supervisor stay on plain HTTP:
+
+- **`/members`**, which a cold start reads before there is a quorum. With one member of three restarted, gRPC's `MemberList`
+  timed out after 2 s on the client port, and the peer port closed its connection. `/members` returned all three members.
+- **`/version`**, which also answered in that state. gRPC's `Status` has the member's version, and not the cluster's.

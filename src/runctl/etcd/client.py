@@ -4,32 +4,31 @@ import asyncio
 import itertools
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
-from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, closing, suppress
 from pathlib import Path
 
 from runctl.etcd.addresses import get_client_url, list_member_servers
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
-from runctl.etcd.gateway import (
-    Gateway,
-    GatewayError,
-    MembersResponse,
-    RangeResponse,
-    Response,
-    ResponseT,
-    ResponseTooLargeError,
-    TxnResponse,
-    WatchResponse,
-    open_gateway,
-)
 from runctl.etcd.monitor import PROBE_INTERVAL_S, MemberMonitor, Route
 from runctl.etcd.requests import (
+    DESCENDING_SORT_ORDER,
     RECEIPT_PREFIX,
-    JsonObject,
+    MessageFields,
     Receipt,
     build_commit_request,
     build_reads,
     parse_entry,
     parse_reads,
+)
+from runctl.etcd.rpc import (
+    MembersResponse,
+    RangeResponse,
+    Response,
+    ResponseT,
+    RpcClient,
+    RpcError,
+    TxnResponse,
+    WatchResponse,
 )
 from runctl.etcd.store import (
     DEFAULT_TIMEOUT_S,
@@ -67,11 +66,9 @@ UNREACHED_WRITE = {"request_delete_range": {"key": RECEIPT_PREFIX.encode()}}
 
 
 class EtcdStore:
-    def __init__(
-        self, gateway: Gateway, monitor: MemberMonitor, late_timeout_s: float = LATE_REQUEST_TIMEOUT_S
-    ) -> None:
+    def __init__(self, rpc: RpcClient, monitor: MemberMonitor, late_timeout_s: float = LATE_REQUEST_TIMEOUT_S) -> None:
         self._late_timeout_s = late_timeout_s
-        self.gateway = gateway
+        self.rpc = rpc
         self.monitor = monitor
         self._idle_receipts: list[Receipt] = []
         self._is_format_checked = False
@@ -103,19 +100,14 @@ class EtcdStore:
         revision = (await self.get_keys([], timeout_s)).revision
         # etcd loads the whole range for each descending page, so an unlimited listing is reversed here instead.
         is_reversed = descending and not limit
-        request: JsonObject = {"key": start_key.encode(), "range_end": end_key.encode()}
+        request: MessageFields = {"key": start_key.encode(), "range_end": end_key.encode()}
         request |= {"revision": revision, "serializable": True}
         if descending and limit:
-            request["sort_order"] = "DESCEND"
+            request["sort_order"] = DESCENDING_SORT_ORDER
         entries: list[Entry] = []
-        page_size = PAGE_KEY_COUNT
         while True:
-            request["limit"] = min(page_size, limit - len(entries)) if limit else page_size
-            try:
-                response = await self.call("kv/range", request, RangeResponse, timeout_s)
-            except ResponseTooLargeError:
-                page_size = _reduce_page_size(request["limit"])
-                continue
+            request["limit"] = min(PAGE_KEY_COUNT, limit - len(entries)) if limit else PAGE_KEY_COUNT
+            response = await self.call("KV/Range", request, RangeResponse, timeout_s)
             entries += map(parse_entry, response.kvs)
             if not response.more or len(entries) == limit:
                 return Snapshot(entries[::-1] if is_reversed else entries, revision)
@@ -138,7 +130,7 @@ class EtcdStore:
     async def watch_prefix(self, prefix: str, after_revision: int) -> AsyncIterator[Snapshot]:
         monitor = self.monitor
         discontinuity_count = monitor.discontinuity_count
-        request: JsonObject = {"key": prefix.encode(), "range_end": compute_prefix_end(prefix).encode()}
+        request: MessageFields = {"key": prefix.encode(), "range_end": compute_prefix_end(prefix).encode()}
         while True:
             await monitor.changed.wait_until(lambda: monitor.route)
             if monitor.discontinuity_count != discontinuity_count:
@@ -165,7 +157,7 @@ class EtcdStore:
         return sorted(server for server, status in self.monitor.get_statuses().items() if not status.is_learner)
 
     async def count_voters(self) -> int:
-        response = await self.call("cluster/member/list", {}, MembersResponse)
+        response = await self.call("Cluster/MemberList", {}, MembersResponse)
         return sum(not member.is_learner for member in response.members)
 
     def count_discontinuities(self) -> int:
@@ -184,11 +176,9 @@ class EtcdStore:
                     targets = [statuses[name] for name in self.list_voting_servers() if name not in excluded_servers]
                     if leader and targets:
                         target = max(targets, key=lambda status: status.raft_applied_index)
-                        url, request = leader.url, {"targetID": target.header.member_id}
-                        with suppress(GatewayError):
-                            await self.gateway.call(
-                                url, "maintenance/transfer-leadership", request, Response, TRANSFER_TIMEOUT_S
-                            )
+                        url, request = leader.url, {"targetID": int(target.header.member_id)}
+                        with suppress(RpcError):
+                            await self.rpc.call(url, "Maintenance/MoveLeader", request, Response, TRANSFER_TIMEOUT_S)
                     await asyncio.sleep(LATE_REQUEST_TIMEOUT_S)
                 return
         raise StoreUnavailableError(
@@ -196,7 +186,7 @@ class EtcdStore:
         )
 
     async def call(
-        self, method: str, request: JsonObject, response_type: type[ResponseT], timeout_s: float = DEFAULT_TIMEOUT_S
+        self, method: str, request: MessageFields, response_type: type[ResponseT], timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> ResponseT:
         """Return the first answer to an idempotent `request`, which is sent once on each new route."""
         answer: asyncio.Future[ResponseT] = asyncio.get_running_loop().create_future()
@@ -207,10 +197,8 @@ class EtcdStore:
         async def send_until_answered(route: Route) -> None:
             for failure_count in itertools.count():
                 try:
-                    response = await self.gateway.call(route.url, method, request, response_type, None)
-                except GatewayError as error:
-                    if isinstance(error, ResponseTooLargeError) and not answer.done():
-                        answer.set_exception(error)
+                    response = await self.rpc.call(route.url, method, request, response_type, None)
+                except RpcError as error:
                     errors.append(str(error))
                     await asyncio.sleep(min(RETRY_DELAY_S * 2 ** min(failure_count, 10), MAX_RETRY_DELAY_S))
                     await self.monitor.changed.wait_until(lambda: self.monitor.route == route)
@@ -246,7 +234,7 @@ class EtcdStore:
             raise StoreUnavailableError(f"etcd has no reachable quorum ({self.monitor.last_error})")
         raise StoreUnavailableError(errors[-1] if errors else f"etcd did not answer within {timeout_s:.3g} s")
 
-    async def _read_linearizably(self, reads: list[JsonObject], timeout_s: float) -> TxnResponse:
+    async def _read_linearizably(self, reads: list[MessageFields], timeout_s: float) -> TxnResponse:
         """Use etcd's read path, which needs no sync, only while it answers at once.
 
         In 3.4 it can hang for 5 s after an election, and its own retry after 0.5 s can return stale data.
@@ -256,12 +244,12 @@ class EtcdStore:
             deadline = loop.time() + LATE_READ_TIMEOUT_S
             with suppress(StoreUnavailableError, TimeoutError):
                 async with asyncio.timeout_at(deadline):
-                    response = await self.call("kv/txn", {"success": reads}, TxnResponse, timeout_s)
+                    response = await self.call("KV/Txn", {"success": reads}, TxnResponse, timeout_s)
                 # After a pause of this process, a late response can be handled before the timer.
                 if loop.time() < deadline:
                     return response
             self._read_path_retry_time = loop.time() + READ_PATH_RETRY_INTERVAL_S
-        return await self.call("kv/txn", {"success": reads, "failure": [UNREACHED_WRITE]}, TxnResponse, timeout_s)
+        return await self.call("KV/Txn", {"success": reads, "failure": [UNREACHED_WRITE]}, TxnResponse, timeout_s)
 
     async def _check_format(self, timeout_s: float) -> None:
         if not self._is_format_checked:
@@ -269,7 +257,7 @@ class EtcdStore:
 
     async def _decide_commit(self, transaction: Transaction, receipt: Receipt, timeout_s: float) -> TransactionResult:
         while True:
-            response = await self.call("kv/txn", build_commit_request(transaction, receipt), TxnResponse, timeout_s)
+            response = await self.call("KV/Txn", build_commit_request(transaction, receipt), TxnResponse, timeout_s)
             if guarded := response.responses[0].response_txn:
                 receipt.revision = response.header.revision
                 if guarded.succeeded:
@@ -283,7 +271,7 @@ class EtcdStore:
                 return TransactionResult(Outcome.REFUSED, revision, current)
             # An earlier commit with an unknown outcome changed the receipt, or it expired. No copy so far can apply.
 
-    async def _watch_route(self, request: JsonObject) -> AsyncGenerator[WatchResponse]:
+    async def _watch_route(self, request: MessageFields) -> AsyncGenerator[WatchResponse]:
         """Yield the responses of the current route's member, until the stream fails or the monitor leaves it."""
         monitor = self.monitor
         route, discontinuity_count = monitor.route, monitor.discontinuity_count
@@ -291,8 +279,8 @@ class EtcdStore:
         responses: asyncio.Queue[WatchResponse | None] = asyncio.Queue(maxsize=1)
 
         async def read_stream() -> None:
-            with suppress(GatewayError):
-                async with aclosing(self.gateway.watch(route.url, request, WATCH_IDLE_TIMEOUT_S)) as stream:
+            with suppress(RpcError):
+                async with aclosing(self.rpc.watch(route.url, request, WATCH_IDLE_TIMEOUT_S)) as stream:
                     async for response in stream:
                         await responses.put(response)
             with monitor.probe_fast():
@@ -314,12 +302,6 @@ class EtcdStore:
                 task.cancel()
 
 
-def _reduce_page_size(page_size: int) -> int:
-    if page_size == 1:
-        raise StoreUnavailableError("one value is too large for the gateway of this etcd version")
-    return max(1, page_size // 4)
-
-
 def open_store(
     context: NodeContext, probe_interval_s: float = PROBE_INTERVAL_S
 ) -> AbstractAsyncContextManager[EtcdStore]:
@@ -335,11 +317,11 @@ async def connect_store(
     # In a large cluster, a request is usually late because of the caller's own event loop.
     interval_s = derive_timing(spec).heartbeat_interval_s
     late_timeout_s = LATE_REQUEST_TIMEOUT_S * interval_s / MIN_HEARTBEAT_INTERVAL_S
-    async with open_gateway(credentials_directory) as gateway:
-        monitor = MemberMonitor(gateway, urls, probe_interval_s, loop_delay_s=interval_s - MIN_HEARTBEAT_INTERVAL_S)
+    with closing(RpcClient(credentials_directory)) as rpc:
+        monitor = MemberMonitor(rpc, urls, probe_interval_s, loop_delay_s=interval_s - MIN_HEARTBEAT_INTERVAL_S)
         task = asyncio.create_task(monitor.run())
         try:
-            yield EtcdStore(gateway, monitor, late_timeout_s)
+            yield EtcdStore(rpc, monitor, late_timeout_s)
         finally:
             task.cancel()
             await asyncio.wait([task])

@@ -21,7 +21,6 @@ from runctl.etcd.addresses import (
 from runctl.etcd.binary import EtcdBinaryError, describe_version_conflict
 from runctl.etcd.client import EtcdStore, open_store
 from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start, is_voting
-from runctl.etcd.gateway import GatewayError, Member, RangeResponse, StatusResponse
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
 from runctl.etcd.members import (
@@ -34,6 +33,7 @@ from runctl.etcd.members import (
 )
 from runctl.etcd.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
 from runctl.etcd.process import MemberProcess, MemberSettings
+from runctl.etcd.rpc import Member, RangeResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
 from runctl.model.formats import UnsupportedFormatError
@@ -60,7 +60,7 @@ TRANSFER_TIMEOUT_S = 1.0
 SLOW_SYNC_LATENCY_S = 0.04
 SLOW_DISK_RATIO = 5
 NOT_DECLARED_REASON = "the configuration does not give this server the etcd role"
-STORE_ERRORS = (GatewayError, StoreUnavailableError, UnsupportedFormatError)
+STORE_ERRORS = (RpcError, StoreUnavailableError, UnsupportedFormatError)
 
 
 class MemberSupervisor:
@@ -110,7 +110,7 @@ class MemberSupervisor:
 
     async def _check_version(self, url: str) -> None:
         """Call this before a member or its data is removed: an etcd that cannot join would not replace them."""
-        cluster_version = await self._store.gateway.fetch_cluster_version(url, DEFAULT_TIMEOUT_S)
+        cluster_version = await self._store.rpc.fetch_cluster_version(url, DEFAULT_TIMEOUT_S)
         if conflict := describe_version_conflict(self._process.version, cluster_version):
             raise EtcdBinaryError(conflict)
 
@@ -172,7 +172,7 @@ class MemberSupervisor:
     async def _read_declared_members(self) -> None:
         """The read is linearizable, so it also proves that there is a quorum. It returns the spec only if changed."""
         request = {"key": SPEC.build_key().encode(), "min_mod_revision": self._spec_revision + 1}
-        for item in (await self._store.call("kv/range", request, RangeResponse)).kvs:
+        for item in (await self._store.call("KV/Range", request, RangeResponse)).kvs:
             spec = SPEC.decode(item.value)
             self._spec_revision = item.mod_revision
             self._adopt_members(spec.generation, list_member_servers(spec))
@@ -186,7 +186,7 @@ class MemberSupervisor:
         for member in members:
             if declared_urls.isdisjoint(member.peer_urls) and not await is_member_working(self._store, member):
                 logger.info("removing the member at %s, which the configuration does not declare", member.peer_urls)
-                await change_membership(self._store, "remove", {"ID": member.id})
+                await change_membership(self._store, "remove", {"ID": int(member.id)})
 
     async def _join_as_learner(self) -> None:
         await self._read_declared_members()
@@ -203,7 +203,7 @@ class MemberSupervisor:
                 return await self._wait_with_reason(
                     "waiting until the other members have dropped their old connections"
                 )
-            await change_membership(self._store, "remove", {"ID": own_member.id})
+            await change_membership(self._store, "remove", {"ID": int(own_member.id)})
         self._discard_data()
         request = {"peerURLs": [get_peer_url(self._server)], "isLearner": True}
         members = await change_membership(self._store, "add", request)
@@ -215,7 +215,7 @@ class MemberSupervisor:
             report.state is not MemberState.WAITING for report in await fetch_member_reports(self._peers, servers)
         )
         if self._measure_wait((learner.id, is_running)) > ABSENT_LEARNER_TIMEOUT_S and not is_running:
-            await change_membership(self._store, "remove", {"ID": learner.id})
+            await change_membership(self._store, "remove", {"ID": int(learner.id)})
         await self._wait_with_reason(f"waiting for the learner at {learner.peer_urls[0]} to catch up")
 
     async def _try_cold_start(self) -> None:
@@ -242,7 +242,7 @@ class MemberSupervisor:
             case StartFromDisk():
                 await self._run_etcd(MemberState.STARTING, peer_urls)
             case StartEmpty(source_server):
-                members = await self._store.gateway.list_peer_members(peer_urls[source_server], DEFAULT_TIMEOUT_S)
+                members = await self._store.rpc.list_peer_members(peer_urls[source_server], DEFAULT_TIMEOUT_S)
                 if find_member(members, self._server) is None:
                     return await self._wait_with_reason(f"waiting for {source_server} to admit new members")
                 await self._check_version(peer_urls[source_server])
@@ -342,17 +342,17 @@ class MemberSupervisor:
 
     async def _complete_start(self) -> None:
         """Become a voter once the member has applied all that the leader had committed before this call."""
-        leader_status = await self._store.call("maintenance/status", {}, StatusResponse)
+        leader_status = await self._store.call("Maintenance/Status", {}, StatusResponse)
         url = get_client_url(self._server)
         # The delay lets a learner pass the test while writes go on.
         await asyncio.sleep(POLL_INTERVAL_S)
-        status = await self._store.gateway.call(url, "maintenance/status", {}, StatusResponse, DEFAULT_TIMEOUT_S)
+        status = await self._store.rpc.call(url, "Maintenance/Status", {}, StatusResponse, DEFAULT_TIMEOUT_S)
         if status.raft_applied_index < leader_status.raft_index:
             return
         # With a stopped fourth voter, the quorum would be all three declared members.
         await self._remove_undeclared_members()
         if status.is_learner:
-            await change_membership(self._store, "promote", {"ID": status.header.member_id})
+            await change_membership(self._store, "promote", {"ID": int(status.header.member_id)})
             # A member syncs its commit index only with the next entry. Until then it would restart as a learner.
             await self._store.commit(Transaction({}))
         logger.info("the member has caught up to index=%d and votes", status.raft_applied_index)

@@ -6,9 +6,9 @@ import logging
 from runctl.etcd.addresses import get_client_url
 from runctl.etcd.client import EtcdStore
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
-from runctl.etcd.gateway import Response, StatusResponse
 from runctl.etcd.process import MemberSettings
 from runctl.etcd.requests import RECEIPT_PREFIX
+from runctl.etcd.rpc import Response, StatusResponse
 from runctl.etcd.store import MAX_OPERATION_COUNT, Transaction, compute_prefix_end
 from runctl.model.spec import ServerSpec, compute_quorum
 
@@ -17,6 +17,8 @@ logger = logging.getLogger(__name__)
 DEFRAGMENT_TIMEOUT_S = 120.0
 # The space alarm stays until the database is below this fraction of the quota.
 FULL_FRACTION = 0.9
+DEACTIVATE_ACTION = 2
+NOSPACE_ALARM = 1
 
 
 def _has_space_alarm(status: StatusResponse) -> bool:
@@ -66,7 +68,7 @@ class Maintenance:
             return
         logger.info("defragmenting: %d of %d bytes are in use", statuses[name].db_size_in_use, statuses[name].db_size)
         url = get_client_url(self._server)
-        await self._store.gateway.call(url, "maintenance/defragment", {}, Response, DEFRAGMENT_TIMEOUT_S)
+        await self._store.rpc.call(url, "Maintenance/Defragment", {}, Response, DEFRAGMENT_TIMEOUT_S)
 
     async def _clear_space_alarm(self) -> None:
         """Once a member has exceeded its quota, etcd refuses writes until that member's alarm is cleared."""
@@ -74,8 +76,8 @@ class Maintenance:
         if status is None or self._is_full(status):
             return
         if any("NOSPACE" in error and status.header.member_id in error for error in status.errors):
-            request = {"action": "DEACTIVATE", "memberID": status.header.member_id, "alarm": "NOSPACE"}
-            await self._store.call("maintenance/alarm", request, Response)
+            request = {"action": DEACTIVATE_ACTION, "memberID": int(status.header.member_id), "alarm": NOSPACE_ALARM}
+            await self._store.call("Maintenance/Alarm", request, Response)
 
     async def _write_format_version(self) -> None:
         key = FORMAT.build_key()

@@ -6,8 +6,8 @@ from contextlib import closing, suppress
 
 from runctl.etcd.addresses import get_peer_url, get_supervisor_address, list_member_servers
 from runctl.etcd.client import EtcdStore
-from runctl.etcd.gateway import GatewayError, Member, MembersResponse, StatusResponse
-from runctl.etcd.requests import JsonObject
+from runctl.etcd.requests import MessageFields
+from runctl.etcd.rpc import Member, MembersResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
 from runctl.protocol.store_members import GetMemberReport, MemberReport
@@ -19,16 +19,16 @@ REPORT_TIMEOUT_S = 1.0
 
 
 async def list_members(store: EtcdStore) -> list[Member]:
-    return (await store.call("cluster/member/list", {}, MembersResponse)).members
+    return (await store.call("Cluster/MemberList", {}, MembersResponse)).members
 
 
-async def change_membership(store: EtcdStore, action: str, request: JsonObject) -> list[Member]:
+async def change_membership(store: EtcdStore, action: str, request: MessageFields) -> list[Member]:
     """Send one "add", "remove" or "promote" request, which is not idempotent, and return the new members."""
     route = store.monitor.route
     if route is None:
-        raise GatewayError(f"cannot {action} a member, because etcd has no leader")
-    method = f"cluster/member/{action}"
-    return (await store.gateway.call(route.url, method, request, MembersResponse, DEFAULT_TIMEOUT_S)).members
+        raise RpcError(f"cannot {action} a member, because etcd has no leader")
+    method = f"Cluster/Member{action.title()}"
+    return (await store.rpc.call(route.url, method, request, MembersResponse, DEFAULT_TIMEOUT_S)).members
 
 
 def find_member(members: Iterable[Member], server: ServerSpec) -> Member | None:
@@ -38,8 +38,8 @@ def find_member(members: Iterable[Member], server: ServerSpec) -> Member | None:
 async def is_member_working(store: EtcdStore, member: Member) -> bool:
     """Return whether `member` answers and has a leader. The store's monitor may not have discovered it yet."""
     for url in member.client_urls:
-        with suppress(GatewayError):
-            await store.gateway.call(url, "maintenance/status", {}, StatusResponse, REPORT_TIMEOUT_S)
+        with suppress(RpcError):
+            await store.rpc.call(url, "Maintenance/Status", {}, StatusResponse, REPORT_TIMEOUT_S)
             return True
     return False
 
@@ -47,9 +47,9 @@ async def is_member_working(store: EtcdStore, member: Member) -> bool:
 async def lacks_running_voters(store: EtcdStore, running_peer_urls: Collection[str]) -> bool:
     """Return whether the running members are no quorum in the Raft configuration that one of them has.
 
-    Raise GatewayError if one does not answer, because a frozen member may hold the only copy of a write.
+    Raise RpcError if one does not answer, because a frozen member may hold the only copy of a write.
     """
-    views = [await store.gateway.list_peer_members(url, DEFAULT_TIMEOUT_S) for url in running_peer_urls]
+    views = [await store.rpc.list_peer_members(url, DEFAULT_TIMEOUT_S) for url in running_peer_urls]
     voter_urls = [{member.peer_urls[0] for member in view if not member.is_learner} for view in views]
     return any(len(urls.intersection(running_peer_urls)) < compute_quorum(len(urls)) for urls in voter_urls)
 

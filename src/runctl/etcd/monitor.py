@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from runctl.etcd.gateway import Gateway, GatewayError, MembersResponse, NoAnswerError, StatusResponse
+from runctl.etcd.rpc import MembersResponse, NoAnswerError, RpcClient, RpcError, StatusResponse
 from runctl.node.signals import Broadcast
 
 PROBE_INTERVAL_S = 0.25
@@ -51,12 +51,12 @@ class MemberMonitor:
     """Call `run` in a task."""
 
     def __init__(
-        self, gateway: Gateway, urls_by_server: Mapping[str, str], interval_s: float, loop_delay_s: float = 0.0
+        self, rpc: RpcClient, urls_by_server: Mapping[str, str], interval_s: float, loop_delay_s: float = 0.0
     ) -> None:
         """`loop_delay_s` is the time that the caller's own event loop may add to a round trip."""
         self.loop_delay_s = loop_delay_s
         self._probe_timeout_s = PROBE_TIMEOUT_S + 2 * loop_delay_s
-        self._gateway = gateway
+        self._rpc = rpc
         self._interval_s = interval_s
         self._initial_servers = {url: server for server, url in urls_by_server.items()}
         self._members = {url: ProbedMember(server, url) for url, server in self._initial_servers.items()}
@@ -107,13 +107,13 @@ class MemberMonitor:
                 for url in self._members.keys() - tasks.keys():
                     tasks[url] = group.create_task(self._probe_repeatedly(self._members[url]))
                 await asyncio.sleep(REFRESH_INTERVAL_S)
-                with suppress(GatewayError):
+                with suppress(RpcError):
                     await self._discover_members()
 
     async def _discover_members(self) -> None:
         if self.route:
-            reply = await self._gateway.call(
-                self.route.url, "cluster/member/list", {}, MembersResponse, self._probe_timeout_s
+            reply = await self._rpc.call(
+                self.route.url, "Cluster/MemberList", {}, MembersResponse, self._probe_timeout_s
             )
             servers = self._initial_servers | {
                 url: member.name for member in reply.members for url in member.client_urls
@@ -149,10 +149,8 @@ class MemberMonitor:
 
     async def _fetch_status(self, member: ProbedMember) -> StatusResponse | None:
         try:
-            status = await self._gateway.call(
-                member.url, "maintenance/status", {}, StatusResponse, self._probe_timeout_s
-            )
-        except GatewayError as error:
+            status = await self._rpc.call(member.url, "Maintenance/Status", {}, StatusResponse, self._probe_timeout_s)
+        except RpcError as error:
             self.last_error, member.is_reachable = str(error), not isinstance(error, NoAnswerError)
             if not any(other.is_reachable for other in self._members.values()):
                 self._route_time = -math.inf

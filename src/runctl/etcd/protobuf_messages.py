@@ -1,4 +1,4 @@
-"""The part of etcd's gRPC schema that frequent requests use, with the field names of the JSON gateway."""
+"""The part of etcd's gRPC schema that the client uses. The method NAME has NAMERequest and NAMEResponse."""
 
 from typing import Any
 
@@ -18,17 +18,26 @@ _SCALAR_TYPES = {
 _SCHEMA: dict[str, dict[str, tuple[int, str]]] = {
     "Header": {"cluster_id": (1, "id"), "member_id": (2, "id"), "revision": (3, "int")},
     "KeyValue": {"key": (1, "bytes"), "mod_revision": (3, "int"), "value": (5, "bytes")},
-    "KeyRequest": {"key": (1, "bytes"), "revision": (4, "int")},
+    "RangeRequest": {
+        "key": (1, "bytes"),
+        "range_end": (2, "bytes"),
+        "limit": (3, "int"),
+        "revision": (4, "int"),
+        "sort_order": (5, "int"),
+        "serializable": (7, "bool"),
+        "min_mod_revision": (10, "int"),
+    },
+    "DeleteRangeRequest": {"key": (1, "bytes")},
     "PutRequest": {"key": (1, "bytes"), "value": (2, "bytes")},
     "Compare": {"target": (2, "int"), "key": (3, "bytes"), "mod_revision": (6, "int")},
     "Operation": {
-        "request_range": (1, "KeyRequest"),
+        "request_range": (1, "RangeRequest"),
         "request_put": (2, "PutRequest"),
-        "request_delete_range": (3, "KeyRequest"),
+        "request_delete_range": (3, "DeleteRangeRequest"),
         "request_txn": (4, "TxnRequest"),
     },
     "TxnRequest": {"compare": (1, "Compare*"), "success": (2, "Operation*"), "failure": (3, "Operation*")},
-    "RangeResponse": {"kvs": (2, "KeyValue*")},
+    "RangeResponse": {"kvs": (2, "KeyValue*"), "more": (3, "bool")},
     "OperationResponse": {"response_range": (1, "RangeResponse"), "response_txn": (4, "TxnResponse")},
     "TxnResponse": {"header": (1, "Header"), "succeeded": (2, "bool"), "responses": (3, "OperationResponse*")},
     "StatusRequest": {},
@@ -48,6 +57,24 @@ _SCHEMA: dict[str, dict[str, tuple[int, str]]] = {
     "WatchRequest": {"create_request": (1, "WatchCreateRequest")},
     "WatchEvent": {"is_deletion": (1, "bool"), "kv": (2, "KeyValue")},
     "WatchResponse": {"canceled": (4, "bool"), "compact_revision": (5, "int"), "events": (11, "WatchEvent*")},
+    "Member": {
+        "ID": (1, "id"),
+        "name": (2, "str"),
+        "peerURLs": (3, "str*"),
+        "clientURLs": (4, "str*"),
+        "isLearner": (5, "bool"),
+    },
+    "MemberListRequest": {},
+    "MemberAddRequest": {"peerURLs": (1, "str*"), "isLearner": (2, "bool")},
+    "MemberRemoveRequest": {"ID": (1, "id")},
+    "MemberPromoteRequest": {"ID": (1, "id")},
+    "MemberAddResponse": {"members": (3, "Member*")},
+    **{f"Member{action}Response": {"members": (2, "Member*")} for action in ("List", "Remove", "Promote")},
+    "AlarmRequest": {"action": (1, "int"), "memberID": (2, "id"), "alarm": (3, "int")},
+    "CompactRequest": {"revision": (1, "int")},
+    "DefragmentRequest": {},
+    "MoveLeaderRequest": {"targetID": (1, "id")},
+    **{f"{name}Response": {} for name in ("Alarm", "Compact", "Defragment", "MoveLeader")},
 }
 
 

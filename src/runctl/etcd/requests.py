@@ -1,4 +1,4 @@
-"""Builds the gateway's key-value requests, and reads their responses.
+"""Builds etcd's key-value requests, and reads their responses.
 
 A commit is decided exactly once, however often it is sent. It compares the revision of a receipt key that only its
 client writes, and stores its outcome there. Any later copy fails that compare and reads the outcome back.
@@ -8,16 +8,17 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
-from runctl.etcd.gateway import KeyValue, TxnResponse
+from runctl.etcd.rpc import KeyValue, TxnResponse
 from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, Transaction
 
-JsonObject = dict[str, Any]
+MessageFields = dict[str, Any]
 
 # Outside ROOT_PREFIX, so that no mirror and no backup holds a receipt.
 RECEIPT_PREFIX = "/runctl-receipts/"
 # Before 3.5.33 and 3.6.14, etcd exempts a transaction from its quota unless it has a put outside nested transactions.
 QUOTA_KEY = "/runctl-quota"
 MOD_REVISION_TARGET = 2
+DESCENDING_SORT_ORDER = 2
 
 
 @dataclass
@@ -32,7 +33,7 @@ class Receipt:
         return f"{self.sequence} {outcome}".encode()
 
 
-def build_commit_request(transaction: Transaction, receipt: Receipt) -> JsonObject:
+def build_commit_request(transaction: Transaction, receipt: Receipt) -> MessageFields:
     guarded = {
         "compare": [_build_compare(key, revision) for key, revision in transaction.compares.items()],
         "success": [
@@ -52,7 +53,7 @@ def build_commit_request(transaction: Transaction, receipt: Receipt) -> JsonObje
     }
 
 
-def build_reads(keys: Iterable[str], revision: int = 0) -> list[JsonObject]:
+def build_reads(keys: Iterable[str], revision: int = 0) -> list[MessageFields]:
     """A `revision` of 0 means the current one."""
     options = {"revision": revision} if revision else {}
     return [{"request_range": {"key": key.encode(), **options}} for key in keys]
@@ -68,9 +69,9 @@ def parse_entry(item: KeyValue, *, is_deleted: bool = False) -> Entry:
     return Entry(item.key.decode(), None if is_deleted else item.value, item.mod_revision)
 
 
-def _build_compare(key: str, revision: int) -> JsonObject:
+def _build_compare(key: str, revision: int) -> MessageFields:
     return {"key": key.encode(), "target": MOD_REVISION_TARGET, "mod_revision": revision}
 
 
-def _build_put(key: str, value: bytes) -> JsonObject:
+def _build_put(key: str, value: bytes) -> MessageFields:
     return {"request_put": {"key": key.encode(), "value": value}}

@@ -13,8 +13,6 @@ DEFAULT_TIMEOUT_S = 2.0
 MAX_OPERATION_COUNT = 10_000
 # etcd 3.4.16 would accept more, but cannot restart once its write-ahead log holds an entry of 10 MiB.
 MAX_TRANSACTION_BYTES = 8 * 2**20
-# The gateway of etcd 3.4.16 cannot return more than 4 MiB, so a larger value could never be read.
-MAX_VALUE_BYTES = 4_000_000
 
 
 class StoreUnavailableError(Exception):
@@ -110,9 +108,6 @@ def validate_transaction(transaction: Transaction) -> None:
     byte_count = sum(len(key) for key in (*compares, *compares, *puts, *deletes)) + sum(map(len, puts.values()))
     if byte_count > MAX_TRANSACTION_BYTES:
         raise ValueError(f"the transaction has {byte_count} bytes; the limit is {MAX_TRANSACTION_BYTES}")
-    for key, value in puts.items():
-        if len(value) > MAX_VALUE_BYTES:
-            raise ValueError(f"the value of {key} has {len(value)} bytes; the limit is {MAX_VALUE_BYTES}")
     if duplicates := [key for key in deletes if key in puts]:
         raise ValueError(f"the transaction both puts and deletes {duplicates}")
 

@@ -1,7 +1,8 @@
 import asyncio
+from contextlib import closing
 
 from runctl.etcd.addresses import format_url, get_client_address
-from runctl.etcd.gateway import StatusResponse, open_gateway
+from runctl.etcd.rpc import RpcClient, StatusResponse
 from runctl.model.identifiers import NodeKind
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.progress import wait_for_capture
@@ -11,8 +12,8 @@ from tests.support.waiting import wait_until
 
 
 async def fetch_member_status(cluster, address):
-    async with open_gateway(cluster.credentials_directory) as gateway:
-        return await gateway.call(format_url(address), "maintenance/status", {}, StatusResponse, 10)
+    with closing(RpcClient(cluster.credentials_directory)) as rpc:
+        return await rpc.call(format_url(address), "Maintenance/Status", {}, StatusResponse, 10)
 
 
 def test_drained_servers_can_be_rebooted_and_an_unsafe_drain_is_refused(start_cluster):

@@ -13,7 +13,6 @@ from runctl.etcd.store import (
     ABSENT_REVISION,
     MAX_OPERATION_COUNT,
     MAX_TRANSACTION_BYTES,
-    MAX_VALUE_BYTES,
     Entry,
     Outcome,
     Transaction,
@@ -113,7 +112,8 @@ def test_largest_values_can_be_read_and_mirrored(run_scenario):
         table, mirror = Table(prefix, str), Mirror(store, prefix)
         mirror_task = asyncio.create_task(mirror.run())
         assert await mirror.changed.wait_until(lambda: mirror.revision, WAIT_TIMEOUT_S)
-        puts = {table.build_key(index): table.encode("x" * (MAX_VALUE_BYTES - 2)) for index in range(2)}
+        value_sizes = (MAX_TRANSACTION_BYTES - 200, 1)
+        puts = {table.build_key(index): table.encode("x" * size) for index, size in enumerate(value_sizes)}
         result = await store.commit(Transaction(dict.fromkeys(puts, 0), puts), WAIT_TIMEOUT_S)
         refused = await store.commit(Transaction(dict.fromkeys(puts, 0), deletes=list(puts)), WAIT_TIMEOUT_S)
         listing = await store.get_range(prefix, table.prefix_end, limit=2, descending=True, timeout_s=WAIT_TIMEOUT_S)
@@ -127,7 +127,6 @@ def test_largest_values_can_be_read_and_mirrored(run_scenario):
     [
         (lambda: Transaction({}, deletes=[str(index) for index in range(MAX_OPERATION_COUNT + 1)]), "operations"),
         (lambda: Transaction({}, {"key": bytes(MAX_TRANSACTION_BYTES)}), "transaction has .* bytes"),
-        (lambda: Transaction({}, {"key": bytes(MAX_VALUE_BYTES + 1)}), "value of key"),
         (lambda: Transaction({}, {"key": b""}, ["key"]), "both puts and deletes"),
     ],
 )

@@ -11,7 +11,7 @@ import pytest
 from runctl.etcd.addresses import get_client_url, get_peer_url
 from runctl.etcd.client import RESEND_INTERVAL_S
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
-from runctl.etcd.gateway import GatewayError, Response
+from runctl.etcd.rpc import Response, RpcError
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.formats import UnsupportedFormatError
 from runctl.node.credentials import API_IDENTITY_FILE, CA_BUNDLE_FILE, ETCD_IDENTITY_FILE, generate_credentials
@@ -22,7 +22,7 @@ CREATE_KEY = Transaction({"/key": ABSENT_REVISION}, {"/key": b"created"})
 
 def intercept_commits(store, interceptor):
     """Pass each commit attempt to `interceptor`, as a function that sends it. Return a function that undoes this."""
-    call = store.gateway.call
+    call = store.rpc.call
 
     async def call_with_interceptor(url, method, request, *arguments):
         def send_request():
@@ -30,8 +30,8 @@ def intercept_commits(store, interceptor):
 
         return await (interceptor(send_request) if "compare" in request else send_request())
 
-    store.gateway.call = call_with_interceptor
-    return lambda: delattr(store.gateway, "call")
+    store.rpc.call = call_with_interceptor
+    return lambda: delattr(store.rpc, "call")
 
 
 def test_counter_and_watch_stay_exact_while_leaders_are_frozen_and_killed(etcd):
@@ -91,7 +91,7 @@ def test_commit_with_lost_reply_reports_the_outcome_of_its_first_attempt(start_e
         async def drop_alternate_replies(send_request):
             replies.append(await send_request())
             if len(replies) % 2:
-                raise GatewayError("the reply was lost")
+                raise RpcError("the reply was lost")
             return replies[-1]
 
         intercept_commits(store, drop_alternate_replies)
@@ -176,7 +176,7 @@ def test_watch_from_a_compacted_revision_ends(start_etcd):
     @run_with_store(start_etcd(1))
     async def check_watch(store):
         revisions = [await put_value(store, "/key", b"%d" % index) for index in range(3)]
-        await store.call("kv/compaction", {"revision": revisions[-1]}, Response, WAIT_TIMEOUT_S)
+        await store.call("KV/Compact", {"revision": revisions[-1]}, Response, WAIT_TIMEOUT_S)
         async with aclosing(store.watch_prefix("/", revisions[0])) as batches:
             with pytest.raises(StoreUnavailableError, match="compacted"):
                 await anext(batches)

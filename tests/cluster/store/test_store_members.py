@@ -10,10 +10,10 @@ import pytest
 from runctl.etcd.addresses import get_client_address, get_supervisor_address
 from runctl.etcd.daemon import ELECTION_STALL_TIMEOUT_S
 from runctl.etcd.format import FORMAT
-from runctl.etcd.gateway import StatusResponse
 from runctl.etcd.keys import SPEC
 from runctl.etcd.members import REPORT_TIMEOUT_S, list_members
 from runctl.etcd.requests import RECEIPT_PREFIX
+from runctl.etcd.rpc import StatusResponse
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
 from runctl.node.credentials import RotationPhase, rotate_credentials
@@ -290,7 +290,7 @@ def test_log_position_matches_the_status_of_etcd(start_etcd):
     async def check_position(store):
         await poll_until(lambda: read_value(store, FORMAT.build_key()))
         await put_value(store, "/key", bytes(300))
-        status = await store.call("maintenance/status", {}, StatusResponse, WAIT_TIMEOUT_S)
+        status = await store.call("Maintenance/Status", {}, StatusResponse, WAIT_TIMEOUT_S)
         etcd.kill_members("s1")
         assert read_log_position(etcd.get_data_directory("s1")) == LogPosition(status.raft_term, status.raft_index)
         assert str(read_cluster_id(etcd.get_data_directory("s1"))) == status.header.cluster_id

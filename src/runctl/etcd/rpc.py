@@ -1,13 +1,12 @@
-"""Single requests to one member, over mutual TLS.
+"""Single gRPC requests to one member, over mutual TLS.
 
-Transactions, probes and watches use gRPC, which costs etcd a quarter of the CPU time. The rest uses its JSON gateway.
-The gateway omits fields that have their zero value, and encodes 64-bit integers as strings and bytes as base64.
+Only `/members` and `/version` use plain HTTP: gRPC is not served before there is a quorum, and has no cluster version.
 """
 
 import asyncio
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Iterator
-from contextlib import asynccontextmanager, closing, contextmanager
+from collections.abc import AsyncGenerator, Awaitable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -24,26 +23,21 @@ from runctl.node.credentials import CA_BUNDLE_FILE, ETCD_IDENTITY_FILE
 
 ResponseT = TypeVar("ResponseT")
 
-KEEPALIVE_TIMEOUT_S = 300.0
 # A member without a leader then refuses at once, and ends its watches.
 GRPC_METADATA = {"hasleader": "true"}
-# For each method, the gRPC service and the name of the call, which also prefixes the names of its messages.
-GRPC_METHODS = {"kv/txn": ("KV", "Txn"), "maintenance/status": ("Maintenance", "Status")}
-TOO_LARGE_MESSAGE = b"received message larger than max"
+# These share one connection per member, which the probes keep open. A call of any other method has a connection to
+# itself, so that a large range delays no commit, and a probe's timeout interrupts no defragmentation.
+MULTIPLEXED_METHODS = ("KV/Txn", "Maintenance/Status")
 # What a member reports until the leader has learned every member's version.
 INITIAL_CLUSTER_VERSIONS = ("not_decided", "3.0.0")
 
 
-class GatewayError(Exception):
+class RpcError(Exception):
     """The member was unreachable or answered with an error. A write may still have been applied."""
 
 
-class NoAnswerError(GatewayError):
+class NoAnswerError(RpcError):
     """The member was unreachable, or did not answer in time."""
-
-
-class ResponseTooLargeError(GatewayError):
-    """The gateway of etcd 3.4.16 refuses to relay a response of more than 4 MiB."""
 
 
 class Header(Struct, frozen=True):
@@ -123,32 +117,38 @@ class VersionResponse(Struct):
     etcdcluster: str
 
 
-class Gateway:
-    def __init__(self, session: aiohttp.ClientSession, grpc_tls_context: ssl.SSLContext) -> None:
-        self._session = session
-        self._grpc_tls_context = grpc_tls_context
-        self._channels: dict[str, Channel] = {}
+class RpcClient:
+    def __init__(self, credentials_directory: Path) -> None:
+        self._grpc_tls_context = _create_tls_context(credentials_directory, "h2")
+        self._http_tls_context = _create_tls_context(credentials_directory, "http/1.1")
+        self._shared_channels: dict[str, Channel] = {}
+        self._idle_channels: dict[str, Channel] = {}
 
     async def call(
         self, url: str, method: str, request: dict[str, Any], response_type: type[ResponseT], timeout_s: float | None
     ) -> ResponseT:
-        """Call `method`, for example "kv/txn", on the member with the client URL `url`."""
-        if method in GRPC_METHODS:
-            return msgspec.convert(await self._call_grpc(url, method, request, timeout_s), response_type)
-        return await self._fetch("POST", f"{url}/v3/{method}", msgspec.json.encode(request), response_type, timeout_s)
+        """Call `method`, for example "KV/Txn", on the member with the client URL `url`."""
+        name = method.partition("/")[2]
+        request_class, response_class = MESSAGE_CLASSES[f"{name}Request"], MESSAGE_CLASSES[f"{name}Response"]
+        use_channel = self._use_shared_channel if method in MULTIPLEXED_METHODS else self._use_exclusive_channel
+        with use_channel(url) as channel, _convert_grpc_errors(url):
+            grpc_method = UnaryUnaryMethod(channel, f"/etcdserverpb.{method}", request_class, response_class)
+            async with asyncio.timeout(timeout_s):
+                response = await _run_in_task(grpc_method(request_class(**request), metadata=GRPC_METADATA))
+        return msgspec.convert(convert_message(response), response_type)
 
     async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[Member]:
         """Return the members, without IDs. Unlike the client port, the peer port answers before there is a quorum."""
-        return await self._fetch("GET", f"{peer_url}/members", None, list[Member], timeout_s)
+        return await self._fetch_json(f"{peer_url}/members", list[Member], timeout_s)
 
     async def fetch_cluster_version(self, url: str, timeout_s: float) -> tuple[int, ...]:
         """Return the major and minor version. `url` is a member's client or peer URL."""
-        response = await self._fetch("GET", f"{url}/version", None, VersionResponse, timeout_s)
+        response = await self._fetch_json(f"{url}/version", VersionResponse, timeout_s)
         version = response.etcdserver if response.etcdcluster in INITIAL_CLUSTER_VERSIONS else response.etcdcluster
         return tuple(map(int, version.split(".")[:2]))
 
     async def watch(self, url: str, request: object, idle_timeout_s: float) -> AsyncGenerator[WatchResponse]:
-        """Yield responses until the stream fails or is idle for `idle_timeout_s`, then raise GatewayError."""
+        """Yield responses until the stream fails or is idle for `idle_timeout_s`, then raise RpcError."""
         with closing(self._create_channel(url)) as channel, _convert_grpc_errors(url):
             request_type, response_type = MESSAGE_CLASSES["WatchRequest"], MESSAGE_CLASSES["WatchResponse"]
             method = StreamStreamMethod(channel, "/etcdserverpb.Watch/Watch", request_type, response_type)
@@ -159,52 +159,51 @@ class Gateway:
                     async with asyncio.timeout(idle_timeout_s):
                         response = await _run_in_task(stream.recv_message())
                     if response is None:
-                        raise GatewayError(f"{url} ended the watch")
+                        raise RpcError(f"{url} ended the watch")
                     yield msgspec.convert(convert_message(response), WatchResponse)
 
     def close(self) -> None:
-        for channel in self._channels.values():
+        for channel in (*self._shared_channels.values(), *self._idle_channels.values()):
             channel.close()
 
     def _create_channel(self, url: str) -> Channel:
         parts = urlsplit(url)
         return Channel(parts.hostname, parts.port, ssl=self._grpc_tls_context)
 
-    async def _call_grpc(
-        self, url: str, method: str, request: dict[str, Any], timeout_s: float | None
-    ) -> dict[str, Any]:
-        channel = self._channels[url] = self._channels.get(url) or self._create_channel(url)
-        service, name = GRPC_METHODS[method]
-        request_type, response_type = MESSAGE_CLASSES[f"{name}Request"], MESSAGE_CLASSES[f"{name}Response"]
-        grpc_method = UnaryUnaryMethod(channel, f"/etcdserverpb.{service}/{name}", request_type, response_type)
+    @contextmanager
+    def _use_shared_channel(self, url: str) -> Iterator[Channel]:
+        channel = self._shared_channels[url] = self._shared_channels.get(url) or self._create_channel(url)
         try:
-            with _convert_grpc_errors(url):
-                async with asyncio.timeout(timeout_s):
-                    response = await _run_in_task(grpc_method(request_type(**request), metadata=GRPC_METADATA))
-            return convert_message(response)
+            yield channel
         except NoAnswerError:
-            self._drop_channel(url, channel)
+            # After a partition, TCP can take many seconds to resume the one connection that all commits share.
+            if self._shared_channels.get(url) is channel:
+                del self._shared_channels[url]
             raise
         finally:
-            # A channel that was dropped while this call was connecting it has a new connection.
-            if self._channels.get(url) is not channel:
+            # A channel that another call closed while this call was connecting it has a new connection.
+            if self._shared_channels.get(url) is not channel:
                 channel.close()
 
-    def _drop_channel(self, url: str, channel: Channel) -> None:
-        """After a cut, TCP can take many seconds to resume the one connection that all commits share."""
-        channel.close()
-        if self._channels.get(url) is channel:
-            del self._channels[url]
-
-    async def _fetch(
-        self, verb: str, url: str, body: bytes | None, response_type: type[ResponseT], timeout_s: float | None
-    ) -> ResponseT:
+    @contextmanager
+    def _use_exclusive_channel(self, url: str) -> Iterator[Channel]:
+        """The channel is reused only after a call that succeeded."""
+        channel = self._idle_channels.pop(url, None) or self._create_channel(url)
         try:
-            async with asyncio.timeout(timeout_s), self._session.request(verb, url, data=body) as response:
-                content = await response.read()
-            if not response.ok:
-                raise _build_error(url, content)
-            return msgspec.json.decode(content, type=response_type, strict=False)
+            yield channel
+            self._idle_channels.setdefault(url, channel)
+        finally:
+            if self._idle_channels.get(url) is not channel:
+                channel.close()
+
+    async def _fetch_json(self, url: str, response_type: type[ResponseT], timeout_s: float) -> ResponseT:
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                aiohttp.ClientSession(raise_for_status=True) as session,
+                session.get(url, ssl=self._http_tls_context) as response,
+            ):
+                return msgspec.json.decode(await response.read(), type=response_type)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise NoAnswerError(f"{url} did not answer: {str(error) or type(error).__name__}") from error
 
@@ -227,7 +226,7 @@ def _convert_grpc_errors(url: str) -> Iterator[None]:
     try:
         yield
     except GRPCError as error:
-        raise GatewayError(f"{url} answered {error.message}") from error
+        raise RpcError(f"{url} answered {error.message}") from error
     except (OSError, StreamTerminatedError, H2Error) as error:
         raise NoAnswerError(f"{url} did not answer: {str(error) or 'the request timed out'}") from error
 
@@ -239,22 +238,3 @@ def _create_tls_context(credentials_directory: Path, protocol: str) -> ssl.SSLCo
     # The certificates use this curve too. OpenSSL may prefer P-384, which costs etcd 3.4 seven times the CPU time.
     context.set_ecdh_curve("prime256v1")
     return context
-
-
-def _build_error(url: str, content: bytes) -> GatewayError:
-    error_type = ResponseTooLargeError if TOO_LARGE_MESSAGE in content else GatewayError
-    return error_type(f"{url} answered {content[:300].decode(errors='replace')}")
-
-
-@asynccontextmanager
-async def open_gateway(credentials_directory: Path) -> AsyncIterator[Gateway]:
-    # With a connection limit, requests that hang on a frozen member would block the requests to the others.
-    connector = aiohttp.TCPConnector(
-        ssl=_create_tls_context(credentials_directory, "http/1.1"), limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S
-    )
-    headers = {f"Grpc-Metadata-{name}": value for name, value in GRPC_METADATA.items()}
-    async with aiohttp.ClientSession(
-        connector=connector, headers=headers, timeout=aiohttp.ClientTimeout(), cookie_jar=aiohttp.DummyCookieJar()
-    ) as session:
-        with closing(Gateway(session, _create_tls_context(credentials_directory, "h2"))) as gateway:
-            yield gateway

@@ -3,19 +3,19 @@ import asyncio
 import pytest
 from grpclib.client import Channel
 
-from runctl.etcd.gateway import Gateway, NoAnswerError, StatusResponse
+from runctl.etcd.rpc import NoAnswerError, RpcClient, StatusResponse
 from tests.support.storage_node import run_in_loop
 
 URL = "https://member"
 TIMEOUT_S = 60
 
 
-async def fetch_status(gateway):
-    await gateway.call(URL, "maintenance/status", {}, StatusResponse, TIMEOUT_S)
+async def fetch_status(rpc):
+    await rpc.call(URL, "Maintenance/Status", {}, StatusResponse, TIMEOUT_S)
 
 
-async def read_watch(gateway):
-    await anext(gateway.watch(URL, {"key": b"/key"}, TIMEOUT_S))
+async def read_watch(rpc):
+    await anext(rpc.watch(URL, {"key": b"/key"}, TIMEOUT_S))
 
 
 @pytest.mark.parametrize("send_request", [fetch_status, read_watch])
@@ -26,8 +26,9 @@ async def test_lost_connection_leaves_only_the_callers_cancellation(send_request
     async with await asyncio.start_server(lambda _, writer: connections.put_nowait(writer), "127.0.0.1", 0) as server:
         channel = Channel(*server.sockets[0].getsockname())
         processor = (await channel.__connect__()).processor
-        monkeypatch.setattr(Gateway, "_create_channel", lambda *_: channel)
-        task = asyncio.create_task(send_request(Gateway(None, None)))
+        monkeypatch.setattr(RpcClient, "_create_channel", lambda *_: channel)
+        monkeypatch.setattr("runctl.etcd.rpc._create_tls_context", lambda *_: None)
+        task = asyncio.create_task(send_request(RpcClient(None)))
         while not (processor.streams or task.done()):
             await asyncio.sleep(0)
         processor.close("Connection lost")
