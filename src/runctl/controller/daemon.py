@@ -38,7 +38,7 @@ class Controller(Router):
     def __init__(self, node: NodeContext, store: Store, observed_state: ObservedState | None = None) -> None:
         super().__init__()
         self._node = node
-        self._mirror = Mirror(store, LIVE_PREFIX)
+        self._mirror = Mirror(store, LIVE_PREFIX, on_rollback=self._abandon_term)
         self._terms = self._mirror.get_view(TERM)
         self._membership = Membership(node.spec)
         self._clock = DetectorClock(node)
@@ -48,7 +48,6 @@ class Controller(Router):
         self._served_term = 0
         self._heartbeat_sequences = itertools.count()
         self._reconcilers: asyncio.Task[None] | None = None
-        self._mirror.on_rollback = self._abandon_term
         self.rollback_detector = RollbackDetector(self._mirror, observed_state or ObservedState())
         self.active: ActiveTerm | None = None
         # A standby decodes the large tables as they change, so that taking over does not have to.

@@ -63,7 +63,7 @@ class TableView(Generic[ValueT]):
 class Mirror:
     """Call `run` in a task."""
 
-    def __init__(self, store: Store, prefix: str) -> None:
+    def __init__(self, store: Store, prefix: str, on_rollback: Callable[[], None] = lambda: None) -> None:
         self.store = store
         self._prefix = prefix
         self._entries: dict[str, Entry] = {}
@@ -74,7 +74,7 @@ class Mirror:
         self.revision = 0
         self.changed = Broadcast()
         # Called before the mirror adopts a listing that is older than what it has shown.
-        self.on_rollback: Callable[[], None] = lambda: None
+        self._on_rollback = on_rollback
         self._restart_requested = Signal()
 
     def get_view(self, table: Table[ValueT]) -> TableView[ValueT]:
@@ -148,7 +148,7 @@ class Mirror:
         prefix_end = compute_prefix_end(self._prefix)
         entries, revision = await self.store.get_range(self._prefix, prefix_end, timeout_s=LIST_TIMEOUT_S)
         if revision < self.revision or any(item.revision < shown.get(item.key, item).revision for item in entries):
-            self.on_rollback()
+            self._on_rollback()
         self._ahead = {key: known for key, known in self._ahead.items() if superseded.get(key) != known}
         listed = {key: Entry(key, None, revision) for key in self._entries} | {entry.key: entry for entry in entries}
         self._apply_batch([entry for key, entry in listed.items() if revision >= self._ahead.get(key, 0)], revision)

@@ -15,10 +15,10 @@ ValueT = TypeVar("ValueT", Extent, Gap)
 
 
 class LogIndex(Generic[ValueT]):
-    def __init__(self, view: TableView[ValueT]) -> None:
+    def __init__(self, view: TableView[ValueT], on_change: Callable[[SlotId], None] = lambda slot: None) -> None:
         self.view: TableView[ValueT] = view
         self._logs: dict[tuple[SlotId, Stream], dict[str, ValueT]] = {}
-        self.on_change: Callable[[SlotId], None] = lambda slot: None
+        self._on_change = on_change
         view.listeners.append(self._update_entry)
         for key, value in view.values.items():
             self._update_entry(key, None, value)
@@ -39,7 +39,7 @@ class LogIndex(Generic[ValueT]):
 
     def _update_entry(self, key: str, _old: ValueT | None, value: ValueT | None) -> None:
         log = parse_log_key(self.view.table, key)
-        self.on_change(log[0])
+        self._on_change(log[0])
         entries = self._logs.setdefault(log, {})
         if value is None:
             entries.pop(key, None)

@@ -37,8 +37,8 @@ class SlotTable:
         # The slots for which a readout node has a valid lease, in any role and any of its incarnations.
         self.slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
         self.slots_by_owner: dict[Writer | None, set[SlotId]] = {}
-        self.extents = LogIndex(mirror.get_view(EXTENTS))
-        self.losses = LossIndex(mirror.get_view(LOSSES))
+        self.extents = LogIndex(mirror.get_view(EXTENTS), lambda slot: self._uncommitted_ranges[slot].clear())
+        self.losses = LossIndex(mirror.get_view(LOSSES), lambda slot: self._uncommitted_ranges[slot].clear())
         # A final tick without its extents would show saved ticks as `not_requested`.
         self._view.refused_revisions, self.extents.view.refused_revisions = {}, {}
         # Each is called with the old and the new record when a slot's valid leases change.
@@ -53,7 +53,6 @@ class SlotTable:
         self._trimmed_ticks = {parse_log_key(TRIMS, key): tick for key, tick in self._trims.values.items()}
         self._trims.listeners.append(self._index_trim)
         self._view.listeners.append(self._index_record)
-        self.extents.on_change = self.losses.on_change = lambda slot: self._uncommitted_ranges[slot].clear()
         for key, record in self._view.values.items():
             self._index_record(key, None, record)
 
