@@ -67,7 +67,7 @@ class AlarmReconciler:
                     break
 
     async def _reconcile_alarms(self) -> None:
-        conditions = {item.key: item for item in group_conditions(self._list_conditions())}
+        conditions = {condition.key: condition for condition in group_conditions(self._list_conditions())}
         for condition in self._list_loss_conditions():
             # Health knows of losses that are not committed yet.
             if not conditions.get(condition.key, condition).exceeds_condition(condition):
@@ -75,7 +75,7 @@ class AlarmReconciler:
         is_rack_down = any(key.startswith(RACK_KEY_PREFIX) for key in conditions)
         self._polls_since_rack_failure = 0 if is_rack_down else self._polls_since_rack_failure + 1
         if self._polls_since_rack_failure < RACK_RECOVERY_POLL_COUNT:
-            conditions = {key: item for key, item in conditions.items() if key not in CONSEQUENCE_KEYS}
+            conditions = {key: condition for key, condition in conditions.items() if key not in CONSEQUENCE_KEYS}
         self._onset_times = {key: self._onset_times.get(key, self._membership.clock.time) for key in conditions}
         keys = sorted(conditions.keys() | {alarm.condition.key for alarm in self._alarms.values.values()})
         self._mismatch_counts = {key: self._mismatch_counts.get(key, 0) + 1 for key in keys}

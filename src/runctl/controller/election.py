@@ -16,7 +16,7 @@ ACTIVATION_TIMEOUT_S = 1.5
 # Every change of controller adds load, so after consecutive short terms the timeout grows exponentially.
 SHORT_TERM_S = 5.0
 BACKOFFS_S = (0.0, 0.0, 0.75, 1.5, 3.0)
-BACKOFF_MEMORY_S = 10.0
+BACKOFF_WINDOW_S = 10.0
 # A controller that hears less than this fraction of what another hears is partly cut off.
 MIN_VISIBILITY_RATIO = 0.75
 
@@ -70,13 +70,13 @@ class Election:
                 if heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count:
                     self.heard_term = heartbeat.active_term
                     self._confirmed_time = max(self._confirmed_time, last_heartbeat_time)
-        is_heard_by_peer = any(
+        is_confirmed_by_peer = any(
             heartbeat.heard_term >= max(1, stored_term) and now - last_heartbeat_time < timeout_s / 2
             for heartbeat, last_heartbeat_time in peers
         )
         if is_partly_cut_off or now - self._deposed_time < STEP_DOWN_COOLDOWN_S:
             timeout_s += CAMPAIGN_DELAY_S
         # The backoff protects a controller that is only busy, and the other daemons of its server are then heard.
-        if now - self._term_time < size_factor * BACKOFF_MEMORY_S and not is_active_server_down:
+        if now - self._term_time < size_factor * BACKOFF_WINDOW_S and not is_active_server_down:
             timeout_s += size_factor * BACKOFFS_S[self._short_term_count]
-        return now > WARM_UP_S and now - self._confirmed_time > timeout_s and not is_heard_by_peer
+        return now > WARM_UP_S and now - self._confirmed_time > timeout_s and not is_confirmed_by_peer

@@ -165,16 +165,22 @@ class QueryService:
             move_count=record.move_count,
             storage_servers=sorted({node.server.name for node in nodes if node}),
             saved_ticks={stream: self._progress.get_saved_tick(slot, stream) for stream in spec.streams},
-            bytes_per_s={item.stream: item.bytes_per_s for item in streams if item.stream in spec.streams},
+            bytes_per_s={
+                progress.stream: progress.bytes_per_s for progress in streams if progress.stream in spec.streams
+            },
             unsaved_age_s=unsaved_age_s,
             ring_headroom_s=ring_headroom_s,
         )
 
     def _list_servers(self, _request: GetServers) -> ServerStatusList:
         live_servers = self._membership.list_live_servers()
-        servers = [self._describe_server(item, item.name in live_servers) for item in self._membership.spec.servers]
+        servers = [
+            self._describe_server(server, server.name in live_servers) for server in self._membership.spec.servers
+        ]
         if idle := [
-            item for item in servers if item.state is ServerState.READY and item.slot_capacity and not item.slot_count
+            server
+            for server in servers
+            if server.state is ServerState.READY and server.slot_capacity and not server.slot_count
         ]:
             busy_servers = {server.name for server in servers if server.slot_count > 1}
             cablings = {
@@ -195,7 +201,7 @@ class QueryService:
         elif server.name in self._store.directives.draining_servers:
             state = ServerState.DRAINING if self._list_drain_blockers(server.name) else ServerState.DRAINED
         else:
-            state = ServerState.PROBATION if self._membership.is_on_probation(server.name) else ServerState.READY
+            state = ServerState.PROBATION if self._membership.is_in_backoff(server.name) else ServerState.READY
         return ServerStatus(
             name=server.name,
             site=server.site,

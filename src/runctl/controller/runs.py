@@ -139,11 +139,17 @@ class RunReconciler:
             if now - self._transition_starts[name][1] < timeout_s:
                 return
             # Configuring never succeeds without a report that every required process is ready.
-            is_required = any(item.required and item.partition in (None, name) for item in change.spec.processes)
+            is_required = any(
+                process.required and process.partition in (None, name) for process in change.spec.processes
+            )
             names = format_names(report.pending) if report else "(unknown)"
             failures.append(ProcessFailure(names, f"no answer within {timeout_s:g} s", is_required))
         change.update_partition(name, finished_sequence=partition.sequence)
-        messages = [f"process {item.name}: {item.cause}" for item in failures if item.is_required or not is_configuring]
+        messages = [
+            f"process {failure.name}: {failure.cause}"
+            for failure in failures
+            if failure.is_required or not is_configuring
+        ]
         if is_configuring:
             transitions.finish_configuring(change, name, messages[:MAX_LISTED_FAILURE_COUNT])
             return

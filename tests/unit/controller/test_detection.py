@@ -44,7 +44,7 @@ def decide_after_timeout(**peer_fields):
     return election.decide_campaign(5.4, TERM, [peer], 100, TIMEOUT_S)
 
 
-def test_standby_campaigns_only_if_no_controller_hears_an_active_one():
+def test_standby_campaigns_only_if_no_controller_reaches_an_active_one():
     assert decide_after_timeout()
     assert not decide_after_timeout(active_term=1)
     assert not decide_after_timeout(heard_term=1)
@@ -68,6 +68,6 @@ def test_timeout_grows_after_consecutive_short_terms():
     assert not decide_after_terms(term_duration_s=10, size_factor=5.4)
 
 
-def test_controller_that_hears_more_daemons_is_preferred():
+def test_controller_that_reaches_more_daemons_is_preferred():
     assert decide_after_timeout(active_term=1, alive_count=10)
     assert not decide_after_timeout(alive_count=400)

@@ -9,7 +9,7 @@ from runctl.controller.slots.standbys import StandbyPlan
 
 def build_candidate(name, slot_capacity=4, slots=(), **options):
     """The first letter of `name` is the rack."""
-    return Candidate(name, name, name[0], slot_capacity, demands=[SlotLoad(slot, 1) for slot in slots], **options)
+    return Candidate(name, name, name[0], slot_capacity, slot_loads=[SlotLoad(slot, 1) for slot in slots], **options)
 
 
 @given(st.lists(st.integers(0, 5), max_size=20), st.lists(st.tuples(st.integers(1, 4), st.integers(1, 12)), max_size=5))
@@ -33,22 +33,22 @@ def test_slots_are_spread_over_racks():
 
 
 def test_least_ring_headroom_is_placed_first():
-    demands = [SlotLoad(0, ring_headroom_s=9), SlotLoad(1, ring_headroom_s=2)]
-    assert place_slots(demands, [build_candidate("a", 1)]) == {1: "a"}
+    slot_loads = [SlotLoad(0, ring_headroom_s=9), SlotLoad(1, ring_headroom_s=2)]
+    assert place_slots(slot_loads, [build_candidate("a", 1)]) == {1: "a"}
 
 
-def test_server_on_probation_is_used_only_when_the_others_are_full():
-    candidates = [build_candidate("a", is_on_probation=True), build_candidate("b", 2)]
+def test_server_in_backoff_is_used_only_when_the_others_are_full():
+    candidates = [build_candidate("a", is_in_backoff=True), build_candidate("b", 2)]
     assert Counter(place_slots([SlotLoad(slot) for slot in range(3)], candidates).values()) == {"a": 1, "b": 2}
 
 
-def test_suspected_server_is_used_only_after_those_on_probation():
-    suspected = build_candidate("a", is_on_probation=True, is_suspected=True)
-    assert place_slots([SlotLoad(0)], [suspected, build_candidate("b", slots=[1], is_on_probation=True)]) == {0: "b"}
+def test_suspected_server_is_used_only_after_those_in_backoff():
+    suspected = build_candidate("a", is_in_backoff=True, is_suspected=True)
+    assert place_slots([SlotLoad(0)], [suspected, build_candidate("b", slots=[1], is_in_backoff=True)]) == {0: "b"}
 
 
 def test_isolated_slot_needs_an_empty_process():
-    busy, empty = build_candidate("a", slots=[1]), build_candidate("b", is_on_probation=True)
+    busy, empty = build_candidate("a", slots=[1]), build_candidate("b", is_in_backoff=True)
     assert place_slots([SlotLoad(0, is_isolated=True)], [busy]) == {}
     assert place_slots([SlotLoad(0, is_isolated=True)], [busy, empty]) == {0: "b"}
 
@@ -62,7 +62,7 @@ def test_spare_capacity_counts_bandwidth():
     loaded = build_candidate("a", slots=[0, 1])
     for bandwidth in (2, 1):
         reservations = StandbyPlan([loaded, build_candidate("b", bandwidth_bytes_per_s=bandwidth)])
-        assert len(reservations.reserve_standbys(loaded.demands, loaded)) == bandwidth
+        assert len(reservations.reserve_standbys(loaded.slot_loads, loaded)) == bandwidth
 
 
 def test_slots_with_the_fewest_cabled_servers_are_placed_first():
@@ -72,5 +72,5 @@ def test_slots_with_the_fewest_cabled_servers_are_placed_first():
 
 def test_idle_server_without_cables_does_not_end_a_rebalance():
     uncabled, busy, cabled = (build_candidate(name) for name in "abc")
-    busy.demands = [SlotLoad(slot, cabled_servers=frozenset("bc")) for slot in range(4)]
+    busy.slot_loads = [SlotLoad(slot, cabled_servers=frozenset("bc")) for slot in range(4)]
     assert list(plan_rebalance([uncabled, busy, cabled]).values()) == ["c", "c"]

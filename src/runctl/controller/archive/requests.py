@@ -209,7 +209,7 @@ class CatalogueService:
         spec = self._membership.spec
         present_tick = self._clock.get_present_tick() or file.stop_tick
         remaining_s = compute_max_lookback_s(spec) - to_seconds(present_tick - file.stop_tick)
-        slots = (spec.slots_by_id.get(item.slot) for item in iterate_log_ranges(file.stream, file.ranges))
+        slots = (spec.slots_by_id.get(log_range.slot) for log_range in iterate_log_ranges(file.stream, file.ranges))
         if remaining_s > 0 and any(slot and slot.dump_stream is file.stream for slot in slots):
             return f"the look-back of a late alert can reach it for another {math.ceil(remaining_s)} s"
         return ""

@@ -41,24 +41,24 @@ class TaskAssigner:
         idle.sort(key=lambda view: (view.has_failed_recently, -view.free_bytes, view.member.node.name))
         work: list[ArchiveFile | PlannedFile] = [*underreplicated_files, *self.planned_files] if idle else []
         at_risk_names = {file.name for file in at_risk_files}
-        work.sort(key=lambda item: self._compute_sort_key(item, at_risk_names))
-        for item in work:
-            key = (item.key.stream, item.ranges) if isinstance(item, PlannedFile) else item.name
+        work.sort(key=lambda file: self._compute_sort_key(file, at_risk_names))
+        for file in work:
+            key = (file.key.stream, file.ranges) if isinstance(file, PlannedFile) else file.name
             if not idle:
                 return
             if key in self._retry_times:
                 continue
             if (
-                view := self._assign_write(item, idle, file_bytes)
-                if isinstance(item, PlannedFile)
-                else self._assign_copy(item, idle)
+                view := self._assign_write(file, idle, file_bytes)
+                if isinstance(file, PlannedFile)
+                else self._assign_copy(file, idle)
             ):
                 idle.remove(view)
                 self._retry_times[key] = now + _RETRY_DELAY_S
 
-    def _compute_sort_key(self, item: ArchiveFile | PlannedFile, at_risk_names: set[str]) -> tuple[bool, bool]:
-        is_repair = isinstance(item, ArchiveFile) and item.name in at_risk_names
-        dump_numbers = (item.key if isinstance(item, PlannedFile) else item).dump_numbers
+    def _compute_sort_key(self, file: ArchiveFile | PlannedFile, at_risk_names: set[str]) -> tuple[bool, bool]:
+        is_repair = isinstance(file, ArchiveFile) and file.name in at_risk_names
+        dump_numbers = (file.key if isinstance(file, PlannedFile) else file).dump_numbers
         return is_repair != self.is_repair_first, not dump_numbers
 
     def _assign_write(self, planned: PlannedFile, idle: list[ArchiverView], file_bytes: float) -> ArchiverView | None:

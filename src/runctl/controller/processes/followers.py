@@ -76,8 +76,8 @@ class FollowerMonitor:
                 yield Condition(
                     key=f"follower_behind/{process.name}",
                     health=Health.HEALTHY,
-                    cause=f"process {format_names(names)} has not processed {max(item.lag_s for item in late):.0f} s "
-                    "of saved data",
+                    cause=f"process {format_names(names)} has not processed "
+                    f"{max(status.lag_s for status in late):.0f} s of saved data",
                     remedy=f"read its output with `runctl logs {names[0]}`; if it is too slow, add replicas",
                     subjects=tuple(names),
                 )

@@ -38,7 +38,11 @@ def list_lost_servers(membership: Membership) -> set[str]:
         members = heard_members[agent.node.server.name]
         # An agent that exits closes its connection. Without a second daemon, nothing says that its server is down.
         has_evidence = len(members) > 1 or (agent.connection is not None and not agent.connection.is_closed)
-        if has_evidence and is_majority_reachable and all(item.last_heartbeat_time < silent_time for item in members):
+        if (
+            has_evidence
+            and is_majority_reachable
+            and all(member.last_heartbeat_time < silent_time for member in members)
+        ):
             return True
         grace_s = LIVE_SERVER_GRACE_S if any(member.is_alive for member in members) else AGENT_RESTART_GRACE_S
         return now - agent.last_heartbeat_time > timing.agent_timeout_s + grace_s

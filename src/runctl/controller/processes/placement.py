@@ -60,7 +60,11 @@ def list_pinned_replicas(
 ) -> Iterator[tuple[ProcessSpec, list[str]]]:
     """Yield each process whose placement allows only `removed_servers`, with its declared ones among `replicas`."""
     for process in spec.processes:
-        names = [item.name for item in replicas if item.process.name == process.name and item.index < process.replicas]
+        names = [
+            replica.name
+            for replica in replicas
+            if replica.process.name == process.name and replica.index < process.replicas
+        ]
         other_servers = (server for server in spec.servers if server.name not in removed_servers)
         if names and not any(process.placement.matches_server(server) for server in other_servers):
             yield process, sorted(names)
@@ -86,13 +90,13 @@ class ServerLoads:
         cpu_limit = math.inf if server.cpus is None else server.cpus + CPU_TOLERANCE
         memory_limit = math.inf if server.memory_bytes is None else server.memory_bytes
         return (
-            sum(item.cpus for item in processes) <= cpu_limit
-            and sum(item.memory_bytes for item in processes) <= memory_limit
+            sum(process.cpus for process in processes) <= cpu_limit
+            and sum(process.memory_bytes for process in processes) <= memory_limit
         )
 
     def iterate_servers(self, servers: Iterable[ServerSpec], process: ProcessSpec) -> Iterator[str]:
         """Yield a server for each further replica of `process`, spreading them over servers and then over racks."""
-        counts = [(sum(item.name == process.name for item in self.processes[s.name]), s) for s in servers]
+        counts = [(sum(other.name == process.name for other in self.processes[s.name]), s) for s in servers]
         rack_ranks: Counter[str] = Counter()
         for replica_count, server in counts:
             rack_ranks[server.rack] += replica_count
@@ -120,7 +124,9 @@ def plan_processes(snapshot: ProcessSnapshot) -> ProcessPlan:
     removed_names = set(plan.removals)
     loads = ServerLoads(replica for name, replica in snapshot.replicas.items() if name not in removed_names)
     # Required and pinned processes get the resources first.
-    for process in sorted(snapshot.spec.processes, key=lambda item: (not item.required, not item.placement.server)):
+    for process in sorted(
+        snapshot.spec.processes, key=lambda process: (not process.required, not process.placement.server)
+    ):
         _plan_process(snapshot, process, loads, plan)
     return plan
 

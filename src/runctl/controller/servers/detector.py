@@ -2,9 +2,9 @@
 
 from collections import OrderedDict
 
-FIRST_PROBATION_S = 3.0
-MAX_PROBATION_S = 300.0
-# A server that works for this long after its probation starts again from FIRST_PROBATION_S.
+FIRST_BACKOFF_S = 3.0
+MAX_BACKOFF_S = 300.0
+# A server that works for this long after its backoff starts again from FIRST_BACKOFF_S.
 STABLE_PERIOD_S = 20.0
 
 
@@ -25,17 +25,17 @@ class SilenceDetector:
     """Nodes or racks, ordered by their latest heartbeat, so that a check costs time only for those that expire."""
 
     def __init__(self) -> None:
-        self._heard_times: OrderedDict[str, float] = OrderedDict()
+        self._last_heartbeat_times: OrderedDict[str, float] = OrderedDict()
 
     def record_heartbeat(self, sender: str, now: float) -> None:
-        self._heard_times[sender] = now
-        self._heard_times.move_to_end(sender)
+        self._last_heartbeat_times[sender] = now
+        self._last_heartbeat_times.move_to_end(sender)
 
     def expire_senders(self, now: float, timeout_s: float) -> list[str]:
         """Return and forget the senders that have been silent for longer than `timeout_s`."""
         expired = []
-        while self._heard_times and now - next(iter(self._heard_times.values())) > timeout_s:
-            expired.append(self._heard_times.popitem(last=False)[0])
+        while self._last_heartbeat_times and now - next(iter(self._last_heartbeat_times.values())) > timeout_s:
+            expired.append(self._last_heartbeat_times.popitem(last=False)[0])
         return expired
 
 
@@ -50,7 +50,7 @@ class ReadmissionBackoff:
     def record_failure(self, now: float) -> None:
         if not self._is_down:
             is_repeat = now < self._end_time + STABLE_PERIOD_S
-            self._duration_s = min(3 * self._duration_s, MAX_PROBATION_S) if is_repeat else FIRST_PROBATION_S
+            self._duration_s = min(3 * self._duration_s, MAX_BACKOFF_S) if is_repeat else FIRST_BACKOFF_S
             self._is_down = True
 
     def record_return(self, now: float) -> None:

@@ -55,7 +55,7 @@ class Membership:
     def __init__(self, spec: ClusterSpec) -> None:
         self.clock = ObserverClock()
         self.members: dict[str, Member] = {}
-        self.probations: defaultdict[str, ReadmissionBackoff] = defaultdict(ReadmissionBackoff)
+        self.readmission_backoffs: defaultdict[str, ReadmissionBackoff] = defaultdict(ReadmissionBackoff)
         # Called when a member registers, returns, fails or restarts, or its disk changes state.
         self.change_listeners: list[Callable[[Member], None]] = []
         # When a member last returned while `is_isolated` was true.
@@ -105,8 +105,8 @@ class Membership:
             raise UnreachableError(f"{name} has not registered with this controller")
         return member.connection.call(request, timeout_s)
 
-    def is_on_probation(self, server: str) -> bool:
-        return self.probations[server].is_active(self.clock.time)
+    def is_in_backoff(self, server: str) -> bool:
+        return self.readmission_backoffs[server].is_active(self.clock.time)
 
     def has_lagged(self, server: str) -> bool:
         """Return whether `server` has recently lost a slot for not keeping up, which its heartbeats do not show."""
@@ -114,9 +114,9 @@ class Membership:
 
     def record_lag(self, server: str) -> None:
         self._lag_times[server] = self.clock.time
-        if not self.is_on_probation(server):
-            self.probations[server].record_failure(self.clock.time)
-            self.probations[server].record_return(self.clock.time)
+        if not self.is_in_backoff(server):
+            self.readmission_backoffs[server].record_failure(self.clock.time)
+            self.readmission_backoffs[server].record_return(self.clock.time)
 
     def is_suspected(self, member: Member) -> bool:
         """Servers that fail together can expire a few milliseconds apart, and none should get another's slots."""
@@ -160,7 +160,7 @@ class Membership:
         member.connection, member.pid, member.marks = connection, registration.pid, registration.marks
         self._members_by_connection[connection] = member
         connection.keepalive_interval_s = self.timing.keepalive_interval_s
-        self._mark_heard(member)
+        self._mark_alive(member)
         return member
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> None:
@@ -170,7 +170,7 @@ class Membership:
         if member.heartbeat and heartbeat.sequence <= member.heartbeat.sequence:
             return
         member.heartbeat = heartbeat
-        self._mark_heard(member)
+        self._mark_alive(member)
 
     def record_exit(self, _: Connection, report: NodeExit) -> None:
         member = self.members.get(report.node)
@@ -218,7 +218,7 @@ class Membership:
             member.connection.close()
             member.connection = None
 
-    def _mark_heard(self, member: Member) -> None:
+    def _mark_alive(self, member: Member) -> None:
         member.last_heartbeat_time = self.clock.time
         self._detectors[member.node.kind].record_heartbeat(member.node.name, member.last_heartbeat_time)
         if not member.is_alive:
@@ -227,12 +227,12 @@ class Membership:
             member.is_alive, member.return_time = True, self.clock.time
             self.alive_nodes[member.node.name] = member.node.server.name
             if member.node.kind is NodeKind.READOUT:
-                self.probations[member.node.server.name].record_return(self.clock.time)
+                self.readmission_backoffs[member.node.server.name].record_return(self.clock.time)
             self.notify_change(member)
 
     def _mark_failed(self, member: Member) -> None:
         self.alive_nodes.pop(member.node.name, None)
         member.is_alive = False
         if member.node.kind is NodeKind.READOUT:
-            self.probations[member.node.server.name].record_failure(self.clock.time)
+            self.readmission_backoffs[member.node.server.name].record_failure(self.clock.time)
         self.notify_change(member)

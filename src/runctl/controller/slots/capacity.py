@@ -59,7 +59,7 @@ class CapacitySnapshot:
                 server.rack,
                 compute_slot_capacity(node),
                 compute_bandwidth(node),
-                membership.is_on_probation(server.name) or is_suspected,
+                membership.is_in_backoff(server.name) or is_suspected,
                 [self.build_load(slot) for slot in list_owned_slots(table, member) if slot in self._slots],
                 is_suspected,
                 server.row,

@@ -174,8 +174,8 @@ class LogReconciler:
             reported_extents=progress.extents[slot, stream],
             reported_losses=progress.losses[slot, stream],
             default_reason=LOSS_REASONS.get(progress.get_state(slot), GapReason.RING_OVERRUN),
-            requested=merge_ranges(item for request in requests for item in request.ranges),
-            timely=merge_ranges(item for request in requests for item in request.timely_ranges),
+            requested=merge_ranges(ticks for request in requests for ticks in request.ranges),
+            timely=merge_ranges(ticks for request in requests for ticks in request.timely_ranges),
             # The margin is for a read that was in flight at the report.
             expired_tick=self._find_ring_tick(max_age_s + timing.progress_interval_s),
             queued_tick=queued_tick,

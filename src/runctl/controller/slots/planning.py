@@ -27,8 +27,8 @@ def place_owners(pairs: Mapping[SlotId, WriterPair], snapshot: CapacitySnapshot,
         pair = pairs[slot]
         if pair.owner:
             source = snapshot.processes[pair.owner]
-            source.demands = [load for load in source.demands if load.slot != slot]
-        snapshot.processes[node].demands.append(snapshot.build_load(slot))
+            source.slot_loads = [load for load in source.slot_loads if load.slot != slot]
+        snapshot.processes[node].slot_loads.append(snapshot.build_load(slot))
         pair.owner, pair.standby = node, None if pair.standby == node else pair.standby
 
     unplaced = []

@@ -155,7 +155,7 @@ class ProgressTable:
             return
         now = self._clock.time
         self.writer_reports[message.writer.node] = WriterReport(
-            message, now, {item.slot: item for item in message.slots}
+            message, now, {progress.slot: progress for progress in message.slots}
         )
         confirmed = self._confirmed_slots[message.writer.node] = {
             progress.slot
@@ -164,7 +164,9 @@ class ProgressTable:
             if (lease := self._table.get_record(progress.slot).find_lease(Role.OWNER)) and lease.epoch == progress.epoch
         }
         accepted = [
-            item for item in message.slots if item.slot in confirmed or self._is_representative(message.writer, item)
+            progress
+            for progress in message.slots
+            if progress.slot in confirmed or self._is_representative(message.writer, progress)
         ]
         for progress in accepted:
             slot = progress.slot

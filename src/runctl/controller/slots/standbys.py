@@ -27,7 +27,7 @@ class StandbyPlan:
     def __init__(self, candidates: Sequence[Candidate]) -> None:
         self._candidates = candidates
         self._spare_candidates = [
-            other for other in candidates if not other.is_suspected and len(other.demands) < other.slot_capacity
+            other for other in candidates if not other.is_suspected and len(other.slot_loads) < other.slot_capacity
         ]
         self._standby_counts: Counter[str] = Counter()
         # By a rack or row, and a standby's node: the slots that the loss of that domain would start on the node.
@@ -43,16 +43,18 @@ class StandbyPlan:
         for domain in _list_domains(owner):
             started = self._started_loads[domain, standby.node]
             started.append(load)
-            if len(standby.demands) + len(started) >= standby.slot_capacity:
+            if len(standby.slot_loads) + len(started) >= standby.slot_capacity:
                 self._excluded_nodes[domain].add(standby.node)
         self._standby_counts[standby.node] += 1
         self._partners[owner.node].add(standby.node)
 
     def can_reserve(self, load: SlotLoad, owner: Candidate, standby: Candidate, covers_row: bool = False) -> bool:
         domain = _get_domain(owner, covers_row)
-        if _get_domain(standby, covers_row) == domain or len(standby.demands) >= standby.slot_capacity:
+        if _get_domain(standby, covers_row) == domain or len(standby.slot_loads) >= standby.slot_capacity:
             return False
-        return replace(standby, demands=standby.demands + self._started_loads[domain, standby.node]).can_accept(load)
+        return replace(standby, slot_loads=standby.slot_loads + self._started_loads[domain, standby.node]).can_accept(
+            load
+        )
 
     def reserve_standbys(self, loads: Sequence[SlotLoad], owner: Candidate) -> dict[SlotId, str]:
         """The slots of one owner share few standbys, because the owner sends each a report per flush."""
@@ -86,7 +88,7 @@ class StandbyPlan:
             key=lambda other: (
                 # The loss of two such servers can cost the quorum, and then neither writer could be replaced.
                 owner.has_etcd_member and other.has_etcd_member,
-                other.is_on_probation,
+                other.is_in_backoff,
                 other.node not in partners,
                 counts[other.node],
             ),

@@ -41,7 +41,7 @@ class WriterMonitor:
             else:
                 suspects |= slots.difference(report.slots, report.message.idle_epochs)
                 suspects.update(
-                    [item.slot for item in report.message.slots if item.state is not CaptureState.CAPTURING]
+                    [progress.slot for progress in report.message.slots if progress.state is not CaptureState.CAPTURING]
                 )
         return suspects
 

@@ -126,7 +126,7 @@ class StoreRecovery:
         members = [member for kind in SCHEDULE_RECEIVERS for member in self._membership.list_members(kind)]
         # An agent's cache survives its restart.
         members.sort(
-            key=lambda item: (item.is_reachable, item.marks.schedule_version, item.node.kind is NodeKind.AGENT)
+            key=lambda member: (member.is_reachable, member.marks.schedule_version, member.node.kind is NodeKind.AGENT)
         )
         reports = await call_members(members[-MAX_CACHE_SOURCE_COUNT:], GetRunStateCache(), QUERY_TIMEOUT_S)
         self._detector.add_run_state_caches(report.cache for report in reports.values())
@@ -186,7 +186,11 @@ class StoreRecovery:
     ) -> dict[str, bytes]:
         """Return the puts for those of `records` that have left `control` but are not final in the registry."""
         unsettled = {(type(record), record.number) for record in control.list_records()}
-        ended = {table.build_key(item.number): item for item in records if (type(item), item.number) not in unsettled}
+        ended = {
+            table.build_key(record.number): record
+            for record in records
+            if (type(record), record.number) not in unsettled
+        }
         # A run whose stop nobody remembers must not claim ticks that may never have been captured.
         end_tick = self._store.control.last_tick
         return {

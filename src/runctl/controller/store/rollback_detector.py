@@ -148,7 +148,7 @@ class RollbackDetector:
         self, table: Table[RecordT], records: dict[int, RecordT], last_number: int
     ) -> list[RecordT]:
         numbers = range(max(0, last_number - MAX_RECORD_COUNT) + 1, last_number + 1)
-        keys = [table.build_key(item) for item in numbers if not (item in records and records[item].is_settled)]
+        keys = [table.build_key(number) for number in numbers if not (number in records and records[number].is_settled)]
         entries = (await self._mirror.store.get_keys(keys)).entries if keys else []
         return [record for _, value, _ in entries if value and (record := table.decode(value)).is_settled]
 
