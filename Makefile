@@ -2,8 +2,9 @@ PYTHON ?= python3
 VENV := .venv
 # A simulated cluster and its audit need about three cores, and timers need slack.
 TEST_WORKERS ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n > 0 ? n : 1)))
+CORE_TESTS := tests/unit tests/fuzz tests/simulation/test_failover.py tests/cluster/test_failover.py
 
-.PHONY: install demo demo-lowest test test-lab test-all lint
+.PHONY: install demo demo-lowest test test-extended test-lab test-all lint
 
 $(VENV)/installed: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
@@ -24,13 +25,17 @@ demo-lowest: $(VENV)/installed
 	$(VENV)/lowest/bin/runctl demo
 
 test: install
-	$(VENV)/bin/pytest --numprocesses $(TEST_WORKERS) --ignore tests/lab
+	$(VENV)/bin/pytest --numprocesses $(TEST_WORKERS) $(CORE_TESTS)
+
+test-extended: install
+	$(VENV)/bin/pytest --numprocesses $(TEST_WORKERS) $(addprefix --ignore=,$(CORE_TESTS) tests/lab)
 
 # Each of these tests needs the whole of a large machine.
 test-lab: install
 	$(VENV)/bin/pytest tests/lab
 
 test-all: test
+	$(MAKE) test-extended
 	$(MAKE) test-lab
 
 lint: $(VENV)/installed
