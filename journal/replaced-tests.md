@@ -66,6 +66,14 @@ They now reach the agents too, and both seeds pass with the same limits.
 | A hole stayed pending for over 1 s after it had left the ring, because scans were up to 0.75 s apart. | `test_lookback.py` on other seeds |
 | The alarm for small losses omitted the slots whose loss was not committed yet. | `test_health_outcomes.py` |
 
+## Two errors of the scenario, found by 200,000 seeds
+
+- In 18 seeds, the client sent an alert to one API server only, which the fault had cut off. It was never acknowledged. The server
+  recorded it on its return, and the overwritten part was listed as lost. The real client sends to every server, so seeds that
+  expect no loss now send to at least two.
+- In 8 seeds, a writer that had missed a pause, stop or exclusion saved unrequested ticks 5 to 6 s late. Only requested ticks now
+  count toward the peak unsaved age.
+
 ## Open
 
 - After a blackout during which the only front-end's clock is 30 s ahead, the cluster adopts that clock. A run that stops before

@@ -22,8 +22,8 @@ POLL_INTERVAL_S = 0.1
 
 
 class RecordingClients:
-    def __init__(self, world, recorder):
-        self._world, self._recorder = world, recorder
+    def __init__(self, world, recorder, is_tolerated=False):
+        self._world, self._recorder, self._is_tolerated = world, recorder, is_tolerated
         self._operator = Operator(world)
         self._dispatchers = []
         # The tick of the request that first tried to exclude each slot.
@@ -75,7 +75,9 @@ class RecordingClients:
                     AcknowledgedAlert(alert.id, *ticks, (accepted.start_tick, accepted.stop_tick))
                 )
 
-        await asyncio.gather(*map(call_dispatcher, random.sample(self._dispatchers, random.randint(1, 3))))
+        # Where no loss is expected, a single fault must not cut off the only server that gets the alert.
+        min_count = 2 if self._is_tolerated else 1
+        await asyncio.gather(*map(call_dispatcher, random.sample(self._dispatchers, random.randint(min_count, 3))))
 
     async def exclude_slot(self):
         """Slot 1, which most faults hit, stays included."""

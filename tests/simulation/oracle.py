@@ -17,6 +17,7 @@ from runctl.model.ticks import (
     MIN_TICK,
     ceil_to_grid,
     clip_ranges,
+    intersect_ranges,
     merge_ranges,
     subtract_ranges,
     to_seconds,
@@ -113,14 +114,22 @@ class Oracle:
         self._saved_ranges[log] = merge_ranges(self._saved_ranges[log] + new_ranges)
         self.counts["saves" if new_ranges else "duplicate_saves"] += 1
         # A dump's look-back is old when it is requested, so only the reduced stream measures the delay.
-        if new_ranges and log[1].code == 0:
-            age_s = to_seconds(self._world.get_present_tick() - self._find_due_tick(new_ranges[0][0]))
-            self.peak_age_s = max(self.peak_age_s, age_s)
+        if log[1].code == 0 and self._compute_age(new_ranges) > self.peak_age_s:
+            # A writer that missed a pause or a stop saves ticks that nothing requests.
+            requested = new_ranges if self.is_store_rolled_back else self._list_run_ranges(*log)
+            self.peak_age_s = max(self.peak_age_s, self._compute_age(intersect_ranges(new_ranges, requested)))
         ranges = self._saved_ranges_by_epoch[log]
         ranges[extent.epoch] = merge_ranges([*ranges.get(extent.epoch, ()), (extent.start_tick, extent.end_tick)])
         if not self.is_store_rolled_back:
             self._check_no_saved_gap(log, new_ranges)
             self._check_dropped_epoch(log, extent.epoch)
+
+    def _compute_age(self, ranges):
+        return to_seconds(self._world.get_present_tick() - self._find_due_tick(ranges[0][0])) if ranges else 0.0
+
+    def _list_run_ranges(self, slot, stream):
+        coverages = [compute_coverage(run, slot).get(stream) for run in self._world.read_table(RUNS).values()]
+        return merge_ranges([tick_range for coverage in coverages if coverage for tick_range in coverage.requested])
 
     def _find_due_tick(self, tick):
         """A run that starts or resumes as the control plane fails reaches the writers only when that returns."""
@@ -287,10 +296,7 @@ class Oracle:
     def _list_timely_ranges(self, layout, include_excluded=False):
         """Return the ticks that a run requested, or that an alert requested while the ring held them."""
         reach_ticks = to_ticks(self._world.spec.ring_depth_s * (1 - LATE_FRACTION))
-        timely = []
-        for run in self._world.read_table(RUNS).values():
-            if coverage := compute_coverage(run, layout.slot).get(layout.stream):
-                timely += coverage.requested
+        timely = self._list_run_ranges(layout.slot, layout.stream)
         for dump in self._world.read_table(DUMPS).values() if layout.stream.code else ():
             coverage = compute_coverage(dump, layout.slot).get(layout.stream)
             requested = coverage.requested if coverage else []

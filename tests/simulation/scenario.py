@@ -110,7 +110,7 @@ async def wait_until_repaired(world, oracle):
 
 
 async def play_scenario(world, oracle, faults, is_tolerated):
-    operator, clients = Operator(world), RecordingClients(world, oracle.recorder)
+    operator, clients = Operator(world), RecordingClients(world, oracle.recorder, is_tolerated)
     await world.boot()
     await wait_until_capturing(world, operator)
     await operator.start_run()
