@@ -79,7 +79,7 @@ class SlotObserver:
         present_tick = max(present_tick, *saved_ticks)
         unsaved_tick, due_tick = self._find_oldest_unsaved_tick(slot)
         due_time = now - to_seconds(present_tick - due_tick) if due_tick <= present_tick else math.inf
-        previous = self._positions.get(slot.slot, LogPosition(MAX_TICK, math.inf, math.inf))
+        previous = self._positions.get(slot.slot) or LogPosition(MAX_TICK, math.inf, math.inf)
         # A tick keeps ageing even if every detector clock stops.
         if unsaved_tick == previous.unsaved_tick:
             due_time = min(due_time, previous.due_time)

@@ -59,8 +59,8 @@ def merge_extents(extents: Iterable[Extent]) -> list[Extent]:
 
 def extend_extents(extents: list[Extent], added: list[Extent]) -> list[Extent]:
     """Return `merge_extents` of both, quickly in the usual case that the last of the merged `extents` has grown."""
-    if extents and len(added) == 1:
-        last, new = extents[-1], added[0]
+    if extents and added and added[:-1] == extents[-len(added) : -1]:
+        last, new = extents[-1], added[-1]
         is_continuation = last.start_tick <= new.start_tick <= last.end_tick <= new.end_tick
         if is_continuation and last.epoch == new.epoch and last.replicas == new.replicas:
             return [*extents[:-1], Extent(last.start_tick, new.end_tick, last.epoch, last.replicas)]

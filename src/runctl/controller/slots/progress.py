@@ -142,16 +142,19 @@ class ProgressTable:
         return CaptureState.RECOVERING if is_connecting else progress.state
 
     def handle_report(self, _: Connection, message: ReportProgress) -> None:
+        previous = self.find_report(message.writer)
+        is_outdated = previous is not None and previous.message.sequence >= message.sequence
+        # Reports are cumulative. A slow controller gets each again through a peer, which must not slow it further.
+        known_slots = previous.slots if previous and is_outdated else ()
         for progress in message.slots:
-            for log in progress.streams:
-                if log.extents:
+            for log in progress.streams if progress.slot not in known_slots else ():
+                if log.extents and log.extents != self.extents[progress.slot, log.stream]:
                     self.add_extents(progress.slot, log.stream, log.extents)
                 if log.losses:
                     self.losses[progress.slot, log.stream] = merge_gaps(
                         self.losses[progress.slot, log.stream] + log.losses
                     )
-        previous = self.find_report(message.writer)
-        if (previous and previous.message.sequence >= message.sequence) or self._membership.has_exited(message.writer):
+        if is_outdated or self._membership.has_exited(message.writer):
             return
         now = self._clock.time
         self.writer_reports[message.writer.node] = WriterReport(
