@@ -315,7 +315,7 @@ def corrupt_tail_and_kill_owner(world):
 
 
 def truncate_log_and_kill_storage(world):
-    """Repair may find only a part of a segment until the killed node returns."""
+    """Repair may find only a part of an extent until the killed node returns."""
     name = choose_damaged_node(world)
     world.kill_node(name)
     disk, fraction = world.disks[name], world.random.random()

@@ -34,7 +34,7 @@ def list_alarms(
 
 
 def acknowledge_alarm(key: _KeyArgument, request_id: RequestIdOption = None) -> None:
-    """Acknowledge an alarm, until it recurs or becomes more severe."""
+    """Acknowledge an alarm, until it recurs or grows in scope or severity."""
     print_result(create_client().acknowledge_alarm(key, request_id=request_id), f"Acknowledged alarm {key}.")
 
 

@@ -8,7 +8,7 @@ import typer
 from runctl.api.errors import BadInputError, CommandRefusedError
 from runctl.cli.data import DumpOption, RunOption
 from runctl.cli.options import SearchOption, create_client
-from runctl.cli.output import format_bytes, print_result, print_table
+from runctl.cli.output import format_bytes, format_count, print_result, print_table
 from runctl.cli.progress import show_transfer_progress
 
 NamesArgument = Annotated[list[str] | None, typer.Argument(metavar="[FILE]...", help="Names from `get files`.")]
@@ -60,7 +60,7 @@ def download_files(
         files += group
     with show_transfer_progress("Downloading") as on_progress:
         report = client.download_files(files, output, on_progress)
-    summary = f"{len(report.files)} files with {format_bytes(report.size_bytes)} match their SHA-256"
+    summary = f"Checked the SHA-256 of {format_count(len(report.files), 'file')} with {format_bytes(report.size_bytes)}"
     print_result(
         report, "\n".join([*report.files, f"{summary}; transferred {format_bytes(report.transferred_bytes)}."])
     )
@@ -76,7 +76,7 @@ def mark_files_copied(
     result = create_client().mark_files_copied(
         location, names=names or (), run_numbers=run or (), dump_numbers=dump or ()
     )
-    print_result(result, "\n".join([*result.marked, f"Marked {len(result.marked)} files as copied."]))
+    print_result(result, "\n".join([*result.marked, f"Marked {format_count(len(result.marked), 'file')} as copied."]))
 
 
 def release_files(
@@ -95,5 +95,5 @@ def release_files(
     if kept_lines and not result.released:
         raise CommandRefusedError("\n".join(["no file was released", *kept_lines]))
     verb = "Would release" if dry_run else "Released"
-    summary = f"{verb} {len(result.released)} files with {format_bytes(result.released_bytes)}."
+    summary = f"{verb} {format_count(len(result.released), 'file')} with {format_bytes(result.released_bytes)}."
     print_result(result, "\n".join([*result.released, *kept_lines, summary]))

@@ -34,8 +34,14 @@ def format_value(value: object) -> str:
             return value.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
         case list() | tuple():
             return ",".join(map(format_value, value))
+        case dict():
+            return format_value(json.dumps(value, ensure_ascii=False, default=str) if value else None)
         case _:
             return escape_controls(str(value)).replace("\n", "\\n").replace("\t", "\\t")
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
 def format_bytes(byte_count: float) -> str:

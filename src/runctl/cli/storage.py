@@ -107,7 +107,11 @@ def undrain_server(server: str, reason: ReasonOption = "", request_id: RequestId
     print_result(drain, f"Server {drain.server} is in service. `runctl rebalance` gives it slots again.")
 
 
-def declare_lost(server: str, reason: ReasonOption = "", request_id: RequestIdOption = None) -> None:
+def declare_lost(
+    server: Annotated[str, typer.Argument(help="A server, or the name of one disk, as `get storage` shows it.")],
+    reason: ReasonOption = "",
+    request_id: RequestIdOption = None,
+) -> None:
     """Declare one disk, or a server's failed disks, lost. Ticks with no other copy become gaps, permanently."""
     declaration = create_client().declare_lost(server, reason, request_id=request_id)
     text = f"Declared the storage of {declaration.server} lost."

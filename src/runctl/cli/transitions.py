@@ -1,6 +1,5 @@
 """Commands of the partition state machine, and the run queue."""
 
-import json
 from collections.abc import Callable
 from typing import Annotated
 
@@ -94,7 +93,9 @@ def _define_run_command(command: str, help_text: str, *, is_deferrable: bool = F
 
 
 stop_run = _define_run_command("stop", "Stop the current run.", is_deferrable=True)
-start_next_run = _define_run_command("next", "End the current run and start another at the same tick.")
+start_next_run = _define_run_command(
+    "next", "End the current run and start another, at the same tick unless it needs a configure."
+)
 pause_run = _define_run_command("pause", "Pause the current run.", is_deferrable=True)
 resume_run = _define_run_command("resume", "Resume the paused run.")
 
@@ -139,9 +140,8 @@ def clear_queue(partition: PartitionOption = None, request_id: RequestIdOption =
 
 def list_run_types() -> None:
     """List the declared run types with their parameters and defaults."""
-    parameters = ("parameters", lambda run_type: json.dumps(run_type.parameters, ensure_ascii=False))
     print_table(
-        create_client().list_run_types(), ["name", "is_default", "is_raw", "duration_s", "rolls_over", parameters]
+        create_client().list_run_types(), ["name", "is_default", "is_raw", "duration_s", "rolls_over", "parameters"]
     )
 
 

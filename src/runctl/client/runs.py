@@ -132,7 +132,7 @@ class RunMethods(ClientBase):
 
     @property
     def next_run(self) -> RunTransition:
-        """End the current run and return the one that starts at the same tick."""
+        """End the current run and return the next, which starts at the same tick unless it needs a configure."""
         return RunTransition(self, "next")
 
     @property

@@ -114,6 +114,7 @@ def test_a_named_port_is_resolved_and_followed_across_an_agent_restart_and_a_mov
     addresses = run_cli_json(cluster, "resolve", "builder")
     assert len({(address["host"], address["port"]) for address in addresses}) == 2
     assert "did you mean 'data'" in run_cli(cluster, "resolve", "builder", "--port", "dta", expected_code=2).stderr
+    assert "`ports`" in run_cli(cluster, "resolve", "sender", expected_code=2).stderr
     wait_for_output(cluster, "sender-0", "connected to builder-1@r4-s2")
 
     cluster.inject_fault("kill", "process/agent-r4-s2")

@@ -70,6 +70,8 @@ async def resolve_process(
     processes = {process.name: process for process in spec.processes}
     if name not in processes:
         raise NotFoundError(describe_unknown_name("declared process", name, processes))
+    if not processes[name].ports:
+        raise NotFoundError(f"process {name} has no addresses; list port names in its `ports`")
     if port_name not in (None, *processes[name].ports):
         raise NotFoundError(describe_unknown_name("port", str(port_name), processes[name].ports))
     return [
