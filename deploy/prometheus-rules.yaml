@@ -28,13 +28,13 @@ groups:
         expr: max(runctl_controller_available) == 0
         labels: {severity: critical}
         annotations:
-          summary: No controller is active, so failures do not heal.
+          summary: No controller is active, so standbys cover the loss of only one rack.
           remedy: Restore the controller and etcd servers.
       - alert: RunctlNoQuorum
         expr: max(runctl_store_available) == 0
         labels: {severity: critical}
         annotations:
-          summary: etcd has no quorum, so failures do not heal and no run can start.
+          summary: etcd has no quorum, so no run can start and standbys cover the loss of only one rack.
           remedy: Restore the etcd servers.
       - alert: RunctlApiDown
         expr: absent(up{job="runctl"} == 1)

@@ -28,8 +28,10 @@ def iterate_command_lines() -> Iterator[str]:
             longest_name = max(parameter.opts, key=len)
             text = parameter.metavar or longest_name.strip("-").replace("-", "_").upper()
             if parameter.param_type_name == "option":
-                names = " | ".join([longest_name, *parameter.secondary_opts])
+                names = "|".join([*parameter.opts, *parameter.secondary_opts])
                 text = names if parameter.is_flag else f"{names} {text}"
+            elif parameter.nargs == -1 and "..." not in text:
+                text += "..."
             usage.append(text if parameter.required or text.startswith("[") else f"[{text}]")
             if parameter.help and longest_name != "--request-id":
                 has_default = parameter.default not in (None, "") and not isinstance(parameter.default, bool)

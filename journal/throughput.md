@@ -5,7 +5,7 @@
 The targets are 1 GB/s of payload per CPU-second of a readout process, and 80% of the disk's raw synced write rate. On an
 idle machine the first version reached 0.80 GB/s and 58%, and 0.5 GB/s for one slot. `export` reached about 120 MB/s.
 
-In the [current trials](#current-trials), **the CPU target is met**, with at least 1.03 GB per CPU-second, and **the disk
+In the [trials at commit 1cdda48](#trials-at-commit-1cdda48), **the CPU target is met**, with at least 1.03 GB per CPU-second, and **the disk
 target is not**, with 49 to 51%.
 
 Every figure before that section is from a shared 32-core virtual machine at load averages of 25 to 640. CPU time per GB
