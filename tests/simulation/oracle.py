@@ -134,10 +134,12 @@ class Oracle:
     def _find_due_tick(self, tick):
         """A run that starts or resumes as the control plane fails reaches the writers only when that returns."""
         for start_tick, end_tick in self._world.control_outages:
-            for run in self._world.read_table(RUNS).values() if tick < end_tick else ():
-                resume_ticks = [run.start_tick, *(end for _, end in run.pauses)]
-                if any(start_tick - GRID_TICKS <= resume_tick <= tick for resume_tick in resume_ticks):
-                    return end_tick
+            runs = self._world.read_table(RUNS).values() if tick < end_tick else ()
+            # After `next`, the writers' old schedule still requests the ticks.
+            resume_ticks = {run.start_tick for run in runs} - {run.stop_tick for run in runs}
+            resume_ticks.update(end for run in runs for _, end in run.pauses)
+            if any(start_tick - GRID_TICKS <= resume_tick <= tick for resume_tick in resume_ticks):
+                return end_tick
         return tick
 
     def _check_dropped_epoch(self, log, epoch):

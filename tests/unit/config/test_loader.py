@@ -114,7 +114,7 @@ def test_ring_may_be_shorter_than_the_pretrigger():
         ("      - name: r3", "  - name: surface\n    racks:\n      - name: r3", 15, "must be at site 'underground'"),
         ("name: test", "name: test\nreplica_count: 4", 2, "storage in 4 racks"),
         ("        servers:", "        row: a\n        servers:", 1, "distinct rows"),
-        ("name: test", "name: test\nring_depth_s: 0.2", 2, "too short"),
+        ("name: test", "name: test\nring_depth_s: 0.49", 2, "too short"),
         ("name: test", "name: test\nring_depth_s: nan", 2, "finite"),
         ("name: test", "name: test\npartitions: [{name: a, modules: [m1]}]", 2, "'m2' is in no partition"),
         ("name: test", "name: test\npartitions: [{name: a, modules: [m1, m2, m1]}]", 2, "already in partition 'a'"),
