@@ -11,8 +11,11 @@ import sys
 import tempfile
 from pathlib import Path
 
+from tests.promise_check.compound_scenario import COMPOUND_STEPS, OUTAGE_STEPS, CompoundScenario
 from tests.promise_check.report import build_report
-from tests.promise_check.scenario import record_scenario
+from tests.promise_check.scenario import ALL_STEPS, record_scenario
+
+STEP_LISTS = {"basic": ALL_STEPS, "compound": COMPOUND_STEPS, "outages": OUTAGE_STEPS}
 
 
 def main():
@@ -21,13 +24,23 @@ def main():
     parser.add_argument("--profile", default="lab")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--dump-duration-s", type=float, default=15)
+    parser.add_argument("--steps", choices=STEP_LISTS, default="basic")
+    parser.add_argument("--set", action="append", default=[], dest="overrides", help="KEY=VALUE, as for `sim up`")
     parser.add_argument("--check-only", action="store_true", help="check an existing record")
     arguments = parser.parse_args()
     if not arguments.check_only:
         # The cluster would outlive a process that ends without running its `finally` blocks.
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with tempfile.TemporaryDirectory(prefix="promise-check-") as directory:
-            record = record_scenario(Path(directory), arguments.profile, arguments.seed, arguments.dump_duration_s)
+            record = record_scenario(
+                Path(directory),
+                arguments.profile,
+                arguments.seed,
+                arguments.dump_duration_s,
+                STEP_LISTS[arguments.steps],
+                arguments.overrides,
+                CompoundScenario,
+            )
         arguments.record_path.write_bytes(gzip.compress(json.dumps(record).encode(), compresslevel=1))
     report = build_report(json.loads(gzip.decompress(arguments.record_path.read_bytes())))
     print(json.dumps(report, indent=2))

@@ -101,6 +101,20 @@ def check_losses(record):
                 yield f"{label} lost [{start_tick}, {end_tick}) with reason={reason} outside any outage"
 
 
+def check_loss_reasons(record):
+    """A fault with an `expected_reason` loses ticks, with the reason that docs/guarantees.md gives and no other."""
+    offset_s = compute_clock_offset(record)
+    losses = [gap for _, log in iterate_logs(record) for gap in list_losses(log)]
+    for fault in [fault for fault in record["faults"] if "expected_reason" in fault]:
+        reasons = {
+            reason
+            for _, end_tick, reason in losses
+            if fault["request_time"] < end_tick / TICKS_PER_SECOND - offset_s < fault["recovery_time"]
+        }
+        if reasons != {fault["expected_reason"]}:
+            yield f"{fault['name']} caused losses with reasons={sorted(reasons)}, not {fault['expected_reason']}"
+
+
 def check_ring_headroom(record):
     """Headroom runs out only during a fault that exceeds the design. The status gives 0 for a negative one."""
     outages = [

@@ -1,4 +1,4 @@
-"""P5 and P6: replies about health, run starts and alerts are true of the exports. Each check yields its violations."""
+"""P5 and P6: replies about health, alarms, run starts and alerts are true. Each check yields its violations."""
 
 from collections import defaultdict
 
@@ -66,6 +66,29 @@ def check_health(record):
         for description, call in claims:
             if start_time + DETECTION_LIMIT_S < call["start_time"] and call["end_time"] < end_time:
                 yield f"{description} when slot={slot} had saved nothing for {call['start_time'] - start_time:.1f} s"
+
+
+def check_alarms(record):
+    """From 3 s into an outage, every list of alarms has a critical one that has not cleared."""
+    calls = [
+        call
+        for call in list_calls(record, "/alarms")
+        if not any(alarm["severity"] == "critical" and alarm["state"] != "cleared" for alarm in call["response"])
+    ]
+    for slot, start_time, end_time in list_outages(record):
+        for call in calls:
+            if start_time + DETECTION_LIMIT_S < call["start_time"] and call["end_time"] < end_time:
+                yield f"no critical alarm {call['start_time'] - start_time:.1f} s into an outage of slot={slot}"
+
+
+def check_present_ticks(record):
+    """No wall clock or single front-end moves the detector time that the status shows."""
+    offset_s = compute_clock_offset(record)
+    for call in list_calls(record, "/status"):
+        if present_tick := call["response"]["present_tick"]:
+            shown_time = int(present_tick) / TICKS_PER_SECOND - offset_s
+            if not call["start_time"] - DETECTION_LIMIT_S < shown_time < call["end_time"] + CLOCK_TOLERANCE_S:
+                yield f"present_tick={present_tick} is wrong by {shown_time - call['end_time']:.1f} s"
 
 
 def check_alert_windows(record):

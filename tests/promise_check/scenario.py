@@ -39,6 +39,7 @@ class Scenario:
         self._run_command = recorder.run_command
         self._client = client
         self._record = record
+        self._active_fault_count = 0
         self._random = random.Random(record["seed"])
         record["slots"] = [slot["slot"] for slot in self._run_command("get", "slots")]
         self._followed_slots = self._random.sample(record["slots"], FOLLOWER_COUNT)
@@ -312,15 +313,19 @@ class Scenario:
 
     @contextmanager
     def _inject_fault(self, kind, *targets, options=(), duration_s=SHORT_FAULT_S, **fields):
-        # The order matters: every loss before a saved tick must be in a list of gaps that is read later.
-        slots, gaps = self._client.get_json("/slots"), self._client.get_json("/gaps")
-        self._record["checkpoints"].append({"slots": slots, "gaps": gaps})
+        # Inside another fault, the control plane may not answer.
+        if not self._active_fault_count:
+            # The order matters: every loss before a saved tick must be in a list of gaps that is read later.
+            slots, gaps = self._client.get_json("/slots"), self._client.get_json("/gaps")
+            self._record["checkpoints"].append({"slots": slots, "gaps": gaps})
         request_time = time.monotonic()
         self._run_command("sim", "fault", kind, *targets, *options)
         name = " ".join([kind, targets[0] if len(targets) == 1 else f"{len(targets)} targets", *options])
         self._record_fault(name, request_time=request_time, **fields)
         end_time = time.monotonic() + duration_s
+        self._active_fault_count += 1
         yield
+        self._active_fault_count -= 1
         time.sleep(max(0, end_time - time.monotonic()))
         self._run_command("sim", "restore", *targets)
 
@@ -363,14 +368,15 @@ ALL_STEPS = (
 )
 
 
-def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS):
+def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS, overrides=(), scenario_type=Scenario):
     recorder = Recorder(directory / "cluster")
     record = {key: [] for key in ("faults", "checkpoints", "capacity_shortages", "errors", "runs", "dumps")}
     record.update(profile=profile, seed=seed, dump_duration_s=dump_duration_s, cancelled_drills=[])
-    recorder.run_command("sim", "up", "--profile", profile, "--set", f"dump.duration_s={dump_duration_s}")
+    options = [f"--set={override}" for override in (f"dump.duration_s={dump_duration_s}", *overrides)]
+    recorder.run_command("sim", "up", "--profile", profile, *options)
     try:
         with closing(HttpClient(recorder)) as client:
-            scenario = Scenario(recorder, client, record)
+            scenario = scenario_type(recorder, client, record)
             try:
                 for run_step in steps:
                     scenario.wait_until_healthy()

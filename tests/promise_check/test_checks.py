@@ -55,6 +55,7 @@ def build_record(path="errors", value=()):
     status = {"health": "healthy", "present_tick": 15 * SECOND, "min_ring_headroom_s": 9, "stale_write_count": 0}
     calls = {
         "status": build_call(14.5, "/status", status),
+        "alarms": build_call(14.5, "/alarms", [{"severity": "critical", "state": "cleared"}]),
         "start": build_call(10, "/runs/start", build_run(1, "running"), request_id="a"),
         "racing_start": build_call(9.9, "/runs/start", {"message": "run 1 is running"}, 409, request_id="b"),
         "retry": build_call(11, "/runs/start", build_run(1, "running"), request_id="a"),
@@ -143,6 +144,9 @@ DEFECTS = [
     ("ring_headroom", "calls.status.response.min_ring_headroom_s", 0),
     ("health", f"{LOG}.gaps", [[11 * SECOND, 16 * SECOND, "frontend_down"]]),
     ("health", f"{LOG}.gaps", [[16 * SECOND, 21 * SECOND, "ring_overrun"]]),
+    ("alarms", f"{LOG}.gaps", [[11 * SECOND, 16 * SECOND, "frontend_down"]]),
+    ("present_ticks", "calls.wrong_status", build_call(15, "/status", {"present_tick": 45 * SECOND})),
+    ("loss_reasons", "faults.0", {"name": "x", "request_time": 14, "recovery_time": 19, "expected_reason": "y"}),
     ("alert_windows", "dumps.0.files.0.logs.1.spans.0.1", 29 * SECOND),
     ("alert_windows", "calls.alert.end_time", 21),
     ("deferred_stops", "runs.1.stop_tick", str(25 * SECOND)),

@@ -41,7 +41,10 @@ class Workload:
             for index in range(OPERATOR_COUNT)
         ]
         self._operators.append(self._start_client(0, self._restart_runs))
-        self._readers = [self._start_client(index, self._poll_state) for index in range(3)]
+        self._readers = [self._start_client(index, self._poll_slots) for index in range(3)]
+        # `/slots` has no answer without a controller, and must not keep `/status` from being asked then.
+        self._readers += [self._start_client(index, self._poll_path, "/status") for index in range(3)]
+        self._readers.append(self._start_client(0, self._poll_path, "/alarms"))
         self._readers.append(self._start_client(0, self._poll_dump_reports))
         self._follower_ticks = {(slot, stream): 0 for slot in followed_slots for stream in STREAM_CODES}
         self._readers += [self._start_client(log[0], self._follow_log, *log) for log in self._follower_ticks]
@@ -83,10 +86,13 @@ class Workload:
         while not self._races_ended.wait(POLL_INTERVAL_S):
             request_running_state(client)
 
-    def _poll_state(self, client):
+    def _poll_slots(self, client):
         while not self._reads_ended.wait(POLL_INTERVAL_S):
             client.call_api("GET", "/slots", decode_body=decode_slots)
-            client.get_json("/status")
+
+    def _poll_path(self, client, path):
+        while not self._reads_ended.wait(POLL_INTERVAL_S):
+            client.get_json(path)
 
     def _poll_dump_reports(self, client):
         while not self._reads_ended.wait(POLL_INTERVAL_S):
