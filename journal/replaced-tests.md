@@ -74,6 +74,26 @@ They now reach the agents too, and both seeds pass with the same limits.
 - In 8 seeds, a writer that had missed a pause, stop or exclusion saved unrequested ticks 5 to 6 s late. Only requested ticks now
   count toward the peak unsaved age.
 
+## A second review
+
+Another reviewer, who wrote neither the code nor these changes, compared them with 53c6a88.
+
+| Change | Verdict |
+|---|---|
+| The derived limit of `kill_owner_while_all_disks_are_slow` | Accepted. It is looser only where the drawn commits force it. Capping it at the old 5 s was tried: seed 56 of 60 then fails with 5.11 s, which is within its commits' bound. The limit would grow with an extra sync per commit, but the script with fixed latencies and a limit of 4.4 s would not. |
+| 0.6 s more in `commit_log_during_grant` | Stricter. The move is still checked at the old time. The wait precedes only a new assertion, which needs a third delayed commit. |
+| 0.05 s in the many-short-runs script | As strict. It ensures the move's precondition. All 8 ranges must still be pending, and the ring has less of them. |
+| 0.1 s before the 2 s rack outages | Stricter: the same commit lowered the age limit from 5 s to 0.4 s. The wait avoids the next row's case. |
+| The age of a run that starts as the control plane fails | **Too wide, and narrowed.** It also excused a run that `next` started, whose ticks the writers' old schedule requests. For `start` and `resume` it describes a real limit, which the guarantees omitted. They now list it. |
+| The settled-dump rollback script | Its waits and assertion are the release's. The only new wait in that file is 0.5 s in the blackout after a stop. That one is weaker by design: capture resumes before the repair ends. The record must still be equal. |
+| `run_until_failure` | As strict. A mutant must still cause the expected violation within the same number of seeds. A seed with another violation is skipped, and never counts as a catch. |
+| `test_no_decision_hides_data...` | As strict. A loss may now lie above the final tick, but only behind uncopied data, and it must be fenced, expired and held nowhere. Assignments list committed losses among the ranges to skip, so a new lease does not read them. |
+| `test_a_lost_server_is_an_absence...` | As strict. The assertions are unchanged, and the gate keeps the absence open until it is read. |
+| The lock tests | As strict, for a changed rule that the changelog lists. The race is now tested with `declare-lost`, and `test_safe_changes.py` requires that a drain passes a lock. |
+| `min_ready_s=1` in `test_changes.py` | Equal to the release's constant. The version that exits after 3 s tests the new default. |
+| `test_transitions.py` | As strict: the range is now exact. `test_lookback.py` requires a complete look-back just after the start of a raw run, and of any run on a slot with one stream. |
+| `test_loader.py` | **Tightened.** A ring of 0.5 s is now valid, but 0.2 s would be refused without the rule's factor of two. It uses 0.49 s. |
+
 ## Open
 
 - After a blackout during which the only front-end's clock is 30 s ahead, the cluster adopts that clock. A run that stops before
