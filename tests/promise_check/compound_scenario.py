@@ -39,6 +39,8 @@ class CompoundScenario(Scenario):
         ):
             self._send_new_alert()
             time.sleep(LONG_FAULT_S)
+        # A disk whose sync has failed stays out of service until its process restarts.
+        self._run_command("sim", "fault", "kill", self._list_replicas(slot)[0])
 
     def pause_both_writers(self):
         with self._inject_fault("pause", *self._list_writers(self._choose_slot()), duration_s=LONG_FAULT_S):

@@ -116,7 +116,7 @@ def check_loss_reasons(record):
 
 
 def check_ring_headroom(record):
-    """Headroom runs out only during a fault that exceeds the design. The status gives 0 for a negative one."""
+    """Headroom runs out only during a fault that exceeds the design."""
     outages = [
         (fault["request_time"], fault["recovery_time"]) for fault in record["faults"] if not fault["is_tolerated"]
     ]
