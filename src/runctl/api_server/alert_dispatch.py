@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
@@ -106,7 +107,7 @@ class AlertDispatcher:
         if not confirmation.is_capturing:
             raise self._build_error(alert, "neither etcd nor any slot's writer confirmed it")
         pending.set_shared_alert(replace(pending.get_alert(), is_provisional=False))
-        return await self._acknowledge_alert(pending.get_alert(), None)
+        return await self._acknowledge_alert(pending.get_alert(), None, confirmation.list_unconfirmed_slots())
 
     def list_unrecorded_alerts(self) -> list[Alert]:
         """Return the alerts that this server has acknowledged without etcd, and whose windows have not ended."""
@@ -160,21 +161,25 @@ class AlertDispatcher:
             pending.set_shared_alert(sort_acceptances({reply.alert for reply in confirmation.replies.values()})[0])
         return confirmation
 
-    async def _acknowledge_alert(self, alert: Alert, number: DumpNumber | None) -> Acknowledgement:
+    async def _acknowledge_alert(
+        self, alert: Alert, number: DumpNumber | None, timed_out_slots: Collection[SlotId] = ()
+    ) -> Acknowledgement:
+        """`timed_out_slots` have already had CONFIRMATION_TIMEOUT_S, so the reply does not wait for them again."""
         if number and (self._get_remaining_s(alert) <= 0 or has_dump_ended(self._get_control(), number)):
             return Acknowledgement(alert, number, [])
-        confirmation = await self._deliver_alert(DeliverAlert(alert, needs_sync=number is None))
+        confirmation = await self._deliver_alert(DeliverAlert(alert, needs_sync=number is None), timed_out_slots)
         if not confirmation.is_capturing:
             recorded = f"etcd records it as dump {number}" if number else "etcd did not answer"
             raise self._build_error(alert, f"{recorded}, and no slot's writer confirmed it")
         if number is None and not confirmation.is_synced:
             raise self._build_error(alert, "writers hold it, but neither etcd nor any agent has synced it to disk")
-        acknowledgement = Acknowledgement(alert, number, confirmation.list_unconfirmed_slots())
+        unconfirmed_slots = sorted([*confirmation.list_unconfirmed_slots(), *timed_out_slots])
+        acknowledgement = Acknowledgement(alert, number, unconfirmed_slots)
         logger.info("%s%s", LOG_PREFIX, msgspec.json.encode(acknowledgement).decode())
         return acknowledgement
 
-    async def _deliver_alert(self, request: DeliverAlert) -> Confirmation:
-        slots = collect_required_slots(self._context.spec, self._get_control(), request.alert)
+    async def _deliver_alert(self, request: DeliverAlert, timed_out_slots: Collection[SlotId] = ()) -> Confirmation:
+        slots = collect_required_slots(self._context.spec, self._get_control(), request.alert) - set(timed_out_slots)
         remaining_s = self._get_remaining_s(request.alert)
         return await self._delivery.deliver_alert(request, slots, CONFIRMATION_TIMEOUT_S, remaining_s)
 

@@ -67,3 +67,18 @@ def test_commands_wait_for_the_dump_of_an_alert_that_only_the_agents_hold(api):
     assert api.client.stop_run(wait=False).deferred_action == "stop"
     assert api.client.exclude_slots([0], "noisy")[0].start_tick is None
     assert [(dump.stop_tick, dump.alert_count) for dump in api.client.list_dumps()] == [(alert.stop_tick, 1)]
+
+
+def test_reply_without_etcd_waits_only_once_for_unconfirmed_slots(api):
+    synced_connections = []
+
+    def hold_alert(connection, request):
+        if request.needs_sync:
+            synced_connections.append(connection)
+        return runs.HeldAlert(request.alert, slots=list(range(12)), is_synced=request.needs_sync)
+
+    api.router.add(runs.DeliverAlert, hold_alert)
+    api.store.is_available = False
+    result = api.client.send_alert("burst")
+    assert (result.number, result.unconfirmed_slots) == (None, [12, 13, 14, 15])
+    assert synced_connections and len(synced_connections) == len(set(synced_connections))
