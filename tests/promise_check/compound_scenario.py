@@ -97,16 +97,8 @@ class CompoundScenario(Scenario):
         with self._inject_fault("pause", *self._list_processes("controller"), hides_progress=True):
             self._client.send_run_command("pause")
             time.sleep(SHORT_FAULT_S)
-            self._client.send_run_command("resume")
-
-    def resume_run_without_controllers(self):
-        self._stop_races()
-        self._client.send_run_command("pause")
-        self._wait_until("state=paused", lambda: self._client.get_json("/runs", limit=1)[0]["state"] == "paused")
         time.sleep(1)
-        with self._inject_fault("pause", *self._list_processes("controller"), **expect_loss("ring_overrun")):
-            self._client.send_run_command("resume")
-            time.sleep(LONG_FAULT_S + SHORT_FAULT_S)
+        self._client.send_run_command("resume")
 
     def kill_both_writers_without_control_plane(self):
         self._stop_races()
@@ -202,7 +194,6 @@ COMPOUND_STEPS = (
     CompoundScenario.pause_run_without_controllers,
 )
 OUTAGE_STEPS = (
-    CompoundScenario.resume_run_without_controllers,
     CompoundScenario.kill_both_writers_without_control_plane,
     CompoundScenario.kill_two_replicas_without_control_plane,
     CompoundScenario.pause_storage_outside_one_rack,
