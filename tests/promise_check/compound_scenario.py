@@ -2,6 +2,7 @@
 
 import time
 
+from tests.promise_check.record import PRETRIGGER_S
 from tests.promise_check.scenario import LONG_FAULT_S, SHORT_FAULT_S, Scenario
 
 # Longer than the ring and the two rings that a writer queues.
@@ -103,7 +104,8 @@ class CompoundScenario(Scenario):
     def kill_both_writers_without_control_plane(self):
         self._stop_races()
         writers = self._list_writers(self._choose_slot())
-        with self._pause_control_plane(), self._inject_fault("kill", *writers, **expect_loss("ring_overrun")):
+        fields = expect_loss("ring_overrun") | {"lost_lookback_s": PRETRIGGER_S}
+        with self._pause_control_plane(), self._inject_fault("kill", *writers, **fields):
             self._send_new_alert()
             time.sleep(LONG_FAULT_S)
 
@@ -125,6 +127,7 @@ class CompoundScenario(Scenario):
             pass
 
     def fill_all_storage(self):
+        """This must be the first step, because deleting archived data would free space."""
         self._stop_races()
         targets = self._list_processes("storage")
         # Otherwise archiving frees space.
@@ -138,7 +141,7 @@ class CompoundScenario(Scenario):
         self._stop_races()
         pids, target = self._list_owner_and_leader_pids(), f"module/{self._choose_slot()['module']}"
         with self._inject_fault("frontend-down", target, duration_s=LONG_FAULT_S, **expect_loss("frontend_down")):
-            self._kill_owner_and_leaders(pids)
+            self._kill_owner_and_leaders(pids, hides_progress=True)
 
     def _fail_without_control_plane(self, kind, target, option):
         """The writers are killed before the fault ends, so ticks that only their queues held become a loss."""
@@ -194,9 +197,9 @@ COMPOUND_STEPS = (
     CompoundScenario.pause_run_without_controllers,
 )
 OUTAGE_STEPS = (
+    CompoundScenario.fill_all_storage,
     CompoundScenario.kill_both_writers_without_control_plane,
     CompoundScenario.kill_two_replicas_without_control_plane,
     CompoundScenario.pause_storage_outside_one_rack,
-    CompoundScenario.fill_all_storage,
     CompoundScenario.stop_frontend_and_kill_leaders,
 )

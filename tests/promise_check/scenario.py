@@ -295,10 +295,10 @@ class Scenario:
         pids = [process["pid"] for process in processes if (process["kind"], process["server"]) in leaders]
         return [*pids, self._choose_slot()["pid"]]
 
-    def _kill_owner_and_leaders(self, pids):
+    def _kill_owner_and_leaders(self, pids, **fields):
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
-        self._record_fault("SIGKILL of an owner, the active controller, the etcd leader and an API server")
+        self._record_fault("SIGKILL of an owner, the active controller, the etcd leader and an API server", **fields)
 
     def _find_rack(self, server_name):
         return next(server["rack"] for server in self._client.get_json("/servers") if server["name"] == server_name)
