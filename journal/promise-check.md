@@ -71,6 +71,41 @@ The seeded simulation was also run with operators who cancel drills and exclude 
 skipped a range that was indexed as lost, which the authors had fixed meanwhile. 500 new seeds passed at bdedcf7, and
 500 at 57dcb65.
 
+## The check of the log with standbys
+
+A reviewer who wrote none of the new log repeated the check. The old steps had one fault without a control plane, and no
+partial failure in combination with another fault. `compound_scenario.py` adds those, and the rows of the guarantees that
+exceed the design. Three checks are new: a critical alarm during each outage, the documented loss reason, and a true
+`present_tick`. The status is now polled separately, because its poller had waited on `/slots` whenever no controller answered.
+
+All runs used `small` with 8 s dumps at four times its rates: 60 and 600 kB/s reduced, and ten times that raw. The load average
+was 5 to 115. Every run is listed, except one that was interrupted in its first step.
+
+| Steps | Product, seed | Result |
+|---|---|---|
+| `basic`, without the new checks | 04b9372, 21 | Passed: 22 faults, 10,931 calls, 11 dumps, 3.3 GB. With a controller, slots resumed within 1.9 s, or 4.0 s after a front-end fault of 3 s. |
+| `compound` | b9e2782, 22 | No verdict: the seventh step did not restart a process whose disk had failed, as the manual requires. `get gaps` listed no loss after those seven steps. |
+| `outages` | 168c238, 23 | No verdict, from a wrong guess: that `resume` is accepted without a controller, and loses the run's ticks. It is not accepted. |
+| `compound`, steps 7 to 14 | a607001, 22 | Passed without a loss: 23 faults, 7,736 calls, 8 dumps, 2.9 GB. A slot with both writers frozen resumed in 3.7 s, and the alert's reply named it. |
+| `outages` | a607001, 23 | **Failed:** finding 21. |
+| One-time steps | a607001, 24 | No loss from 3 s syncs on all disks, a starved controller, or a 99 s control plane outage with a rack loss and an alert after 65 s. A late alert and two wiped replicas lost data as documented, in status, `verify` and `get gaps`. The checks reject such losses, so this record was read by hand. |
+| `outages` | d004111 with the fix of 21, 23 | **Failed** three checks, each through a defect of its step. A look-back was lost before its outage began. A kill during a front-end's outage was held to the 10 s limit. Full disks regained space within a second, probably by deleting archived data, so nothing was lost. Health and alarms were true in all 42 slot outages. The corrected steps have not been run. |
+| `compound`, steps 1 to 6 | The same, 22 | **Failed** after step 5: finding 22. `get gaps` listed no loss. These steps' exports have never been checked. |
+
+21. Without etcd, an alert with an unconfirmed slot waited for it twice, 3.25 s in all, so a client with a 2 s timeout never got a
+    reply. **Fixed:** it took 1.8 s on the cluster (`test_alert_acknowledgement.py`).
+22. Slots whose owners had crashed three times got no standby back when their isolation ended, because that starts no placement.
+    All 24 were still without one 60 s later. Health was `at_risk`, which is true.
+23. An active controller with 3% of a core kept its term for all 30 s beside two healthy ones, and a run command took 17 s. With
+    10%, one took 8.6 s. Nothing was lost. The guarantees now list this.
+24. For about 3 s after the controllers wake, health is `degraded` because slots "saved none of their oldest requested ticks",
+    although they saved all. If the writers restarted too, the status shows a headroom of -10 s without any loss.
+25. With 3 s syncs on all disks, slots "cannot reach enough storage nodes" for the whole fault, beside a correct `storage_slow`.
+    With 0.6 s, health is no longer `degraded` at all (finding 18), so that row of the guarantees was rewritten.
+
+Rows of the guarantees that were only read: full storage, destroyed uncommitted data, destroyed archive copies, a start that the
+writers never hear of, and the store rollbacks.
+
 ## Fixed, each with a test
 
 1. After a blackout, `get slots` showed a restarted process's PID under its predecessor's epoch, which looks like two

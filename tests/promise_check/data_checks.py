@@ -90,7 +90,10 @@ def check_losses(record):
     """Ticks are lost only during a fault that exceeds the design."""
     offset_s = compute_clock_offset(record)
     outages = [
-        (fault["request_time"] + offset_s - UNSAVED_MARGIN_S - fault.get("lost_lookback_s", 0), fault["recovery_time"] + offset_s)
+        (
+            fault["request_time"] + offset_s - UNSAVED_MARGIN_S - fault.get("lost_lookback_s", 0),
+            fault["recovery_time"] + offset_s,
+        )
         for fault in record["faults"]
         if not fault["is_tolerated"]
     ]
