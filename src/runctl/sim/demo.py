@@ -120,6 +120,7 @@ def _pause_owner(experiment: Experiment, report_progress: ProgressReporter) -> i
     failure = Failure(FaultKind.PAUSE, f"process/{owner}")
     report_progress(f"Pausing the owner {owner} until it is replaced.")
     _inject_until_replaced(experiment, failure, report_progress)
+    time.sleep(STEP_INTERVAL_S)
     initial_count = get_stale_write_count()
     report_progress(f"Waking {owner}, which still holds its old epochs.")
     experiment.cluster.restore(failure.target)

@@ -42,8 +42,9 @@ class AssignmentPublisher:
             await self._changed.wait(REFRESH_INTERVAL_S / 10)
             for name, deadline in list(self._deadlines.items()):
                 member = self._membership.members.get(name)
-                # A process without a connection is marked again when it registers.
-                if deadline <= self._membership.clock.time:
+                # A process without a connection is marked again when it registers. A silent one gets nothing until
+                # it returns, because the assignment would wait in its socket and be outdated by then.
+                if deadline <= self._membership.clock.time and (member is None or member.is_alive):
                     del self._deadlines[name]
                     if member and member.connection:
                         member.connection.send(self._build_assignment(member))
