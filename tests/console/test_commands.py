@@ -49,6 +49,20 @@ def test_double_click_does_not_confirm_the_dialog_that_it_opens(api, page):
     assert api.client.list_dumps() == []
 
 
+def test_start_dialog_opens_before_the_run_types_have_loaded(api, page):
+    held_routes = []
+    page.route("**/run-types*", lambda route: held_routes.append(route))
+    page.reload()
+    start_button = find_button(page.get_by_role("main"), "Start run")
+    start_button.press("Enter")
+    expect(page.get_by_role("dialog")).to_contain_text("Loading")
+    page.unroute("**/run-types*")
+    expect(page.get_by_label("Run type")).to_be_focused()
+    page.get_by_label("Comment").press("Enter")
+    expect(page.get_by_role("status")).to_contain_text("run 1 running")
+    expect(start_button).to_be_focused()
+
+
 @pytest.fixture
 def deliver_delayed_start(api, page):
     """Leave a start hanging with its dialog closed. Return a function that delivers it to the API server."""

@@ -5,7 +5,7 @@
 //   fields             The inputs of the dialog (fields.js). Their values are added to `body`.
 //   path, body         What is posted, unless `buildMessage(values, requestId)` returns both.
 //   sendMessage        Replaces the post with failover.
-//   isLoading          The button is disabled, because the dialog lacks its data.
+//   rebuildForm        Set while the dialog lacks its data. Returns the form's properties, including this one.
 //   isImmediate        There is no dialog.
 //   isDestructive      The confirming button is red.
 //   isIrrevocable      The cluster cannot refuse an attempt that is on its way.
@@ -26,7 +26,7 @@ export const openCommand = signal(null);
 export function CommandButton({ command, isDisabled = false, needsStatus = true, ...attributes }) {
   if (!canOperate.value) return null;
   const isPending = requests.value.some((request) => request.isPending && request.command.title === command.title);
-  const isBusy = command.isLoading || (command.isImmediate && isPending);
+  const isBusy = command.isImmediate && isPending;
   return html`
     <${Button}
       data-command

@@ -1,6 +1,6 @@
 // The dialog that asks for a command's values and for confirmation.
 
-import { Button } from "../components/basic.js";
+import { Button, Loading } from "../components/basic.js";
 import { loadSessionValue, saveSessionValue } from "../core/session.js";
 import { html, useLayoutEffect, useRef, useState } from "../core/view.js";
 import { openCommand } from "./button.js";
@@ -98,7 +98,22 @@ function CommandForm({ initialCommand }) {
   `;
 }
 
+/** `rebuildForm` reads the missing resource, so this renders again when it has loaded. */
+function LoadingForm({ command }) {
+  const form = command.rebuildForm();
+  useLayoutEffect(() => {
+    if (!form.rebuildForm) openCommand.value = { ...command, ...form };
+  });
+  return html`
+    <${Modal} title=${`${command.title}?`}>
+      <${Loading} />
+      <div class="row trailing"><${Button} data-command onClick=${closeDialog}>Cancel<//></div>
+    <//>
+  `;
+}
+
 export function CommandDialog() {
   const command = openCommand.value;
+  if (command?.rebuildForm) return html`<${LoadingForm} command=${command} />`;
   return command && html`<${CommandForm} key=${command} initialCommand=${command} />`;
 }

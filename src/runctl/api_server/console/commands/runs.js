@@ -65,6 +65,7 @@ function listRunFields(runTypes, isQueued) {
 /** Only the settings that differ from the type's defaults are sent. */
 function buildRunForm(partition, path, { isQueued }) {
   const runTypes = getRunTypes();
+  if (!runTypes) return { rebuildForm: () => buildRunForm(partition, path, { isQueued }) };
 
   function buildMessage(values, requestId) {
     const runType = runTypes.find(({ name }) => name === values.run_type) ?? UNDECLARED_TYPE;
@@ -74,7 +75,7 @@ function buildRunForm(partition, path, { isQueued }) {
     return { path, body: JSON.stringify({ ...body, partition, request_id: requestId }) };
   }
 
-  return { fields: listRunFields(runTypes ?? [], isQueued), buildMessage, isLoading: !runTypes };
+  return { fields: listRunFields(runTypes, isQueued), buildMessage, rebuildForm: null };
 }
 
 /** A pending start would otherwise start another run after this one has been stopped. */
@@ -96,6 +97,7 @@ export const buildStartQueuedCommand = ({ name, queue, queue_digest: queueDigest
   description: queue.length ? `This starts ${describeQueuedRun(queue[0])}.` : "The queue is empty.",
   fields: [],
   buildMessage: null,
+  rebuildForm: null,
   path: START_PATH,
   body: { partition: name, from_queue: true, queue_digest: queueDigest },
   rebuild: async () => buildStartQueuedCommand(await fetchPartition(name)),
