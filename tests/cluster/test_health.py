@@ -73,12 +73,14 @@ def test_cut_surface_link_comes_first_and_leaves_unknown_figures_blank(cluster):
 def test_dump_that_lost_everything_shows_in_alarms_events_metrics_and_verify(cluster):
     client = cluster.client
     cluster.inject_fault("frontend-link-down", "site/underground")
-    wait_until(lambda: client.get_status().health == "degraded", 3)
-    with pytest.raises(CommandRefusedError, match="degraded"):
-        client.start_run()
-    client.send_alert()
-    assert wait_for_dump(cluster, 1, 30).state == "incomplete"
-    cluster.restore("site/underground")
+    try:
+        wait_until(lambda: client.get_status().health == "degraded", 3)
+        with pytest.raises(CommandRefusedError, match="degraded"):
+            client.start_run()
+        client.send_alert()
+        assert wait_for_dump(cluster, 1, 30).state == "incomplete"
+    finally:
+        cluster.restore("site/underground")
 
     alarm = find_alarm(cluster, "dump 1 lost")
     assert (alarm.state, alarm.severity) == ("active", "critical")

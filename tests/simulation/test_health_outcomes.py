@@ -92,6 +92,20 @@ def test_unreadable_slot_is_degraded_and_its_alarm_names_the_cause(kind, options
     run_health_script(play_script)
 
 
+@pytest.mark.parametrize("delay_s", [0.0, 0.25, 0.5, 0.75])
+def test_standby_that_detects_a_link_failure_after_the_owner_does_not_clear_degraded(delay_s):
+    async def play_script(world, operator):
+        # An idle writer probes at fixed intervals from its last read, so a run gives the owner another phase.
+        await operator.start_run()
+        await asyncio.sleep(1 + delay_s)
+        await operator.stop_run()
+        await asyncio.sleep(0.9)
+        await cut_fibre(world, operator)
+        assert list_health_changes(await sample_health(world, operator, 5)) == ["healthy", "degraded"]
+
+    run_health_script(play_script)
+
+
 def test_slots_are_degraded_after_a_blackout_until_the_detector_time_is_known():
     async def play_script(world, operator):
         await operator.start_run()

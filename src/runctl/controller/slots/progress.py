@@ -17,6 +17,7 @@ from runctl.model.extents import (
     extend_extents,
     select_extents,
 )
+from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap, clip_gaps, merge_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.leases import Role, SlotRecord, Writer
@@ -27,6 +28,13 @@ from runctl.transport.connection import Connection
 
 # A report that a peer relays is one interval late.
 REPORT_LIFETIME_INTERVALS = 2.5
+# These faults are in the front-end itself, so they also affect a standby that has not detected them yet.
+_SHARED_FAULTS = (FrontendFault.LINK_DOWN, FrontendFault.UNKNOWN_STREAM, FrontendFault.CLOCK_STOPPED)
+
+
+def _rank_progress(progress: SlotProgress, is_owner: bool) -> tuple[bool, bool]:
+    is_conclusive = progress.state is CaptureState.CAPTURING or (is_owner and progress.frontend_fault in _SHARED_FAULTS)
+    return is_conclusive, is_owner
 
 
 class WriterReport(NamedTuple):
@@ -184,11 +192,11 @@ class ProgressTable:
         """A slot is described by a writer that is capturing if there is one, and by its owner if that is no worse."""
         leases = self._table.get_record(progress.slot).list_valid_leases()
         is_owner = any(lease.role is Role.OWNER and lease.writer == writer for lease in leases)
-        rank = progress.state is CaptureState.CAPTURING, is_owner
+        rank = _rank_progress(progress, is_owner)
         for lease in leases if rank != (True, True) else ():
             report = self.find_current_report(lease.writer) if lease.writer != writer else None
             other = report.slots.get(progress.slot) if report else None
-            if other and (other.state is CaptureState.CAPTURING, lease.role is Role.OWNER) > rank:
+            if other and _rank_progress(other, lease.role is Role.OWNER) > rank:
                 return False
         return is_owner or any(lease.writer == writer for lease in leases)
 
