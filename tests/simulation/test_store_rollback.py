@@ -7,8 +7,9 @@ import msgspec
 import pytest
 
 from runctl.controller.daemon import Controller
+from runctl.controller.slots.fences import FenceSender
 from runctl.controller.store.rollback_detector import ObservedState
-from runctl.etcd.keys import LOSSES, SLOTS, TERM
+from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TERM
 from runctl.etcd.store import Snapshot
 from runctl.model.control import RunState
 from runctl.model.identifiers import NodeKind, Stream
@@ -18,6 +19,7 @@ from runctl.runs.dumps import build_alert, record_alert
 from runctl.runs.tables import DUMPS, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
+from tests.simulation.health_checks import run_health_script
 
 
 def read_epochs(world):
@@ -199,3 +201,27 @@ def test_logs_are_rebuilt_while_a_storage_node_is_down(seed, monkeypatch):
     monkeypatch.setattr(scenario, "play_scenario", play_rollback_without_a_storage_node)
     result = scenario.run_seed(seed, is_tolerated=True)
     assert not result.failure, result.failure
+
+
+@pytest.mark.parametrize("answer_delay_s", [2, 3600])
+def test_rebuild_waits_for_the_last_storage_node_until_the_eviction_timeout(answer_delay_s):
+    async def play_script(world, operator):
+        snapshot, fence_node, fence_sent = world.store.take_snapshot(), FenceSender._fence_node, asyncio.Event()
+
+        async def fence_with_delay(sender, node, fences):
+            if node == world.list_names(NodeKind.STORAGE)[0]:
+                fence_sent.set()
+                await asyncio.sleep(answer_delay_s)
+            await fence_node(sender, node, fences)
+
+        await operator.start_run()
+        await asyncio.sleep(2)
+        patch.object(FenceSender, "_fence_node", fence_with_delay).start()
+        world.store.restore_snapshot(snapshot)
+        await asyncio.wait_for(fence_sent.wait(), 30)
+        await asyncio.sleep(1.5)
+        assert not any(world.read_table(EXTENTS).values())
+        await asyncio.sleep(3)
+        assert any(world.read_table(EXTENTS).values())
+
+    run_health_script(play_script)

@@ -60,6 +60,16 @@ class FenceSender:
     def get_answers(self, slot: SlotId) -> dict[str, FenceAnswer]:
         return self._fences[slot].answers if slot in self._fences else {}
 
+    def is_collecting_answers(self, slot: SlotId, lost_nodes: Collection[str]) -> bool:
+        """Return whether a node outside `lost_nodes` has not answered for `slot`, and is not overdue yet."""
+        fence = self._fences.get(slot)
+        if fence is None or fence.start_time < self._get_overdue_time():
+            return False
+        return bool(fence.racks.keys() - fence.answers.keys() - {*lost_nodes})
+
+    def _get_overdue_time(self) -> float:
+        return self._membership.clock.time - self._membership.timing.eviction_timeout_s
+
     def discard_answers(self, slot: SlotId) -> None:
         self._fences.pop(slot, None)
 
@@ -75,7 +85,7 @@ class FenceSender:
 
     def find_overdue_nodes(self, lost_nodes: Collection[str]) -> dict[SlotId, set[str]]:
         """Return, for each slot whose log has waited for long, the nodes that it waits for."""
-        overdue_time = self._membership.clock.time - self._membership.timing.eviction_timeout_s
+        overdue_time = self._get_overdue_time()
         return {
             slot: nodes
             for slot, fence in self._fences.items()

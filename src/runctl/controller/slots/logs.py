@@ -37,6 +37,10 @@ SLICE_SIZE = 100
 SCANNED_SLOTS_PER_S = 200
 
 
+def _is_rebuilding(record: SlotRecord) -> bool:
+    return any(lease.writer is None for lease in record.leases)
+
+
 class LogReconciler:
     def __init__(
         self,
@@ -104,7 +108,10 @@ class LogReconciler:
         table.due_slots.discard(slot)
         logs = {stream: self._collect_facts(record, stream) for stream in record.logs}
         lost_nodes, replica_count = self._get_directives().lost_nodes, self._membership.spec.replica_count
-        decision = decide_slot(record, logs, self._fences.get_answers(slot), lost_nodes, replica_count)
+        # A tick gets the highest epoch among the answers, and no writer reports the epochs of a log that is rebuilt.
+        is_deferred = _is_rebuilding(record) and self._fences.is_collecting_answers(slot, lost_nodes)
+        answers = {} if is_deferred else self._fences.get_answers(slot)
+        decision = decide_slot(record, logs, answers, lost_nodes, replica_count)
         if is_due:
             self._commit_times[slot] = now
         is_changed = decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks
@@ -164,8 +171,7 @@ class LogReconciler:
                     if log.stream is stream and log.queued:
                         queued_tick = min(queued_tick, log.queued[0][0])
         slot_spec = spec.slots_by_id.get(slot)
-        is_rebuilding = any(lease.writer is None for lease in record.leases)
-        indexes = [self._requests, self._history] if is_rebuilding else [self._requests]
+        indexes = [self._requests, self._history] if _is_rebuilding(record) else [self._requests]
         requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
         return LogFacts(
             trimmed_tick=self._table.get_trimmed_tick(slot, stream),
