@@ -13,7 +13,9 @@ def test_release_that_repeats_a_dump_does_not_stall_the_controller(start_cluster
             return client.post(
                 "/files/release", ReleaseResult, ReleaseRequest(dumps=numbers, reason="r", dry_run=True, force=True)
             )
-        except CommandRefusedError:
+        except CommandRefusedError as error:
+            # Pytest shows this output if the test fails.
+            print(error, client.get_status().reasons)
             return None
 
     wait_for_dump(cluster, client.send_alert().number)

@@ -113,6 +113,8 @@ class SpanHistory:
         self._store = mirror.store
         self._control = mirror.get_view(CONTROL)
         self._control_revision = -1
+        # Of two concurrent refreshes, the older read could otherwise be applied last, and never be repeated.
+        self._refresh_lock = asyncio.Lock()
         self._spans_by_key: dict[str, list[Span]] = {}
         self._last_numbers = {RUNS.prefix: 0, DUMPS.prefix: 0}
         # The keys in RUNS and DUMPS of the records that may still change.
@@ -125,6 +127,10 @@ class SpanHistory:
 
     async def refresh_spans(self) -> None:
         """Read the records that are new or were unsettled. Raise StoreUnavailableError if etcd does not answer."""
+        async with self._refresh_lock:
+            await self._read_changed_records()
+
+    async def _read_changed_records(self) -> None:
         revision = self._control.get_revision()
         if revision == self._control_revision:
             return
