@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 from runctl.api.schemas.tokens import Role
 from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import to_seconds
 from runctl.model.timing import derive_timing
 from tests.support.browser import (
     click_button,
@@ -35,7 +36,9 @@ def check_failover_headroom(cluster, page):
     """Every API server has the same minimum, which is at least the time of detection below the ring's depth."""
     events = wait_until(lambda: cluster.client.list_events(kind="failover"))
     headroom_s = min(event.min_ring_headroom_s for event in events)
-    assert 0 < headroom_s < cluster.spec.ring_depth_s - derive_timing(cluster.spec).rack_timeout_s
+    # The age of a fragment counts from its end.
+    detection_s = derive_timing(cluster.spec).standby_delay_s - to_seconds(cluster.spec.grid_ticks)
+    assert 0 < headroom_s < cluster.spec.ring_depth_s - detection_s
     page.reload()
     expect(page.locator("#timeline")).to_contain_text(f"the lowest ring headroom was {headroom_s:.2f} s")
     expect(page.locator("#plots")).to_contain_text(f"lowest {headroom_s:.2f} s")
