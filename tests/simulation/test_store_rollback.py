@@ -216,6 +216,9 @@ def test_rebuild_waits_for_the_last_storage_node_until_the_eviction_timeout(answ
 
         await operator.start_run()
         await asyncio.sleep(2)
+        # Killed writers report no extents, so only the fences can find them.
+        for name in world.list_names(NodeKind.READOUT):
+            world.kill_node(name)
         patch.object(FenceSender, "_fence_node", fence_with_delay).start()
         world.store.restore_snapshot(snapshot)
         await asyncio.wait_for(fence_sent.wait(), 30)
