@@ -74,3 +74,12 @@ def test_idle_server_without_cables_does_not_end_a_rebalance():
     uncabled, busy, cabled = (build_candidate(name) for name in "abc")
     busy.slot_loads = [SlotLoad(slot, cabled_servers=frozenset("bc")) for slot in range(4)]
     assert list(plan_rebalance([uncabled, busy, cabled]).values()) == ["c", "c"]
+
+
+def test_isolated_slots_share_empty_processes_unless_they_need_their_own():
+    candidates = [build_candidate("a", slots=[9]), build_candidate("b"), build_candidate("c")]
+    for needs_own_process, expected_count in [(False, 2), (True, 1)]:
+        loads = [SlotLoad(slot, is_isolated=True, needs_own_process=needs_own_process) for slot in range(4)]
+        assert Counter(place_slots(loads, candidates).values()) == {"b": expected_count, "c": expected_count}
+    candidates[1].slot_loads.append(loads[0])
+    assert place_slots([SlotLoad(5, is_isolated=True)], candidates[:2]) == {}

@@ -38,9 +38,11 @@ class CapacitySnapshot:
         membership: Membership,
         draining_servers: Collection[str],
         isolated_slots: Container[SlotId] = (),
+        exclusive_slots: Container[SlotId] = (),
     ) -> None:
         self._progress = progress
         self._isolated_slots = isolated_slots
+        self._exclusive_slots = exclusive_slots
         self._slots = membership.spec.slots_by_id
         self._cabled_servers = membership.spec.cabled_servers
         self._rates = {slot: progress.get_rate(slot) for slot in self._slots}
@@ -78,4 +80,5 @@ class CapacitySnapshot:
             slot in self._isolated_slots,
             excluded_servers,
             self._cabled_servers.get(slot),
+            slot in self._exclusive_slots,
         )

@@ -11,6 +11,8 @@ from msgspec import Struct
 from runctl.model.leases import Lease, Role, SlotRecord, Writer
 
 ISOLATION_CRASH_COUNT = 3
+# A crash is counted after the slot is placed again, so this is the first crash after a placement in isolation.
+EXCLUSIVE_CRASH_COUNT = ISOLATION_CRASH_COUNT + 2
 CRASH_WINDOW_S = 60.0
 MAX_BACKOFF = 32
 # The longest that a replaced writer which saves nothing keeps its lease for the data in its memory.
@@ -101,6 +103,9 @@ class SlotHistory:
 
     def is_isolated(self, now: float) -> bool:
         return self._crash_count >= ISOLATION_CRASH_COUNT and now - self._crash_time < CRASH_WINDOW_S
+
+    def needs_own_process(self, now: float) -> bool:
+        return self.is_isolated(now) and self._crash_count >= EXCLUSIVE_CRASH_COUNT
 
     def is_obsolete(self, now: float, timeout_s: float) -> bool:
         """Return whether an empty history would lead to the same decisions."""

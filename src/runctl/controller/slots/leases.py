@@ -64,6 +64,8 @@ class LeaseReconciler:
         self._is_placement_due = True
         # The candidates that the latest placement avoided. No event marks the end of a suspicion.
         self._suspected_nodes: list[str] = []
+        # The slots that were isolated in the latest pass. No event marks the end of an isolation either.
+        self._isolated_slots: set[SlotId] = set()
         # The slots that may need a change. A slot leaves the set once both its writers and its nodeset work.
         self._unchecked_slots: set[SlotId] = set()
         # What the latest checks found: slots without a working standby, with one copyset, and without spare capacity.
@@ -93,8 +95,10 @@ class LeaseReconciler:
 
     def build_snapshot(self) -> CapacitySnapshot:
         draining_servers = self._get_directives().draining_servers
+        isolated_slots = self._list_isolated_slots()
+        exclusive_slots = {slot for slot in isolated_slots if self._histories[slot].needs_own_process(self._clock.time)}
         return CapacitySnapshot(
-            self._table, self._progress, self._membership, draining_servers, self._list_isolated_slots()
+            self._table, self._progress, self._membership, draining_servers, isolated_slots, exclusive_slots
         )
 
     async def reconcile_leases(
@@ -107,6 +111,8 @@ class LeaseReconciler:
             None, map(self._membership.members.get, self._suspected_nodes if self.unreserved_slots else ())
         )
         self._is_placement_due |= not all(map(self._membership.is_unreliable, suspects))
+        previous_slots, self._isolated_slots = self._isolated_slots, self._list_isolated_slots()
+        self._is_placement_due |= not previous_slots <= self._isolated_slots
         records: dict[SlotId, SlotRecord] = {}
         causes: dict[SlotId, dict[Writer, Cause]] = {}
         for slot in sorted(self._unchecked_slots):

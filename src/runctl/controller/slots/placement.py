@@ -16,14 +16,19 @@ class SlotLoad(Struct, frozen=True, gc=False):
     # The slot's share of the load. It grows with the measured rate.
     weight: float = 1.0
     ring_headroom_s: float = 0.0
-    # The slot crashes its owners, so it needs a process of its own.
+    # The slot may crash its owners, so it joins only other isolated slots, and only if no process is empty.
     is_isolated: bool = False
     excluded_servers: tuple[str, ...] = ()
     # None means every server.
     cabled_servers: frozenset[str] | None = None
+    # The slot is isolated, and its owner has crashed in isolation too.
+    needs_own_process: bool = False
 
     def allows_server(self, server: str) -> bool:
         return server not in self.excluded_servers and (self.cabled_servers is None or server in self.cabled_servers)
+
+    def can_share_isolation(self, other: "SlotLoad") -> bool:
+        return other.is_isolated and not (self.needs_own_process or other.needs_own_process)
 
     def count_cabled_servers(self) -> float:
         return float("inf") if self.cabled_servers is None else len(self.cabled_servers)
@@ -49,7 +54,8 @@ class Candidate:
     def can_accept(self, load: SlotLoad) -> bool:
         used_bytes_per_s = sum([other.dump_bytes_per_s for other in self.slot_loads])
         return (
-            len(self.slot_loads) < (1 if load.is_isolated else self.slot_capacity)
+            len(self.slot_loads) < self.slot_capacity
+            and (not load.is_isolated or all(map(load.can_share_isolation, self.slot_loads)))
             and used_bytes_per_s + load.dump_bytes_per_s <= self.bandwidth_bytes_per_s
             and load.allows_server(self.server)
         )
@@ -103,7 +109,7 @@ def _gather_neighbours(placement: dict[SlotId, str], slot_loads: Sequence[SlotLo
     equivalent_slots: defaultdict[object, list[SlotId]] = defaultdict(list)
     for load in slot_loads:
         if load.slot in placement:
-            constraints = load.is_isolated, load.excluded_servers, load.cabled_servers
+            constraints = load.is_isolated, load.needs_own_process, load.excluded_servers, load.cabled_servers
             equivalent_slots[load.dump_bytes_per_s, round(load.weight), constraints].append(load.slot)
     return {
         slot: node
