@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 
-from runctl.etcd.keys import SLOTS, TRIMS
+from runctl.etcd.keys import TERM, TRIMS
 from runctl.etcd.store import Transaction
 from runctl.log.reader import LogReader, UnreadableRangeError
 from runctl.model.chunks import iterate_fragments
@@ -36,11 +36,14 @@ class SimulatedArchive:
         reader = LogReader(operator.peers)
         while True:
             await asyncio.sleep(self._world.spec.archive.file_duration_s)
-            records = self._world.read_table(SLOTS)
+            # As for real files, the controller's final ticks apply. Beyond them, its layouts have provisional epochs.
+            controller = self._world.daemons[self._world.read_table(TERM)[TERM.prefix].node]
+            records = dict(controller.active.slots.records) if controller.active else {}
             with contextlib.suppress(TransportError, UnreadableRangeError):
                 layouts = await operator.controller.call(GetLogLayouts())
                 for layout in layouts.layouts:
-                    await self._archive_log(reader, layouts, layout, records[SLOTS.build_key(layout.slot)])
+                    if layout.slot in records:
+                        await self._archive_log(reader, layouts, layout, records[layout.slot])
 
     async def _archive_log(self, reader, layouts, layout, record):
         log = layout.slot, layout.stream
