@@ -13,7 +13,12 @@ from runctl.model.ticks import to_seconds, to_ticks
 from runctl.protocol.queries import GetHealth, GetLogLayouts, GetSlots
 from runctl.runs import dumps
 from tests.simulation import scenario
-from tests.simulation.health_checks import restart_active_controller, run_health_script
+from tests.simulation.health_checks import (
+    list_health_changes,
+    restart_active_controller,
+    run_health_script,
+    sample_health,
+)
 from tests.simulation.scenario import settle_runs, wait_until_capturing
 from tests.simulation.test_lookback import read_last_dump
 from tests.simulation.test_loss_reasons import run_lossy_script
@@ -230,3 +235,30 @@ def test_faulty_stream_is_named_in_and_between_runs(
         assert bool(await fetch_losses(operator)) == (is_running and kind == "frontend-link-down")
 
     run_lossy_script(play_script, monkeypatch)
+
+
+@pytest.mark.parametrize("offset_s", [-30, -DAY_S])
+def test_cold_start_with_a_clock_that_is_behind_does_not_hide_a_stalled_run(offset_s):
+    async def play_script(world, operator):
+        world.inject_frontend_fault("frontend-clock", offset_s=offset_s)
+        await operator.start_run()
+        for change_node in (world.kill_node, world.start_node):
+            for name in world.nodes:
+                change_node(name)
+        assert list_health_changes(await sample_health(world, operator, 10), after_s=3) == [Health.DEGRADED]
+
+    run_health_script(play_script)
+
+
+def test_first_clock_that_is_slightly_ahead_records_no_loss_early():
+    async def play_script(world, _):
+        period = world.inject_frontend_fault("frontend-clock", offset_s=0.9)
+        for change_node in (world.kill_node, world.start_node):
+            for name in world.nodes:
+                change_node(name)
+        await asyncio.sleep(2.5)
+        world.end_frontend_fault(period)
+        world.inject_frontend_fault("frontend-corrupt", corruption="reply-type", duration_s=6)
+        await asyncio.sleep(6)
+
+    scenario.run_script(play_script, is_tolerated=False)

@@ -90,13 +90,15 @@ class SlotObserver:
         if unsaved_tick == MAX_TICK:
             has_progressed = saved_tick_sum > previous.saved_tick_sum
         measured_age_s = max(0.0, now - due_time)
+        # If the cluster clock may be behind, a low age proves nothing, and only `has_progressed` shows capture.
+        possible_age_s = to_seconds(present_tick + self._clock.state.get_possible_lag_ticks(now) - due_tick)
         headroom_s = self._membership.spec.ring_depth_s - to_seconds(max(0, present_tick - unsaved_tick))
         # The owner's headroom includes `alert_late` ticks, until it has recorded them with its next flush.
         if report.unsaved_age_s > STALL_TIMEOUT_S / 2:
             headroom_s = min(headroom_s, report.ring_headroom_s)
         return SlotObservation(
             slot=slot.slot,
-            unsaved_age_s=max(measured_age_s, report.unsaved_age_s),
+            unsaved_age_s=max(measured_age_s, possible_age_s, report.unsaved_age_s),
             ring_headroom_s=headroom_s,
             has_progressed=has_progressed,
             is_readable=report.state is not CaptureState.FRONTEND_UNREACHABLE,

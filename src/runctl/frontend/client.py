@@ -65,8 +65,9 @@ class FrontendClient:
         if not self.is_down:
             return self._oldest_tick
         depth_ticks, grid_ticks = self._get_geometry()
-        time = self._clock.state.get_time(get_monotonic_time())
-        newest_tick = time.earliest_tick - self._checker.latency_ticks if time and time.is_confirmed else MIN_TICK
+        time = self._clock.state.get_time(now := get_monotonic_time())
+        margin_ticks = self._checker.latency_ticks + self._clock.state.get_possible_lead_ticks(now)
+        newest_tick = time.earliest_tick - margin_ticks if time and time.is_confirmed else MIN_TICK
         return max(MIN_TICK, floor_to_grid(newest_tick - depth_ticks, grid_ticks))
 
     async def read_rings(

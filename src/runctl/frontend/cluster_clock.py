@@ -5,6 +5,7 @@ needs most of the answering front-ends, and either a second source that confirms
 So no front-end, wall clock or controller can move the clock alone in less than LASTING_S.
 
 A cold start has no agreed time, so a first clock that is ahead of the wall clock is unconfirmed until it has lasted.
+One that is behind the wall clock causes no false loss, but until it has lasted it cannot prove that no data is due.
 
 Times are seconds on the monotonic clock. An offset is the detector time minus the monotonic time, in ticks.
 """
@@ -13,7 +14,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 from runctl.model.identifiers import Address
-from runctl.model.ticks import Tick, to_seconds, to_ticks
+from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
 from runctl.protocol.clock import ClusterTime
 
 # Two clocks agree if they differ by at most this much beyond the round trip.
@@ -77,6 +78,8 @@ class ClusterClock:
         self._start_time = 0.0
         self._samples: dict[Address, Sample] = {}
         self._wall_bounds = OffsetBounds(0, 0, 0.0)
+        # The least by which the wall clock has been ahead of this clock since its latest step.
+        self._wall_lead_ticks: int = MAX_TICK
         self._has_reference = False
         self._had_majority = False
         self._is_outvoted = False
@@ -90,7 +93,20 @@ class ClusterClock:
         time = self.get_time(now)
         if time is None or not time.is_confirmed or self._is_outvoted:
             return None
-        return Tick(time.earliest_tick - TOLERANCE_TICKS)
+        return Tick(time.earliest_tick - max(TOLERANCE_TICKS, self.get_possible_lead_ticks(now)))
+
+    def get_possible_lead_ticks(self, now: float) -> int:
+        """Return the part of a first clock's lead over the wall clock that its confirmation tolerates."""
+        if self._bounds is None or now - self._start_time >= LASTING_S:
+            return 0
+        return min(max(0, self._bounds.measure_lead(self._wall_bounds)), WALL_CLOCK_TOLERANCE_TICKS)
+
+    def get_possible_lag_ticks(self, now: float) -> int:
+        """Return how far behind the detector time a cold start may have set this clock, judging by the wall clock."""
+        if self._bounds is None or now - self._start_time >= LASTING_S:
+            return 0
+        lag_ticks = min(self._wall_lead_ticks, self._wall_bounds.measure_lead(self._bounds))
+        return lag_ticks if lag_ticks > WALL_CLOCK_TOLERANCE_TICKS else 0
 
     def get_time(self, now: float) -> ClusterTime | None:
         if self._bounds is None:
@@ -144,11 +160,13 @@ class ClusterClock:
 
     def update_offset(self, now: float) -> None:
         self._count_votes(now)
+        self._wall_lead_ticks = self.get_possible_lag_ticks(now)
         if self._bounds and not self.is_confirmed:
             # Waiting for longer than the lead could lose more than a wrong clock would.
-            lead_ticks = self._bounds.measure_lead(self._wall_bounds) - WALL_CLOCK_TOLERANCE_TICKS
+            lead_ticks = self._bounds.measure_lead(self._wall_bounds)
+            delay_s = min(LASTING_S, to_seconds(lead_ticks)) if lead_ticks > WALL_CLOCK_TOLERANCE_TICKS else 0.0
             is_undisputed = not self.list_errors() or self._agrees_with(self._find_candidate().bounds)
-            self.is_confirmed = is_undisputed and now - self._start_time >= min(LASTING_S, to_seconds(lead_ticks))
+            self.is_confirmed = is_undisputed and now - self._start_time >= delay_s
 
     def _count_votes(self, now: float) -> None:
         self._samples = {key: item for key, item in self._samples.items() if now - item.latest.time < MAX_SAMPLE_AGE_S}
@@ -208,3 +226,4 @@ class ClusterClock:
         if self._bounds:
             self.latest_step = ClockStep(now, bounds.low - self._bounds.low)
         self._bounds, self._start_time, self.is_confirmed = bounds, now - age_s, False
+        self._wall_lead_ticks = MAX_TICK

@@ -43,7 +43,7 @@ class ReplyChecker:
         self._address = address
         self._clock = clock
         self._streams: defaultdict[tuple[SlotId, Stream], StreamState] = defaultdict(StreamState)
-        self._newest_tick = MIN_TICK
+        self._oldest_tick = self._newest_tick = MIN_TICK
         # When `newest_tick` last changed, when the latency bound was last exceeded, and when the ring became too short.
         self._advance_time = math.inf
         self._late_time = -math.inf
@@ -127,6 +127,10 @@ class ReplyChecker:
         """A ring that starts too late is believed only once the ticks that it first lacked have expired anyway."""
         expected_tick = max(MIN_TICK, floor_to_grid(cluster_tick - geometry.depth_ticks, geometry.grid_ticks))
         shortfall_ticks = reply.oldest_tick - (cluster_tick - geometry.depth_ticks)
+        # A ring that moves back has another clock error, and the time since the previous one began does not count.
+        if reply.oldest_tick < self._oldest_tick - TOLERANCE_TICKS:
+            self._shortfall_time = math.inf
+        self._oldest_tick = reply.oldest_tick
         if shortfall_ticks <= TOLERANCE_TICKS and reply.oldest_tick <= cluster_tick:
             self._shortfall_time = math.inf
             return reply.oldest_tick

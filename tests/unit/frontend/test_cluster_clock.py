@@ -93,10 +93,10 @@ def test_first_vote_takes_the_median_and_the_wall_clock_breaks_a_tie(errors_s):
     assert ClockDriver(len(errors_s)).poll_frontends(0.5, *errors_s, wall_error_s=5) == 0
 
 
-@pytest.mark.parametrize(("wall_error_s", "expected_delay_s"), [(0, 0), (3600, 0), (-5, 4), (-3600, 30)])
+@pytest.mark.parametrize(("wall_error_s", "expected_delay_s"), [(0, 0), (3600, 0), (-5.2, 5.5), (-3600, 30)])
 def test_first_clock_that_is_ahead_of_the_wall_clock_is_confirmed_by_lasting(wall_error_s, expected_delay_s):
     driver = ClockDriver(1)
-    for _ in range(2 * expected_delay_s + 1):
+    for _ in range(round(2 * expected_delay_s) + 1):
         assert driver.clock.get_passed_tick(driver.now) is None
         driver.poll_frontends(0.5, 0, wall_error_s=wall_error_s)
     assert driver.clock.get_passed_tick(driver.now)
@@ -136,3 +136,13 @@ def test_delayed_reply_is_no_disagreement():
     driver.now += 5
     driver.clock.update_offset(driver.now)
     assert (driver.measure_error(), driver.clock.list_errors()) == (0, {})
+
+
+@pytest.mark.parametrize(("wall_errors_s", "expected_lag_s"), [([5], 5), ([0.9], 0), ([-5], 0), ([0, 5], 0)])
+def test_first_clock_that_is_behind_the_wall_clock_may_lag_until_it_has_lasted(wall_errors_s, expected_lag_s):
+    driver = ClockDriver(1)
+    for wall_error_s in wall_errors_s:
+        driver.poll_frontends(1, 0, wall_error_s=wall_error_s)
+    assert to_seconds(driver.clock.get_possible_lag_ticks(driver.now)) == pytest.approx(expected_lag_s, abs=0.01)
+    driver.poll_frontends(30, 0, wall_error_s=wall_errors_s[-1])
+    assert driver.clock.get_possible_lag_ticks(driver.now) == 0

@@ -122,3 +122,10 @@ def test_rings_that_stop_under_a_running_clock_are_a_fault():
     for now, expected_fault in [(NOW, None), (NOW + 1, None), (NOW + 1.1, "clock_stopped")]:
         check_read(checker, NOW, [], now, newest_tick=to_ticks(NOW))
         assert checker.get_slot_fault(SLOT, now) == expected_fault
+
+
+def test_duration_of_a_previous_clock_error_does_not_confirm_a_smaller_one():
+    checker = create_checker()
+    check_read(checker, NOW - 9, [], error_s=86400)
+    for now, expected_oldest_s in [(NOW + 3, NOW - 7), (NOW + 5, NOW - 3)]:
+        assert check_read(checker, NOW - 9, [], now, error_s=2).oldest_tick == to_ticks(expected_oldest_s)
