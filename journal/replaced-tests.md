@@ -74,6 +74,17 @@ They now reach the agents too, and both seeds pass with the same limits.
 - In 8 seeds, a writer that had missed a pause, stop or exclusion saved unrequested ticks 5 to 6 s late. Only requested ticks now
   count toward the peak unsaved age.
 
+An independent review accepts both. The age limit is as strict for requested ticks: pausing all writers for 5.5 s still fails it,
+at 5.87 s. The first change gives up some coverage: an alert that only one working server gets is no longer required to lose
+nothing, although seeds with overlapping faults still check that it is accounted for.
+
+## Two more changes from those seeds, not reviewed yet
+
+- In seed 161526, the archive model took a final tick from etcd 0.1 s before the controller knew it, and archived the provisional
+  epoch 17 instead of 16. It now takes the controller's final tick, as real files do. The check of the epochs is unchanged.
+- `test_cluster_clock.py` expected a first clock to be confirmed after its lead less 1 s. It now expects the whole lead, as
+  documented (seed 179390).
+
 ## A second review
 
 Another reviewer, who wrote neither the code nor these changes, compared them with 53c6a88.
