@@ -77,7 +77,11 @@ class WriterMonitor:
         # A report that was sent before the latest schedule arrived does not show that the writer misses it.
         has_schedule = report.message.schedule_version >= self._requests.find_version(self._progress.get_expiry_time())
         is_current = report.get_epoch(slot) >= lease.epoch and has_schedule
+        # A lease can never save again once too many of its nodes have restarted.
+        nodes = [(replica, membership.members.get(replica.node)) for replica in lease.nodeset]
+        valid_count = sum(node is not None and node.incarnation in (None, replica.boot_id) for replica, node in nodes)
         is_queued = progress is not None and any(log.queued for log in progress.streams)
+        is_queued &= valid_count >= lease.replica_count
         is_at_fault = not is_current or self._is_resource_working(progress, lease, selector)
         # Slow storage stalls only the writer that has appends pending, so the other merely seems to do better.
         is_waiting_for_storage = (
