@@ -1,0 +1,59 @@
+# Failover with standbys, measured against the release
+
+## Method
+
+Each series ran on a new virtual machine with 32 AMD EPYC cores and one ext4 disk. It ran nothing else, but its host had other
+tenants. Its first 24 GiB of memory were written beforehand. Each trial is `runctl bench NAME --trials 1 --json` with a new
+random seed. There was no warm-up, and every trial is listed, in order. "Release" is commit 53c6a88, whose trials alternated
+with the others.
+
+The release has no `cluster_cores`. A wrapper around its command measured the same thing: the CPU time of the surviving
+processes in the last 40% of the dump.
+
+Times are seconds, and * marks a fault in the look-back. "Wait" is the time for which the virtual CPUs waited for the host's,
+over the CPU time used. It was under 1% unless stated.
+
+## Series 1: dc5edc9
+
+| Benchmark | Peak age | Headroom | Resume | Readable | Controller cores | Cluster cores | Status p99 |
+|---|---|---|---|---|---|---|---|
+| `rack-loss`, wait 66% | **Failed** | | | | | | |
+| `rack-loss` | .182 .880* | 9.80 4.16 | .150 .675 | .25 .97 | .66 .75 | 11.7 13.7 | 1.41 .98 |
+| `row-loss` | **Failed** | | | | | | |
+
+In both failures the benchmark waited 90 s after the fault, and its last error was that no active controller answered
+`GetSlots` within 2 s. Neither reached its audit, so it is not known whether data was lost. In `rack-loss`, repair copies failed
+with a broken pipe. In `row-loss`, term 6 ended because the lease reconciler had stalled.
+
+`transitions`, the maximum of each of three trials: start .875 .588 .597, stop 1.394 1.069 .874, alert .575 .677 .638.
+Status p99: 1.42 1.18 1.43.
+
+## Series 2: 168c238 and the release
+
+| Benchmark | Peak age | Headroom | Resume | Readable | Controller cores | Cluster cores | Status p99 |
+|---|---|---|---|---|---|---|---|
+| `rack-loss` | .721* .178 .250 | 4.99 9.80 9.73 | .291 .163 .195 | .24 .26 .47 | .74 .96 .82 | 14.3 13.7 15.6 | .40 .93 1.17 |
+| Release | .825* .537 .575 | 5.88 9.44 9.41 | .517 .453 .474 | | .39 .38 .39 | 10.4 10.5 10.5 | .05 .05 .15 |
+| `leader-rack-loss` | .256 .186 .181 | 9.72 9.79 9.80 | .182 .153 .160 | 1.35 1.12 1.23 | .80 .66 .86 | 14.7 13.3 13.0 | 1.71 1.77 1.24 |
+| Release | .813 .789 .673 | 9.17 9.19 9.31 | .743 .702 .569 | | .39 .45 .44 | 10.4 10.2 10.5 | .79 .75 .70 |
+| `process-kill` | .130 .125 .143 | 9.85 9.86 9.84 | .019 .015 .016 | .19 .20 .24 | .77 .79 .68 | 11.4 11.3 12.4 | 1.14 .78 .48 |
+| Release | .191 .133 .129 | 9.79 9.85 9.85 | .092 .059 .067 | | .40 .36 .38 | 10.6 10.2 10.3 | .09 .10 .19 |
+| `no-control-rack-loss` | .253 | 9.73 | .256 | 32.2 | .62 | 9.3 | 3.47 |
+| `row-loss` | **Stopped after 230 s without a result** | | | | | | |
+
+One `transitions` trial ran under py-spy, which pauses the controller for each sample (start 3.98, stop 3.03, alert .505).
+Of 889 samples, `ProgressTable.handle_report` had 36% and `LogReconciler._reconcile_slot` 24%.
+
+## Series 3: 310bce0 and Ray 2.61.0
+
+| Benchmark | Result |
+|---|---|
+| `peer-rack-loss`, 10 cores | Resume .142 .148 .145; peak age .162 .165 .167; headroom 9.81 or more; readable .45 .12 .24 |
+| Tuned Ray, alternating, 10 cores | Rack .439 .464 .448; one worker .028 .024 .027 |
+| `noise`, 2 minutes | No move; 1.4% duplicates; peak age 1.41; headroom 4.40; 98 stalls, 21 of them rack partitions; 4 controller changes |
+| `chaos --profile lab`, 100 faults, seed 2572702323 | **Failed:** 65 stream-seconds lost, 68 healthy moves, peak age 10.02, headroom -0.04. The listed losses were `ring_overrun`. 21 rack faults began in a control outage. |
+| `row-loss` | **Failed** as in series 1 |
+
+Just after that row's loss, readout processes used 21.6 cores, storage 2.4, agents 1.0 and front-ends 0.9, which is all of their 26.
+The active controller used 0.9. Of its samples, 49% sent replies and 32% were in `ProgressTable.handle_report`. In a later
+profile, `handle_report` had 61%, and `merge_extents` 24%.
