@@ -1,6 +1,7 @@
 # Separate machines
 
 `docs/scale.md` has the hardware, the method and the current figures. This entry has the failures and the changes.
+The sections before 'Standbys on 1,080 servers' concern the design of commit 53c6a88, whose `docs/scale.md` has their figures.
 
 ## What worked at once
 
@@ -69,6 +70,49 @@ One audit reported 138 violations, `missing` among them. Its digests had been ma
 merged after it. New digests of the same cluster passed. `audit-merge` now refuses a digest that is older than the end of
 the latest run or dump. It does not detect one made after that end while ticks were still pending, as these probably were.
 
+## Standbys on 1,080 servers
+
+The first row loss (7f6a192) came before the run by mistake. The standbys saved everything, but the control plane never recovered.
+
+**Election livelock.** There were 34 terms in six minutes, and no slot was promoted. In a profile, `reserve_standbys` took
+2.4 s, against a failure timeout of 1.9 s. Without a row the cluster is 88% full, and each owner tried every candidate whose
+only free slot was already reserved. Each successor repeated the pass. Terms lasted about 10 s, so the backoff for terms under
+5 s never began. Reservations are now indexed by failure domain, and the backoff scales with the heartbeat interval. The two
+changes were not measured separately. The next term lasted until the cluster was restarted, over five minutes later.
+
+**Starved mirror.** After that fix and a restart of every process, the dump still did not settle in five minutes. Lease passes
+took 47% of the samples, and health 17%. The sockets suggested that the mirror was listing its keys again, one page per several
+iterations of a loop that took up to 1.8 s; the lease commits wait for that listing. A pass now waits four times as long as
+the loop iteration that it ran in. After another restart, the dump settled within a minute, and its audit passed with no
+loss. That build also had other commits, so the gain is not isolated, and no test reproduces the starvation.
+
+**Still open.** Promotion takes 89 to 111 s, where the eviction timeout is 4.6 s. The active controller uses a whole core in a
+dump; `ProgressTable.handle_report` is the largest part, at 23% of the samples, and each placement pass covers all 6,000 slots.
+Until promotion, the affected slots have one writer. While the controller does not answer, `get dumps` shows 0% progress.
+After a blackout, the `failover` event gave a ring headroom of -362 s although nothing was lost.
+
+One of three trials missed 0.5 s. Its peak of 0.57 s came 9 s after the fault, on slots that had not lost their owner, and its
+cause is unknown. Another trial had 0.56 s before its fault, and single machines showed up to 46% steal time.
+
+One audit reported 1,970 `under_replicated` extents, because repair had run for four minutes between its digests and its merge. New
+digests passed. Later trials paused the controllers before the digests.
+
+## Rack loss under load
+
+The target of no loss at 60% of plain TCP was missed, and 40% lost data too. There is no collapse: at 60% the cluster saved 1.0 to
+1.3 GB/s of the 1.2 offered in every 5 s, with 2.6% duplicates. At 40% the median slot caught up within 25 s, while a few stayed
+at the ring's end for the whole dump. Readout and storage processes used at most 0.54 cores each.
+
+After the loss, 40% asks 53 MB/s of each server on average, and 60% asks 80. Two servers relayed only 39 to 56 MB/s of plain TCP, and
+placement gives them an equal share. They were owner, standby or replica of several of the worst slots, but not of all: the
+server that took over the four slots of one failed owner, a busy one among them, also overran. No link was profiled.
+At 30% nothing was lost, but the slots of one of those two servers fell 8.4 s behind, while the median was 0.13 s.
+
+Both trials with losses failed the audit with `hidden`: gaps of a fraction of a second, recorded as `ring_overrun`, that the ring
+still held when the data after them was served. Whether the writers or the audit are wrong was not determined. At 60%, 8.5
+slot-seconds had the reason `storage_full`, although no surviving server stored more than 14 of its roughly 24 GB free.
+
 ## Not measured
 
-The rate of a single slot: this network carries less than one process can.
+The rate of a single slot, which this network cannot carry. With standbys: repeated trials under load, commit 53c6a88 at 30%
+and 60%, and an upgrade on separate machines.
