@@ -83,7 +83,8 @@ class RunReconciler:
             revisions = self._view.get_revision(), self._store.mirror.get_view(SPEC).get_revision()
             control = self._view.get() or ControlRecord()
             # Without a present tick nothing becomes due: an unrecorded alert may extend a dump, or defer a timed stop.
-            present_tick = None if self._alerts.may_have_unrecorded_alerts() else self._clock.get_present_tick()
+            # An unconfirmed clock may be far ahead, and no later transition can precede a tick that is taken from it.
+            present_tick = None if self._alerts.may_have_unrecorded_alerts() else self._clock.get_confirmed_tick()
             change = ControlChange(control, self._membership.spec, present_tick, self._store.controller_name)
             self._decide_change(change)
             if not change.is_empty:

@@ -42,6 +42,10 @@ class ProcessClock:
         """Return None until a front-end or a controller has answered."""
         return self.state.get_present_tick(get_monotonic_time())
 
+    def get_confirmed_tick(self) -> Tick | None:
+        """Return the present tick, or None while a cold start may have set the clock ahead of the detector time."""
+        return self.get_present_tick() if self.state.is_confirmed else None
+
     def get_passed_tick(self) -> Tick | None:
         """Return a tick that the detector time has certainly passed, or None while most front-ends dispute it."""
         return self.state.get_passed_tick(get_monotonic_time())

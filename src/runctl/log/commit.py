@@ -133,15 +133,22 @@ def _add_extents(
 
 
 def list_closable_holes(facts: LogFacts, holes: list[TickRange]) -> list[TickRange]:
-    """Return the prefix of `holes` that no writer can fill any more, as far as data or a loss follows it."""
+    """Return the prefix of `holes` that no writer can fill any more, as far as data or a loss follows it.
+
+    A writer that reports a loss of unrequested ticks may hold an alert that etcd lacks. To skip those ticks would
+    discard the reason for their loss, so from the first of them on, only requested ticks are returned.
+    """
     unreadable = [(MIN_TICK, facts.expired_tick), *list_gap_ranges(facts.reported_losses)]
     unrequested = subtract_ranges([(MIN_TICK, facts.requestable_tick)], facts.requested)
-    # The writer may hold an alert that etcd lacks. To skip these ticks now would discard the reason for their loss.
-    unrecorded = subtract_ranges(list_gap_ranges(facts.reported_losses), facts.requested)
-    fillable = subtract_ranges(holes, [*subtract_ranges(unreadable, unrecorded), *unrequested])
+    fillable = subtract_ranges(holes, [*unreadable, *unrequested])
     end_tick = min(fillable[0][0] if fillable else MAX_TICK, facts.queued_tick)
     relevant = clip_ranges([*subtract_ranges([(MIN_TICK, MAX_TICK)], holes), *facts.requested], MIN_TICK, end_tick)
-    return clip_ranges(holes, MIN_TICK, max([end for _, end in relevant], default=MIN_TICK))
+    closable = clip_ranges(holes, MIN_TICK, max([end for _, end in relevant], default=MIN_TICK))
+    reported = list_gap_ranges(intersect_gaps(facts.reported_losses, closable))
+    if unrecorded := subtract_ranges(reported, [*facts.requested, *unrequested]):
+        skippable_tick = max([end for _, end in clip_ranges(relevant, MIN_TICK, min(unrecorded)[0])], default=MIN_TICK)
+        return subtract_ranges(closable, subtract_ranges([(skippable_tick, MAX_TICK)], facts.requested))
+    return closable
 
 
 def _close_holes(
@@ -169,12 +176,15 @@ def _close_holes(
     skipped = merge_ranges([*state.skipped, *closed])
     # A window that etcd learned of late may have requested `alert_late` ticks in time.
     late_losses = [gap for gap in facts.committed_losses if gap.reason is GapReason.ALERT_LATE]
-    lost = [*intersect_ranges(skipped, facts.requested), *list_gap_ranges(intersect_gaps(late_losses, facts.timely))]
-    if lost:
+    # The loss index lets no other reason replace `alert_late`.
+    losses = [replace(gap, reason=GapReason.RING_OVERRUN) for gap in intersect_gaps(late_losses, facts.timely)]
+    if lost := intersect_ranges(skipped, facts.requested):
         has_damage = any(answer.has_damage for answer in answers.values())
         destroyed = clip_ranges(closed, MIN_TICK if has_damage else find_fenced_tick(()), MAX_TICK)
-        decision.losses[stream] = _classify_losses(lost, facts, destroyed, record.no_capacity_tick)
-    if closed or lost:
+        losses += _classify_losses(lost, facts, destroyed, record.no_capacity_tick)
+    if losses:
+        decision.losses[stream] = merge_gaps(losses)
+    if closed or losses:
         decision.is_urgent = True
         skipped = subtract_ranges(skipped, facts.requested)
         skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > facts.requestable_tick for _, end in skipped)) :]

@@ -1,0 +1,72 @@
+"""Runs and dumps settle soon after the faults have ended."""
+
+import asyncio
+
+import pytest
+
+from runctl.controller.publisher import DesiredStatePublisher
+from runctl.model.gaps import GapReason
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.runs.tables import RUNS
+from tests.simulation.faults import kill_nodes, lose_all_power
+from tests.simulation.scenario import hold_fault, settle_runs, wait_until_capturing
+from tests.simulation.test_lookback import list_dump_gaps, read_last_dump
+from tests.simulation.test_loss_reasons import run_lossy_script
+
+
+@pytest.mark.parametrize("offset_s", [30, 86400])
+def test_deferred_stop_ignores_a_frontend_that_is_ahead_during_a_cold_start(monkeypatch, offset_s):
+    async def play_script(world, operator, _oracle):
+        await operator.start_run()
+        await operator.send_alert()
+        await operator.stop_run()
+        world.inject_frontend_fault("frontend-clock", offset_s=offset_s, duration_s=6)
+        await hold_fault(world, lose_all_power, 0.1)
+        await asyncio.sleep(10)
+        await settle_runs(world, operator)
+        [run] = world.read_table(RUNS).values()
+        assert read_last_dump(world).stop_tick <= run.stop_tick <= world.get_present_tick()
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+@pytest.mark.parametrize("is_raw", [False, True])
+def test_loss_that_a_writer_reports_between_runs_does_not_block_the_next_run(monkeypatch, is_raw):
+    async def play_script(world, operator, _oracle):
+        await operator.start_run(is_raw=is_raw)
+        await asyncio.sleep(1)
+        with monkeypatch.context() as patch:
+            # The writers read past `stop_tick` until they receive the schedule.
+            patch.setattr(DesiredStatePublisher, "broadcast", lambda *_: None)
+            await settle_runs(world, operator)
+            world.inject_frontend_fault("frontend-link-down", slots=[1], duration_s=3)
+            await asyncio.sleep(1)
+        await operator.start_run(is_raw=is_raw)
+        await asyncio.sleep(1)
+        await settle_runs(world, operator)
+        _, run = world.read_table(RUNS).values()
+        gaps = await list_dump_gaps(world, operator, run, [Stream.RAW if is_raw else Stream.REDUCED])
+        assert [gap.reason for gap in gaps] == [GapReason.FRONTEND_DOWN]
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+def test_delayed_alert_reclassifies_late_ticks_from_a_period_without_capacity(monkeypatch):
+    async def play_script(world, operator, _oracle):
+        delayed_alert = operator.build_alert(0.0)
+        for _ in kill_nodes(world, world.list_names(NodeKind.READOUT)):
+            for name in world.list_names(NodeKind.READOUT):
+                world.report_exit(name)
+            await asyncio.sleep(7)
+        await wait_until_capturing(world, operator)
+        await operator.send_alert(9.0)
+        await asyncio.sleep(1)
+        late_gap, *_ = await list_dump_gaps(world, operator, read_last_dump(world), [Stream.RAW])
+        assert late_gap.reason is GapReason.ALERT_LATE
+        await operator.record_alert(delayed_alert)
+        await settle_runs(world, operator)
+        gaps = await list_dump_gaps(world, operator, read_last_dump(world), [Stream.RAW])
+        assert [gap.reason for gap in gaps] == [GapReason.ALERT_LATE, GapReason.RING_OVERRUN]
+        assert (gaps[1].start_tick, gaps[1].end_tick) == (delayed_alert.start_tick, late_gap.end_tick)
+
+    run_lossy_script(play_script, monkeypatch)
