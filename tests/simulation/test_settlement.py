@@ -70,3 +70,19 @@ def test_delayed_alert_reclassifies_late_ticks_from_a_period_without_capacity(mo
         assert (gaps[1].start_tick, gaps[1].end_tick) == (delayed_alert.start_tick, late_gap.end_tick)
 
     run_lossy_script(play_script, monkeypatch)
+
+
+@pytest.mark.parametrize("offset_s", [-0.6, 0.6])
+def test_loss_is_committed_after_a_cold_start_with_a_subsecond_clock_error(monkeypatch, offset_s):
+    async def play_script(world, operator, _oracle):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        world.inject_frontend_fault("frontend-clock", offset_s=offset_s, duration_s=12.5)
+        await hold_fault(world, lose_all_power, 12)
+        await wait_until_capturing(world, operator)
+        await settle_runs(world, operator)
+        [run] = world.read_table(RUNS).values()
+        gaps = await list_dump_gaps(world, operator, run, [Stream.REDUCED])
+        assert {gap.reason.is_loss for gap in gaps} == {True}
+
+    run_lossy_script(play_script, monkeypatch)

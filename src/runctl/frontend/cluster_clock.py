@@ -203,10 +203,12 @@ class ClusterClock:
         return self._bounds is not None and self._bounds.extrapolate_to(bounds.time).agrees_with(bounds)
 
     def _is_preferred_by_wall_clock(self, bounds: OffsetBounds) -> bool:
-        return [
-            other is not None and other.agrees_with(self._wall_bounds, WALL_CLOCK_TOLERANCE_TICKS)
-            for other in (bounds, self._bounds)
-        ] == [True, False]
+        """The smaller tolerance decides between two offsets that are both within the larger one."""
+        return any(
+            bounds.agrees_with(self._wall_bounds, tolerance_ticks)
+            and not (self._bounds and self._bounds.agrees_with(self._wall_bounds, tolerance_ticks))
+            for tolerance_ticks in (TOLERANCE_TICKS, WALL_CLOCK_TOLERANCE_TICKS)
+        )
 
     def _list_voters(self, bounds: OffsetBounds) -> list[Sample]:
         return [sample for sample in self._samples.values() if sample.latest.agrees_with(bounds)]
