@@ -39,12 +39,18 @@ def check_failover_headroom(cluster, page):
     # The age of a fragment counts from its end.
     detection_s = derive_timing(cluster.spec).standby_delay_s - to_seconds(cluster.spec.grid_ticks)
     assert 0 < headroom_s < cluster.spec.ring_depth_s - detection_s
+
+    def get_min_headroom(client):
+        return min([sample.min_ring_headroom_s for sample in client.list_samples()], default=cluster.spec.ring_depth_s)
+
+    # A slot that lost only a replica does not move, and can have had less headroom.
+    wait_until(lambda: get_min_headroom(cluster.client) <= headroom_s)
     page.reload()
     expect(page.locator("#timeline")).to_contain_text(f"the lowest ring headroom was {headroom_s:.2f} s")
-    expect(page.locator("#plots")).to_contain_text(f"lowest {headroom_s:.2f} s")
+    wait_until(lambda: f"lowest {get_min_headroom(cluster.client):.2f} s" in page.locator("#plots").text_content())
     for endpoint in cluster.client.settings.endpoints:
         with Client(replace(cluster.client.settings, endpoints=[endpoint])) as client:
-            assert min(sample.min_ring_headroom_s for sample in client.list_samples()) == headroom_s
+            assert get_min_headroom(cluster.client) >= get_min_headroom(client) >= get_min_headroom(cluster.client)
 
 
 def test_crew_takes_a_run_through_a_rack_failure(cluster, page):

@@ -68,6 +68,8 @@ class ProgressTable:
         self.report_times: dict[SlotId, float] = {}
         # Each gets the new entries of `reports`.
         self.listeners: list[Callable[[list[SlotProgress]], None]] = []
+        # Each gets every new report, including those that another writer's takes precedence over.
+        self.writer_listeners: list[Callable[[ReportProgress], None]] = []
         table.lease_listeners.append(self._withdraw_confirmation)
         table.record_listeners.append(self._discard_final_ticks)
 
@@ -185,6 +187,8 @@ class ProgressTable:
                 self._state_change_times[slot] = now
             self.reports[slot], self.report_times[slot] = progress, now
             self._rates[slot] = sum([log.bytes_per_s for log in progress.streams])
+        for writer_listener in self.writer_listeners:
+            writer_listener(message)
         for listener in self.listeners:
             listener(accepted)
 

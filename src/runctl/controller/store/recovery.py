@@ -237,8 +237,10 @@ class StoreRecovery:
             version = record.version + version_deficit // len(epochs) + SKIPPED_VERSION_COUNT
             streams = spec.slots_by_id[slot].streams if slot in spec.slots_by_id else tuple(Stream)
             logs = dict.fromkeys(streams, LogState()) | record.logs
-            record = build_recovered_record(replace(record, version=version, last_epoch=epoch, logs=logs), spec)
-            commits.append(slots.commit_change(record, losses=losses[slot]))
+            record = build_recovered_record(replace(record, version=version, last_epoch=epoch), spec)
+            # The archive may show a forgotten epoch that is higher than those of the stored ticks after it.
+            logs = {stream: replace(state, final_epoch=record.last_epoch) for stream, state in logs.items()}
+            commits.append(slots.commit_change(replace(record, logs=logs), losses=losses[slot]))
             await asyncio.sleep(0)
         slots.request_commit(epochs)
         return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
