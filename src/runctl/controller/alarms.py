@@ -49,6 +49,8 @@ class AlarmReconciler:
         self._polls_since_rack_failure = RACK_RECOVERY_POLL_COUNT
         # When each present condition appeared, on the clock of the failure detector.
         self._onset_times: dict[str, float] = {}
+        # Each alarm's condition when it was last raised. The history keeps it if the alarm has shrunk since.
+        self._raised_conditions: dict[str, Condition] = {}
 
     async def run(self) -> None:
         await self._wait_for_first_boot()
@@ -101,7 +103,11 @@ class AlarmReconciler:
             return
         history = {}
         if new and is_transition and not condition:
-            history[ALARM_HISTORY.build_key(int(now * 1e6), key)] = ALARM_HISTORY.encode(new)
+            raised = self._raised_conditions.pop(key, new.condition)
+            past = replace(new, condition=raised) if raised.exceeds_condition(new.condition) else new
+            history[ALARM_HISTORY.build_key(int(now * 1e6), key)] = ALARM_HISTORY.encode(past)
+        elif condition and is_transition:
+            self._raised_conditions[key] = condition
         if await self._store_alarm(key, new, history):
             self._mismatch_counts[key] = 0
             if new and is_transition:
