@@ -1,8 +1,9 @@
 """Group commit of independent transactions: etcd takes about as long for 100 keys as for one."""
 
 import asyncio
+import math
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 
 from runctl.etcd.store import Outcome, Transaction, TransactionResult
 from runctl.node.signals import Broadcast
@@ -12,6 +13,9 @@ CONCURRENT_BATCHES = 4
 # A busy event loop makes each round trip slow, so more batches run while the queue is this long.
 BACKLOG_LENGTH = 150
 EXTRA_BACKLOG_BATCHES = 8
+# etcd still executes a commit that has timed out, so retrying at the same rate would keep a slow store overloaded.
+# After a timeout, only this many keys are in flight. Each answer raises the limit by its own number of keys.
+MIN_WINDOW_KEYS = 60
 
 QueuedTransaction = tuple[Transaction, asyncio.Future[Outcome]]
 
@@ -34,6 +38,7 @@ class BatchCommitter:
         self._queued = Broadcast()
         self._unfinished: dict[asyncio.Future[Outcome], None] = {}
         self._is_stopped = False
+        self._window_keys, self._sent_keys = math.inf, 0
 
     def submit(self, transaction: Transaction, *, is_urgent: bool = False) -> asyncio.Future[Outcome]:
         """`transaction` is refused only if one of its own compares fails, or the term has ended."""
@@ -46,6 +51,9 @@ class BatchCommitter:
         self._queued.notify()
         return future
 
+    def prioritize_commits(self, futures: Container[asyncio.Future[Outcome]]) -> None:
+        self._queue = deque(sorted(self._queue, key=lambda queued: queued[1] not in futures))
+
     async def run(self) -> None:
         try:
             min_queue_lengths = [1] * CONCURRENT_BATCHES + [BACKLOG_LENGTH] * EXTRA_BACKLOG_BATCHES
@@ -57,10 +65,17 @@ class BatchCommitter:
 
     async def _commit_batches(self, min_queue_length: int) -> None:
         while True:
-            await self._queued.wait_until(lambda: len(self._queue) >= min_queue_length)
+            await self._queued.wait_until(
+                lambda: len(self._queue) >= min_queue_length and self._sent_keys < self._window_keys
+            )
             batch = self._take_batch()
             merged = merge_transactions(transaction for transaction, _ in batch)
+            key_count = len(merged.puts) + len(merged.deletes)
+            self._sent_keys += key_count
             result = await self._commit(merged)
+            self._sent_keys -= key_count
+            self._window_keys = MIN_WINDOW_KEYS if result.outcome is Outcome.UNKNOWN else self._window_keys + key_count
+            self._queued.notify()
             conflicts = {key for key, _, revision in result.current if merged.compares.get(key, revision) != revision}
             for transaction, future in batch:
                 if result.outcome is Outcome.REFUSED and conflicts and conflicts.isdisjoint(transaction.compares):
@@ -71,7 +86,7 @@ class BatchCommitter:
     def _take_batch(self) -> list[QueuedTransaction]:
         batch: list[QueuedTransaction] = []
         batch_keys: set[str] = set()
-        while self._queue and len(batch_keys) < MAX_BATCH_KEYS:
+        while self._queue and len(batch_keys) < min(MAX_BATCH_KEYS, self._window_keys - self._sent_keys):
             transaction = self._queue[0][0]
             keys = {*transaction.compares, *transaction.puts, *transaction.deletes}
             if not batch_keys.isdisjoint(keys):

@@ -125,7 +125,7 @@ class LeaseReconciler:
             self._place_writers(records, causes, moves, resets_nodesets)
         old_records = {slot: old for slot, record in records.items() if record != (old := self._table.get_record(slot))}
         slots = [slot for slot in old_records if not self._table.is_busy(slot)]
-        self._table.reserved_slots = old_records.keys() - slots
+        self._table.reserve_slots(old_records.keys() - slots)
         outcomes = await asyncio.gather(*(self._table.commit_change(records[slot]) for slot in slots))
         applied = [slot for slot, outcome in zip(slots, outcomes, strict=True) if outcome is Outcome.APPLIED]
         self._is_placement_due |= len(applied) < len(old_records)

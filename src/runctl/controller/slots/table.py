@@ -86,6 +86,12 @@ class SlotTable:
         refused_revision = (self._view.refused_revisions or {}).get(SLOTS.build_key(slot), 0)
         return not commit.done() or self._mirror.revision < refused_revision
 
+    def reserve_slots(self, slots: set[SlotId]) -> None:
+        """The leases of `slots` must change, so their queued commits go first, and their logs start no further ones."""
+        self.reserved_slots = slots
+        if commits := {self._last_commits[slot] for slot in slots & self._last_commits.keys()}:
+            self._batches.prioritize_commits(commits)
+
     async def wait_for_commits(self, slots: Collection[SlotId]) -> None:
         """Wait until none of `slots` has a commit in flight."""
         while commits := [commit for slot in slots if (commit := self._last_commits.get(slot)) and not commit.done()]:
