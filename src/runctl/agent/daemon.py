@@ -192,6 +192,8 @@ class Agent:
             process.restart(request.pid)
 
     def _run_reboot_command(self, _: Connection, request: RunRebootCommand) -> RebootCommandStatus:
+        if request.incarnation != self._context.incarnation:
+            return RebootCommandStatus("")
         return RebootCommandStatus(self._reboot_command.run_once(self._cache.spec.reboot_command, request.start_time))
 
     async def _read_output(self, _: Connection, request: ReadOutput) -> OutputPage:

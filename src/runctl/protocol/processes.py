@@ -125,6 +125,8 @@ class RunRebootCommand(Request[RebootCommandStatus]):
     """To an agent, which runs `reboot_command` once for each `start_time` of a rolling reboot."""
 
     start_time: float
+    # An agent with another incarnation has rebooted already, and ignores the request.
+    incarnation: int
 
 
 class OutputPage(Message):

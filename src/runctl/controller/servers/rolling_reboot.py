@@ -105,7 +105,9 @@ class RebootSteps:
         agents = [member for member in old if member.node.kind is NodeKind.AGENT and member.is_reachable]
         if agents and (blocker := self._find_blocker(record)):
             return replace(record, waiting_for=blocker)
-        failures = await asyncio.gather(*(self._run_command(agent, record) for agent in agents))
+        failures = await asyncio.gather(
+            *(self._run_command(agent, record.start_time, old_instances[agent.node.name]) for agent in agents)
+        )
         finished = replace(record, batch=(), drained_servers=(), old_instances=None)
         if failure := next(filter(None, failures), None):
             return replace(finished, failure=failure)
@@ -114,10 +116,10 @@ class RebootSteps:
             return replace(record, waiting_for=f"servers {format_names(servers)} to reboot")
         return replace(finished, rebooted_servers=record.rebooted_servers + record.batch)
 
-    async def _run_command(self, agent: Member, record: RestartRecord) -> str | None:
+    async def _run_command(self, agent: Member, start_time: float, incarnation: int) -> str | None:
         """Return the cause if the command has failed."""
         with contextlib.suppress(TransportError):
-            request = RunRebootCommand(record.start_time)
+            request = RunRebootCommand(start_time, incarnation)
             status = await self._membership.call_member(agent.node.name, request, CALL_TIMEOUT_S)
             if status.failure:
                 return f"on server {agent.node.server.name}, reboot_command {status.failure}"
