@@ -57,3 +57,48 @@ Of 889 samples, `ProgressTable.handle_report` had 36% and `LogReconciler._reconc
 Just after that row's loss, readout processes used 21.6 cores, storage 2.4, agents 1.0 and front-ends 0.9, which is all of their 26.
 The active controller used 0.9. Of its samples, 49% sent replies and 32% were in `ProgressTable.handle_report`. In a later
 profile, `handle_report` had 61%, and `merge_extents` 24%.
+
+## Series 4: 74a1c72
+
+`chaos --profile lab` with the same seed, at a wait of 2%, **failed** again: eight slots lost 34 stream-seconds as `ring_overrun`.
+The peak age was 16.5, no healthy slot moved, and one etcd member grew from 98 to 167 MB. For slot 505, in seconds of one minute:
+
+| Time | Event |
+|---|---|
+| 38.3 | The owner in rack r8 and the standby in r6 get their leases. |
+| 44 to 49 | The lost ticks |
+| 45.6 | Rack r6's processes are killed. |
+| 49.3 | Rack r8 loses power for 1.7 s. |
+| 59.0 | The next owner and standby get their leases. |
+
+One controller was active throughout. Moves at 40.6, 45.6 and 57.0 all answered that etcd had confirmed none of them, which
+suggests that lease commits had stalled.
+
+## Series 5: f70c3ec
+
+The wait was 9 to 11% in these trials, and 3 to 20% in the comparisons.
+
+| Benchmark | Result |
+|---|---|
+| `no-control-rack-loss` | Peak age .377 .437; headroom 9.60 9.54; resume .160 .180; readable 32.2 32.3. `cluster_cores` was 123 and 56, which is impossible on 32 cores. |
+| `noise`, 2 minutes | No move; duplicates 1.3% 1.7%; peak age 1.41 1.03; headroom 4.51 4.33; 91 and 103 stalls; 8 controller changes each |
+| `loaded-rack-loss --load 0.3` | 0.36 and 0.40 GB/s; peak age 2.26* 4.10*; headroom 3.87 3.04; readable .85 2.72 |
+
+### Standby delay and nodeset size
+
+Six copies of the source ran at the same time, each a `small` cluster on five cores of its own, with one seed per round. Each of
+three rounds had one `rack-loss` and 20 s of `noise`. The copies differed in `Timing.standby_delay_s`, or in the node count in
+`controller/slots/nodesets.py`. No trial lost data or moved a healthy slot. Bold trials failed the limit of 5% duplicates.
+
+| Standby delay | Nodeset size | `rack-loss`, peak age | `noise`, peak age | `noise`, duplicates in % |
+|---|---|---|---|---|
+| 0.12 | 3 | .159 .156 .164 | .41 .73 1.33 | 4.4 4.5 **5.2** |
+| 0.15, the default | 3, the default | .220 .271 .161 | .78 .60 1.90 | 2.7 **5.1** 2.9 |
+| 0.3 | 3 | .313 .311 .344 | .95 .90 1.08 | 1.5 4.3 3.0 |
+| 1.0 | 3 | 1.016 1.012 1.011 | 1.39 1.14 1.57 | 2.9 **5.6** 1.8 |
+| 0.15 | 2 | .975 .710 .728 | .88 1.10 1.65 | **6.7 12.5 19.2** |
+| 0.15 | 4 | .202 .347 .244 | .80 .72 .64 | 3.3 3.8 3.4 |
+
+The peak age follows the delay, and a delay above the default saves no duplicates that three trials can show. A nodeset without
+a spare node triples the median age and quadruples the duplicates. A second spare node gains nothing in a rack loss. A rack is a
+quarter of `small`, and these `noise` trials were all dump, so their duplicates are not comparable with those of `lab`.
