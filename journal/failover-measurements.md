@@ -102,3 +102,17 @@ three rounds had one `rack-loss` and 20 s of `noise`. The copies differed in `Ti
 The peak age follows the delay, and a delay above the default saves no duplicates that three trials can show. A nodeset without
 a spare node triples the median age and quadruples the duplicates. A second spare node gains nothing in a rack loss. A rack is a
 quarter of `small`, and these `noise` trials were all dump, so their duplicates are not comparable with those of `lab`.
+
+## Series 6: 2122931
+
+This commit sends fewer commits after an etcd timeout. `chaos --profile lab` with the same seed, at a wait of 2%, had a peak age
+of 6.33 and 3.37 of headroom. A seed does not replay exactly, so one trial does not prove that gain. The trial still **failed**:
+
+- Slot 108 has 1.6 stream-seconds of `ring_overrun`, during a 2 s `frontend-down` of its module. The gap may only have the
+  wrong reason; that was not verified.
+- There were 87 healthy moves. The ten that were listed were observed within 2 s of a change of controller.
+- One controller's open files grew from 28 to 289, its agent's from 26 to 230, and one etcd member from 102 to 171 MB.
+
+## Not measured
+
+No `chaos` trial had another seed. The release did not run `row-loss` or `transitions` in these series.
