@@ -105,6 +105,18 @@ Another reviewer, who wrote neither the code nor these changes, compared them wi
 | `test_transitions.py` | As strict: the range is now exact. `test_lookback.py` requires a complete look-back just after the start of a raw run, and of any run on a slot with one stream. |
 | `test_loader.py` | **Tightened.** A ring of 0.5 s is now valid, but 0.2 s would be refused without the rule's factor of two. It uses 0.49 s. |
 
+## A third review
+
+A reviewer who wrote none of these changes read them, and ran none of the tests.
+
+| Change | Verdict |
+|---|---|
+| The start of a `no_capacity` gap (8c75861) | Looser, and accepted. It may follow the last acknowledged tick by 0.5 s, or five default flush intervals, which is not a derived bound. No acknowledged tick may be lost, and the audit still requires the gap to start exactly where the stored bytes end. |
+| The console's lowest headroom (8c75861) | **Weaker.** Equality with the failover event was wrong, because the samples include slots that did not move. The plot and all API servers must still agree. But the samples now have no lower bound, so a false headroom of 0 would pass. The test should require a positive minimum. |
+| The console's detection time (2a79095) | Accepted. The required decrease of the headroom is 0.13 s instead of 0.28 s, because the standby's delay replaced the rack timeout. It is still derived from the product's timer. |
+| The simulated archive's final tick (811d678) | As strict. The real `FinalityGate` reads the controller's table too, and the oracle is unchanged. The model reads the final ticks before the layouts, so it does not check the epochs that a reader sees beyond them. |
+| The confirmation of a first clock (0798d4f) | Stricter. The old case expected 4 s for a lead of 5 s, which contradicted the manual. A lead of 5.2 s must now be unconfirmed at 5 s and confirmed at 5.5 s, which the old formula fails. |
+
 ## Open
 
 - After a blackout during which the only front-end's clock is 30 s ahead, the cluster adopts that clock. A run that stops before
