@@ -119,9 +119,6 @@ A reviewer who wrote none of these changes read them, and ran none of the tests.
 
 ## Open
 
-- After a blackout during which the only front-end's clock is 30 s ahead, the cluster adopts that clock. A run that stops before
-  the clock returns ends in the future, and does not settle within the simulation's 15 s. One of about 4,900 seeds met this.
 - `lose_committed_extent` and `recover_from_replaced_replica` fail on seeds 7 and 30 of 2 to 31. On seed 7, the extent's last
   0.3 s are also on a third node, which the scripts do not expect. `avoid_slow_disk` fails on 2 of those 30, which raise no notice
   for a disk whose commits take 0.12 s, against a threshold of 0.1 s.
-- `avoid_slow_disk` saw no `storage_slow` condition within 5 s on one of 15 other seeds.

@@ -48,3 +48,29 @@ and the log scan (0.84 s) and health (0.23 s) left its top entries. These change
 
 A slot that loses both writers at once resumes after 4.1 s in the simulation, where the release took 1 s, because eviction now
 tolerates 2 s stalls. That needs two racks to fail together, and leaves a fresh look-back 0.9 s of headroom.
+
+`log`, `readout` and the controller's `slots`, `storage` and `store` have 5,416 lines. Their counterparts in the release have 5,097.
+
+## Evidence, and what is open
+
+| Check | Commit | Result |
+|---|---|---|
+| Seeds 0 to 199,999 | b9e2782 | 98 failed. 27 were errors of the tests, and most others had a wrong clock after a cold start, or a loss that blocked later ones. |
+| The same | 980ec27 | None failed. One batch of 834 was stopped before its end. |
+| `chaos` on `small`, 20 trials of 100 faults on 8-core machines | 980ec27 | 18 passed. With seed 3864075019, a fragment waited 11.5 s and survived only in memory; the cause is unknown. In another trial, an archiver grew by 84 MB. Neither lost data. |
+| `chaos` on `lab`, 100 faults | 310bce0, 74a1c72 | 65 and 34 stream-seconds lost |
+| The same | 2122931 | 1.6 stream-seconds listed as `ring_overrun` during a front-end's outage, and 87 healthy moves |
+
+In the second trial on `lab`, no lease commit was confirmed for 28 s of one term, although one was applied. The guess is that
+timed-out log commits were resent faster than a degraded etcd executed them. Commit 2122931 shrinks the window of commits after a
+timeout. Its one trial had a peak unsaved age of 6.3 s, against 10.0 and 16.5 s before.
+
+The controller is the open problem. A slot that loses one storage node costs a grant, a retirement, a fence, a log commit and a
+repair, and a row's loss does that to about a third of all slots. Among 1,080 servers, standbys saved within 0.6 s, but promotion
+took 89 to 111 s, during which those slots had no standby. The profile is flat: receiving messages 33%, of which reports are 23%;
+the log reconciler 8%; heartbeats 7%; health 5%; the lease reconciler 4.5%. Not tried yet:
+
+- Keep only each writer's latest report, and process reports in slices, so that the event loop's iterations stay short.
+- Observe a slot that is keeping up at a lower rate.
+- Commit promotions before changes of nodeset.
+- Let `run stop` return on the reports.
