@@ -106,6 +106,26 @@ was 5 to 115. Every run is listed, except one that was interrupted in its first 
 Rows of the guarantees that were only read: full storage, destroyed uncommitted data, destroyed archive copies, a start that the
 writers never hear of, and the store rollbacks.
 
+## The repeat after the last fixes
+
+Another reviewer, who wrote none of the product, repeated the check at 9878b17. Each run had one of four 8-core machines, and used
+`small` with 8 s dumps at the same fourfold rates, both simulated and declared. The load average was 1 to 10. Every run is listed,
+and none had a violation. `lab` was not repeated.
+
+| Steps | Seed | Faults | Calls | Dumps | Exported | Loss reasons |
+|---|---|---|---|---|---|---|
+| `basic` | 21 | 22 | 11,207 | 11 | 3.3 GB | `frontend_down` and `no_capacity`, as expected |
+| `compound` | 22 | 41 | 15,310 | 16 | 4.9 GB | None |
+| `compound`, steps 1 to 6 | 22 | 18 | 7,269 | 6 | 2.0 GB | None |
+| `outages` | 23 | 9 | 5,395 | 1 | 0.5 GB | `frontend_down`, `ring_overrun` and `storage_full`, as expected, with 71 slot outages |
+
+Findings 21 and 22 did not recur. After the tolerated faults of `basic` with a controller, slots resumed within 1.6 s, or 3.5 s after
+a front-end clock fault and 3.6 s after a kill with all disks slow. With both writers frozen, `compound` measured 4.1 s.
+
+Faults with a paused or starved control plane are exempt from the 10 s limit, because the API may show no progress then. They show
+that nothing was lost, but not how soon slots resumed. An owner that was cut from its front-end under a starved control plane
+measured 14.1 s. Step 4 measured 0.2 s in the full run and 16.1 s in the other, which was not investigated.
+
 ## Fixed, each with a test
 
 1. After a blackout, `get slots` showed a restarted process's PID under its predecessor's epoch, which looks like two
