@@ -45,6 +45,7 @@ def check_failover_headroom(cluster, page):
 
     # A slot that lost only a replica does not move, and can have had less headroom.
     wait_until(lambda: get_min_headroom(cluster.client) <= headroom_s)
+    assert get_min_headroom(cluster.client) > 0
     page.reload()
     expect(page.locator("#timeline")).to_contain_text(f"the lowest ring headroom was {headroom_s:.2f} s")
     wait_until(lambda: f"lowest {get_min_headroom(cluster.client):.2f} s" in page.locator("#plots").text_content())
