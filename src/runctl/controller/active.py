@@ -21,7 +21,7 @@ from runctl.controller.processes.service import ProcessService
 from runctl.controller.processes.transition_reports import TransitionReports
 from runctl.controller.processes.transitions import TransitionReconciler
 from runctl.controller.publisher import DesiredStatePublisher
-from runctl.controller.queries import QueryService
+from runctl.controller.queries import HealthQueries, ServerQueries, SlotQueries
 from runctl.controller.runs import RunReconciler
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.drain import DrainReconciler
@@ -41,7 +41,7 @@ from runctl.controller.slots.writers import WriterMonitor
 from runctl.controller.storage.health import list_disk_conditions, list_disks
 from runctl.controller.storage.repair import RepairReconciler
 from runctl.controller.storage.settings import build_storage_settings, send_data_link_peers
-from runctl.controller.store.health import StoreHealthReconciler
+from runctl.controller.store.health import StoreHealth
 from runctl.controller.store.recovery import StoreRecovery
 from runctl.controller.store.rollback_detector import RollbackDetector
 from runctl.controller.store_latency import StoreLatencyMonitor
@@ -132,7 +132,7 @@ class ActiveTerm:
             reconcilers = self._create_reconcilers(detector)
             self.router.is_complete = True
             activate()
-            for reconciler in reconcilers:
+            for reconciler in (*reconcilers, recovery):
                 group.create_task(reconciler.run())
 
     def is_replaced(self) -> bool:
@@ -161,20 +161,15 @@ class ActiveTerm:
     def _create_services(self, detector: RollbackDetector) -> None:
         store, membership, slots, progress, clock = self.store, self.membership, self.slots, self._progress, self._clock
         observer = SlotObserver(membership, slots, progress, self._requests, clock, self._outcomes)
-        QueryService(
-            store,
-            membership,
-            slots,
-            progress,
-            clock,
-            self.router,
-            self._node,
-            self._lag,
-            self._outcomes,
-            self._followers.statuses,
-            self._list_conditions,
-            self._list_drain_blockers,
-        )
+        node, lag, followers = self._node, self._lag, self._followers.statuses
+        for queries in (
+            HealthQueries(
+                store, membership, progress, clock, node, lag, self._outcomes, followers, self._list_conditions
+            ),
+            ServerQueries(store, membership, slots, self._list_drain_blockers),
+            SlotQueries(membership, slots, progress, clock, lag),
+        ):
+            queries.add_handlers(self.router)
         self._condition_sources += [
             SlotHealth(store, membership, progress, self._requests, clock, self._outcomes).list_conditions,
             lambda: list_disk_conditions(membership, store.directives),
@@ -260,10 +255,10 @@ class ActiveTerm:
         return archive
 
     def _create_store_monitors(self) -> list[Reconciler]:
-        health = StoreHealthReconciler(self.store, self.membership, self.slots, self._network)
+        health = StoreHealth(self.store, self.membership, self._network)
         latency = StoreLatencyMonitor(self.store, self.membership, self._network)
         self._condition_sources += [health.list_conditions, latency.list_conditions]
-        return [health, latency]
+        return [health.wait_reasons, latency]
 
     def _create_slot_reconcilers(self, detector: RollbackDetector) -> list[Reconciler]:
         table, progress, requests, membership = self.slots, self._progress, self._requests, self.membership
@@ -300,9 +295,7 @@ class ActiveTerm:
 
     def _create_repair_reconciler(self, archive: ArchiveReconciler) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots
-        repair = RepairReconciler(
-            store.mirror, membership, slots, store.commit, store.record_event, archive.copies.list_archived_ranges
-        )
+        repair = RepairReconciler(store, membership, slots, archive.copies.list_archived_ranges)
         self._condition_sources.append(repair.list_conditions)
         self._drain_blocker_sources.append(repair.list_drain_blockers)
         self.publisher.senders.append(lambda member: send_data_link_peers(membership.spec, member))

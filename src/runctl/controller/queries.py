@@ -47,20 +47,21 @@ FIRST_REPORT_POLL_INTERVAL_S = 0.05
 FIRST_HEALTH_TIMEOUT_S = 0.6
 
 
+def _find_owner(membership: Membership, table: SlotTable, slot: SlotId) -> Member | None:
+    return membership.find_writer_member(table.get_record(slot).owner)
+
+
 @dataclass(eq=False)
-class QueryService:
+class HealthQueries:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
     _progress: ProgressTable
     _clock: DetectorClock
-    _router: Router
     _node: NodeSpec
     _lag: LagEstimator
     _outcomes: OutcomeTracker
     _follower_statuses: list[FollowerStatus]
     _list_conditions: Callable[[], list[Condition]]
-    _list_drain_blockers: Callable[[str], list[str]]
 
     def __post_init__(self) -> None:
         self._get_time = asyncio.get_running_loop().time
@@ -68,12 +69,9 @@ class QueryService:
         self._health_report: HealthReport | None = None
         self._health_inputs: tuple[object, ...] = ()
         self._health_expiry_time = 0.0
-        self._answer_slots = QueryThrottle(self._list_slots)
-        self._answer_layouts = QueryThrottle(self._list_log_layouts)
-        self._router.add(GetServers, QueryThrottle(self._list_servers))
-        self._router.add(GetHealth, self._get_health)
-        self._router.add(GetSlots, self._get_slots)
-        self._router.add(GetLogLayouts, self._get_log_layouts)
+
+    def add_handlers(self, router: Router) -> None:
+        router.add(GetHealth, self._get_health)
 
     async def _get_health(self, _connection: Connection, _request: GetHealth) -> HealthReport:
         """A slot is `degraded` until it has reported in this term, which an ordinary failover need not show."""
@@ -82,23 +80,6 @@ class QueryService:
             await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
         # It needs no throttle, because each API server shares one request among all its clients.
         return self._get_health_report()
-
-    async def _wait_for_first_reports(self) -> None:
-        """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""
-        deadline = self._start_time + FIRST_REPORT_TIMEOUT_S
-        while self._get_time() < deadline and self._membership.spec.slots_by_id.keys() - self._progress.reports.keys():
-            await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
-
-    async def _get_slots(self, connection: Connection, request: GetSlots) -> SlotStatusList:
-        await self._wait_for_first_reports()
-        return await self._answer_slots(connection, request)
-
-    async def _get_log_layouts(self, connection: Connection, request: GetLogLayouts) -> LogLayoutList:
-        await self._wait_for_first_reports()
-        return await self._answer_layouts(connection, request)
-
-    def _find_owner(self, slot: SlotId) -> Member | None:
-        return self._membership.find_writer_member(self._table.get_record(slot).owner)
 
     def _get_health_report(self) -> HealthReport:
         """Above 200 servers, a report is reused for about half a progress interval, unless a command intervenes."""
@@ -126,6 +107,92 @@ class QueryService:
             followers=self._follower_statuses,
         )
 
+
+@dataclass(eq=False)
+class ServerQueries:
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _list_drain_blockers: Callable[[str], list[str]]
+
+    def add_handlers(self, router: Router) -> None:
+        router.add(GetServers, QueryThrottle(self._list_servers))
+
+    def _list_servers(self, _request: GetServers) -> ServerStatusList:
+        live_servers = self._membership.list_live_servers()
+        servers = [
+            self._describe_server(server, server.name in live_servers) for server in self._membership.spec.servers
+        ]
+        if idle := [
+            server
+            for server in servers
+            if server.state is ServerState.READY and server.slot_capacity and not server.slot_count
+        ]:
+            busy_servers = {server.name for server in servers if server.slot_count > 1}
+            cablings = {
+                self._membership.spec.cabled_servers.get(slot)
+                for slot in self._membership.spec.slots_by_id
+                if (owner := _find_owner(self._membership, self._table, slot))
+                and owner.node.server.name in busy_servers
+            }
+            for server in idle:
+                server.is_rebalance_target = any(cabled is None or server.name in cabled for cabled in cablings)
+        return ServerStatusList(servers)
+
+    def _describe_server(self, server: ServerSpec, is_live: bool) -> ServerStatus:
+        nodes = iterate_server_nodes(server)
+        readouts = [self._membership.members[node.name] for node in nodes if node.kind is NodeKind.READOUT]
+        slot_count = sum(len(list_owned_slots(self._table, member)) for member in readouts)
+        if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
+            state = ServerState.DOWN
+        elif server.name in self._store.directives.draining_servers:
+            state = ServerState.DRAINING if self._list_drain_blockers(server.name) else ServerState.DRAINED
+        else:
+            state = ServerState.PROBATION if self._membership.is_in_backoff(server.name) else ServerState.READY
+        return ServerStatus(
+            name=server.name,
+            site=server.site,
+            rack=server.rack,
+            row=server.row,
+            roles=list(server.roles),
+            state=state,
+            slot_capacity=server.slot_capacity,
+            slot_count=slot_count,
+        )
+
+
+@dataclass(eq=False)
+class SlotQueries:
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _clock: DetectorClock
+    _lag: LagEstimator
+
+    def __post_init__(self) -> None:
+        self._get_time = asyncio.get_running_loop().time
+        self._start_time = self._get_time()
+        self._answer_slots = QueryThrottle(self._list_slots)
+        self._answer_layouts = QueryThrottle(self._list_log_layouts)
+
+    def add_handlers(self, router: Router) -> None:
+        router.add(GetSlots, self._get_slots)
+        router.add(GetLogLayouts, self._get_log_layouts)
+
+    async def _wait_for_first_reports(self) -> None:
+        """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""
+        deadline = self._start_time + FIRST_REPORT_TIMEOUT_S
+        while self._get_time() < deadline and self._membership.spec.slots_by_id.keys() - self._progress.reports.keys():
+            await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
+
+    async def _get_slots(self, connection: Connection, request: GetSlots) -> SlotStatusList:
+        await self._wait_for_first_reports()
+        return await self._answer_slots(connection, request)
+
+    async def _get_log_layouts(self, connection: Connection, request: GetLogLayouts) -> LogLayoutList:
+        await self._wait_for_first_reports()
+        return await self._answer_layouts(connection, request)
+
     def _list_slots(self, request: GetSlots) -> SlotStatusList:
         specs = [spec for spec in self._membership.spec.slots if request.slot in (None, spec.slot)]
         return SlotStatusList([self._describe_slot(spec) for spec in specs])
@@ -134,7 +201,7 @@ class QueryService:
         slot = spec.slot
         record, report = self._table.get_record(slot), self._progress.reports.get(slot)
         state = self._progress.get_state(slot)
-        owner = None if state is CaptureState.UNOWNED else self._find_owner(slot)
+        owner = None if state is CaptureState.UNOWNED else _find_owner(self._membership, self._table, slot)
         # A restarted process has the owner's name, but not its lease.
         if owner and owner.writer != record.owner:
             owner = None
@@ -170,47 +237,6 @@ class QueryService:
             },
             unsaved_age_s=unsaved_age_s,
             ring_headroom_s=ring_headroom_s,
-        )
-
-    def _list_servers(self, _request: GetServers) -> ServerStatusList:
-        live_servers = self._membership.list_live_servers()
-        servers = [
-            self._describe_server(server, server.name in live_servers) for server in self._membership.spec.servers
-        ]
-        if idle := [
-            server
-            for server in servers
-            if server.state is ServerState.READY and server.slot_capacity and not server.slot_count
-        ]:
-            busy_servers = {server.name for server in servers if server.slot_count > 1}
-            cablings = {
-                self._membership.spec.cabled_servers.get(slot)
-                for slot in self._membership.spec.slots_by_id
-                if (owner := self._find_owner(slot)) and owner.node.server.name in busy_servers
-            }
-            for server in idle:
-                server.is_rebalance_target = any(cabled is None or server.name in cabled for cabled in cablings)
-        return ServerStatusList(servers)
-
-    def _describe_server(self, server: ServerSpec, is_live: bool) -> ServerStatus:
-        nodes = iterate_server_nodes(server)
-        readouts = [self._membership.members[node.name] for node in nodes if node.kind is NodeKind.READOUT]
-        slot_count = sum(len(list_owned_slots(self._table, member)) for member in readouts)
-        if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
-            state = ServerState.DOWN
-        elif server.name in self._store.directives.draining_servers:
-            state = ServerState.DRAINING if self._list_drain_blockers(server.name) else ServerState.DRAINED
-        else:
-            state = ServerState.PROBATION if self._membership.is_in_backoff(server.name) else ServerState.READY
-        return ServerStatus(
-            name=server.name,
-            site=server.site,
-            rack=server.rack,
-            row=server.row,
-            roles=list(server.roles),
-            state=state,
-            slot_capacity=server.slot_capacity,
-            slot_count=slot_count,
         )
 
     def _list_log_layouts(self, request: GetLogLayouts) -> LogLayoutList:

@@ -9,8 +9,9 @@ from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.catalogue import Catalogue, SpanHistory
 from runctl.controller.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
 from runctl.controller.archive.health import ArchiveHealth
+from runctl.controller.archive.lookup import FileLookup
 from runctl.controller.archive.losses import ArchiveLossRecorder
-from runctl.controller.archive.requests import CatalogueService
+from runctl.controller.archive.requests import ReleaseService
 from runctl.controller.archive.tasks import TaskAssigner
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
@@ -75,20 +76,9 @@ class Surface:
         self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler)
         self.assigner = TaskAssigner(pool, term=1)
         self.health = ArchiveHealth(store, membership, table, progress, pool, self.reconciler)
-        history = SpanHistory(mirror)
-        CatalogueService(
-            store,
-            membership,
-            table,
-            progress,
-            clock,
-            self.router,
-            self.catalogue,
-            history,
-            pool,
-            self.reconciler,
-            self.losses,
-        )
+        lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses)
+        lookup.add_handlers(self.router)
+        ReleaseService(store, membership, table, progress, clock, lookup, self.losses).add_handlers(self.router)
 
     async def report_copies(self, file, *states):
         for view, state in zip(self.views, states, strict=False):

@@ -16,9 +16,10 @@ from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue,
 from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.archive.finality import FinalityGate
 from runctl.controller.archive.health import ArchiveHealth
+from runctl.controller.archive.lookup import FileLookup
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import FilePlanner, LogBacklog, collect_log_ranges
-from runctl.controller.archive.requests import CatalogueService
+from runctl.controller.archive.requests import ReleaseService
 from runctl.controller.archive.tasks import TaskAssigner
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
@@ -82,19 +83,9 @@ class ArchiveReconciler:
         self._assigner = TaskAssigner(self._pool, store.term)
         self.health = ArchiveHealth(store, membership, table, progress, self._pool, self.copies)
         self._losses = ArchiveLossRecorder(store, self._catalogue, self._pool, self.copies)
-        CatalogueService(
-            store,
-            membership,
-            table,
-            progress,
-            self._clock,
-            self._router,
-            self._catalogue,
-            self._history,
-            self._pool,
-            self.copies,
-            self._losses,
-        )
+        lookup = FileLookup(self._catalogue, self._history, self._pool, self._losses)
+        lookup.add_handlers(self._router)
+        ReleaseService(store, membership, table, progress, self._clock, lookup, self._losses).add_handlers(self._router)
         self._pacer = FailoverPacer()
         self._gate = FinalityGate(lambda slot, stream: self._table.get_log_state(slot, stream).final_tick)
         self._table.lease_listeners.append(lambda *_: self._pacer.record_failover())

@@ -1,135 +1,63 @@
-"""Answers requests about the file catalogue, and releases files."""
+"""Releases archive files, and records their off-site copies."""
 
 import asyncio
 import math
-import zlib
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.archive.archivers import ArchiverPool
-from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
-from runctl.controller.archive.copies import CopyReconciler
+from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION
+from runctl.controller.archive.lookup import FileLookup
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import Span, collect_log_ranges, list_overlapping_spans
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
-from runctl.etcd.store import StoreUnavailableError
 from runctl.frontend.clock import DetectorClock
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
 from runctl.model.health import format_names
 from runctl.model.schedule import compute_max_lookback_s
-from runctl.model.ticks import MIN_TICK, TickRange, subtract_ranges, to_seconds
+from runctl.model.ticks import TickRange, subtract_ranges, to_seconds
 from runctl.protocol.archive import (
-    CopyLocation,
-    FileLocation,
-    FileLocationList,
     FileSelection,
-    GetArchiveFiles,
-    LocateArchivedTick,
     MarkedFiles,
     MarkFilesCopied,
     ReleaseArchiveFiles,
     ReleasedFiles,
-    TickLocation,
 )
 from runctl.runs.tables import DUMPS, RUNS
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
-_PAGE_SIZE = 500
-# Of a file with a span, between two turns of the event loop. A controller that stalls loses its term.
-_COMPARISONS_PER_STEP = 500
-
 
 @dataclass(eq=False)
-class CatalogueService:
+class ReleaseService:
     _store: TermStore
     _membership: Membership
     _table: SlotTable
     _progress: ProgressTable
     _clock: DetectorClock
-    _router: Router
-    _catalogue: Catalogue
-    _history: SpanHistory
-    _pool: ArchiverPool
-    _copies: CopyReconciler
+    _lookup: FileLookup
     _losses: ArchiveLossRecorder
 
     def __post_init__(self) -> None:
-        self._router.add(LocateArchivedTick, self._locate_tick)
-        self._router.add(GetArchiveFiles, self._list_files)
-        self._router.add(ReleaseArchiveFiles, self._release_files)
-        self._router.add(MarkFilesCopied, self._mark_files_copied)
+        self._catalogue, self._history = self._lookup.catalogue, self._lookup.history
 
-    async def _locate_tick(self, _: Connection, request: LocateArchivedTick) -> TickLocation:
-        await self._catalogue.loaded.wait()
-        file, next_tick = self._catalogue.locate_tick(request.slot, request.stream, request.tick)
-        next_loss = self._losses.find_next_loss(request.slot, request.stream, request.tick)
-        return TickLocation(self._locate_file(file) if file else None, next_tick, next_loss)
-
-    async def _list_files(self, _: Connection, request: GetArchiveFiles) -> FileLocationList:
-        await self._catalogue.loaded.wait()
-        files = await self._select_files(request.selection) if request.selection else self._catalogue.files
-        names = sorted(
-            name for name, file in files.items() if name > request.after_name and file.state is FileState.STORED
-        )
-        return FileLocationList([self._locate_file(files[name]) for name in names[:_PAGE_SIZE]])
-
-    def _locate_file(self, file: ArchiveFile) -> FileLocation:
-        copies = []
-        for view in self._pool.list_holders(file):
-            assert view.report
-            node = view.member.node
-            copies.append(
-                CopyLocation(node.server.name, node.address, f"{view.report.directory}/{file.name}", view.is_current)
-            )
-        # Readers try the first copy first, so the order spreads the files over their holders.
-        first_index = zlib.crc32(file.name.encode()) % max(1, len(copies))
-        return FileLocation(file, copies[first_index:] + copies[:first_index])
-
-    async def _select_spans(self, selection: FileSelection) -> list[Span]:
-        records = [("run", number, RUNS.build_key(number)) for number in sorted(set(selection.run_numbers))]
-        records += [("dump", number, DUMPS.build_key(number)) for number in sorted(set(selection.dump_numbers))]
-        try:
-            await self._history.refresh_spans()
-        except StoreUnavailableError as error:
-            raise RefusedError(f"cannot read the run records from etcd: {error}", "unavailable") from error
-        selected: list[Span] = []
-        for kind, number, key in records:
-            spans = self._history.get_spans(key)
-            if spans is None:
-                raise RefusedError(f"there is no {kind} {number}; see `runctl get {kind}s`", "not_found")
-            selected += spans
-        return selected
-
-    async def _select_files(self, selection: FileSelection) -> dict[str, ArchiveFile]:
-        spans = await self._select_spans(selection)
-        files = self._catalogue.files
-        for name in selection.names:
-            if name not in files:
-                raise RefusedError(f"the catalogue has no file {name[:200]!r}; see `runctl get files`", "not_found")
-        selected = {name: files[name] for name in selection.names}
-        candidates = list(files.values()) if spans else []
-        step = 1 + _COMPARISONS_PER_STEP // max(1, len(spans))
-        for index in range(0, len(candidates), step):
-            batch = candidates[index : index + step]
-            selected |= {file.name: file for file in batch if list_overlapping_spans(file, spans)}
-            await asyncio.sleep(0)
-        return selected
+    def add_handlers(self, router: Router) -> None:
+        router.add(ReleaseArchiveFiles, self._release_files)
+        router.add(MarkFilesCopied, self._mark_files_copied)
 
     async def _select_files_to_change(self, selection: FileSelection) -> list[ArchiveFile]:
         """Call this with the catalogue's lock."""
-        spans = await self._select_spans(selection)
+        spans = await self._lookup.select_spans(selection)
         archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
         for span in spans:
             self._check_archived(span, archived)
             await asyncio.sleep(0)
-        return [file for _, file in sorted((await self._select_files(selection)).items())]
+        return [file for _, file in sorted((await self._lookup.select_files(selection)).items())]
 
     async def _wait_until_writable(self) -> None:
         await self._catalogue.loaded.wait()
@@ -197,7 +125,7 @@ class CatalogueService:
             raise RefusedError(f"{label} has not ended, or has pending ticks; wait, or give its files by name")
         for slot in sorted(span.slots):
             log = (slot, span.stream)
-            start_tick = max(span.start_tick, self._copies.trimmed_ticks.get(log, MIN_TICK))
+            start_tick = max(span.start_tick, self._table.get_trimmed_tick(*log))
             end_tick = min(span.stop_tick, self._progress.get_saved_tick(*log))
             skipped = self._table.get_log_state(*log).skipped
             if start_tick < end_tick and subtract_ranges([(start_tick, end_tick)], [*archived.get(log, ()), *skipped]):

@@ -12,10 +12,9 @@ from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.replication import NodeAnswer, Replication, StorageSnapshot
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, SPEC, parse_log_key
-from runctl.etcd.mirror import Mirror
 from runctl.model.blocks import LogId
-from runctl.model.directives import Directives
 from runctl.model.extents import Extent, Replica, list_extent_ranges, select_extents
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
@@ -32,8 +31,8 @@ SLICE_INTERVAL_S = 0.005
 
 
 class InventoryTracker:
-    def __init__(self, mirror: Mirror, membership: Membership, slots: SlotTable) -> None:
-        self._directives = mirror.get_view(DIRECTIVES)
+    def __init__(self, store: TermStore, membership: Membership, slots: SlotTable) -> None:
+        self._store = store
         self._membership = membership
         self._slots = slots
         self._snapshot: StorageSnapshot | None = None
@@ -49,14 +48,14 @@ class InventoryTracker:
             self._index_extent(key, None, extent)
         slots.extents.view.listeners.append(self._index_extent)
         membership.change_listeners.append(self._check_member)
-        mirror.get_view(SPEC).listeners.append(self._check_all_copysets)
-        self._directives.listeners.append(self._check_all_copysets)
+        store.mirror.get_view(SPEC).listeners.append(self._check_all_copysets)
+        store.mirror.get_view(DIRECTIVES).listeners.append(self._check_all_copysets)
 
     @property
     def snapshot(self) -> StorageSnapshot:
         if self._snapshot is None:
             membership = self._membership
-            nodes = list_storage_nodes(membership, self._directives.get() or Directives())
+            nodes = list_storage_nodes(membership, self._store.directives)
             responding_nodes = [node for node in nodes if membership.members[node.name].is_alive]
             self._snapshot = StorageSnapshot(responding_nodes, membership.spec.replica_count)
         return self._snapshot

@@ -1,7 +1,8 @@
 """Applies `declare-lost` to committed extents. The log reconciler applies it to fences (F3)."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -9,10 +10,9 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.inventory import InventoryTracker
 from runctl.controller.storage.replication import count_writable_domains
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
-from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import Outcome, Transaction, TransactionResult
-from runctl.model.directives import Directives
+from runctl.etcd.store import Outcome, Transaction
 from runctl.model.extents import select_extents
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names, format_slots
@@ -24,33 +24,17 @@ from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
 
-Committer = Callable[[Transaction], Awaitable[TransactionResult]]
 # Returns the ticks of a range of one log that the archive holds, or None while that is not known.
 ArchiveLookup = Callable[[SlotId, Stream, TickRange], list[TickRange] | None]
 
 
+@dataclass(eq=False)
 class LostNodeHandler:
-    def __init__(
-        self,
-        mirror: Mirror,
-        membership: Membership,
-        slots: SlotTable,
-        tracker: InventoryTracker,
-        commit: Committer,
-        record_event: Callable[..., None],
-        list_archived_ranges: ArchiveLookup,
-    ) -> None:
-        self._view = mirror.get_view(DIRECTIVES)
-        self._membership = membership
-        self._slots = slots
-        self._tracker = tracker
-        self._commit = commit
-        self._record_event = record_event
-        self._list_archived_ranges = list_archived_ranges
-
-    @property
-    def directives(self) -> Directives:
-        return self._view.get() or Directives()
+    _store: TermStore
+    _membership: Membership
+    _slots: SlotTable
+    _tracker: InventoryTracker
+    _list_archived_ranges: ArchiveLookup
 
     def check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
         nodes = self._membership.spec.list_nodes(NodeKind.STORAGE)
@@ -81,9 +65,10 @@ class LostNodeHandler:
 
     async def apply_declarations(self, assessed_nodes: Sequence[str]) -> None:
         """`assessed_nodes` are those that were declared lost before the tracker's latest refresh began."""
-        lost_nodes = [node for node in assessed_nodes if node in self.directives.lost_nodes]
-        if lost_nodes and await self._record_losses(lost_nodes):
-            await self._readmit_nodes([node for node in lost_nodes if self._can_readmit(node)])
+        lost_nodes = [node for node in assessed_nodes if node in self._store.directives.lost_nodes]
+        are_losses_recorded = lost_nodes and await self._record_losses(lost_nodes)
+        if are_losses_recorded and (nodes := list(filter(self._can_readmit, lost_nodes))):
+            await self._readmit_nodes(nodes)
 
     async def _record_losses(self, lost_nodes: list[str]) -> bool:
         """Return whether every loss was in the loss index already."""
@@ -100,7 +85,7 @@ class LostNodeHandler:
                 commits[slot] = slots.commit_change(slots.get_record(slot), {stream: extents}, {stream: gaps})
         if applied := [slot for slot, commit in commits.items() if await commit is Outcome.APPLIED]:
             message = f"saved data of slots {format_slots(applied)} was lost with {format_names(lost_nodes)}"
-            self._record_event("storage_lost", message, slots=tuple(applied))
+            self._store.record_event("storage_lost", message, slots=tuple(applied))
         return is_complete
 
     def _is_serving(self, node: str) -> bool:
@@ -125,12 +110,10 @@ class LostNodeHandler:
 
     async def _readmit_nodes(self, nodes: list[str]) -> None:
         """A declaration ends when its node works again, so that it never applies to a later, ordinary outage."""
-        if not nodes:
-            return
-        key = DIRECTIVES.build_key()
-        remaining = tuple(node for node in self.directives.lost_nodes if node not in nodes)
-        puts = {key: DIRECTIVES.encode(replace(self.directives, lost_nodes=remaining))}
-        if (await self._commit(Transaction({key: self._view.get_revision()}, puts))).outcome is Outcome.APPLIED:
+        key, revision = DIRECTIVES.build_key(), self._store.mirror.get_view(DIRECTIVES).get_revision()
+        remaining = tuple(node for node in self._store.directives.lost_nodes if node not in nodes)
+        puts = {key: DIRECTIVES.encode(replace(self._store.directives, lost_nodes=remaining))}
+        if (await self._store.commit(Transaction({key: revision}, puts))).outcome is Outcome.APPLIED:
             servers = tuple(sorted({name for node in nodes for name in parse_storage_node(node)}))
             message = f"{format_names(nodes)} works and is no longer declared lost"
-            self._record_event("storage_readmitted", message, servers=servers)
+            self._store.record_event("storage_readmitted", message, servers=servers)

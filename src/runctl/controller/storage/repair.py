@@ -4,17 +4,17 @@ import asyncio
 import logging
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.nodesets import StorageNode
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.copy_health import CopyConditionCache
 from runctl.controller.storage.inventory import InventoryTracker
-from runctl.controller.storage.lost_nodes import ArchiveLookup, Committer, LostNodeHandler
+from runctl.controller.storage.lost_nodes import ArchiveLookup, LostNodeHandler
 from runctl.controller.storage.replication import Replication, StorageSnapshot
-from runctl.etcd.mirror import Mirror
+from runctl.controller.term_store import TermStore
 from runctl.model.blocks import LogId
-from runctl.model.control import ControlRecord
 from runctl.model.extents import Replica, merge_extents
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
@@ -23,7 +23,6 @@ from runctl.model.ticks import subtract_ranges
 from runctl.node.pacing import FailoverPacer
 from runctl.node.signals import Broadcast
 from runctl.protocol.storage import CopyRange
-from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
@@ -36,22 +35,17 @@ MIN_WORKER_COUNT = 4
 NODES_PER_WORKER = 8
 
 
+@dataclass(eq=False)
 class RepairReconciler:
-    def __init__(
-        self,
-        mirror: Mirror,
-        membership: Membership,
-        slots: SlotTable,
-        commit: Committer,
-        record_event: Callable[..., None],
-        list_archived_ranges: ArchiveLookup,
-    ) -> None:
-        self._control = mirror.get_view(CONTROL)
-        self._membership = membership
-        self._slots = slots
-        self._record_event = record_event
+    _store: TermStore
+    _membership: Membership
+    _slots: SlotTable
+    _list_archived_ranges: ArchiveLookup
+
+    def __post_init__(self) -> None:
+        store, membership, slots = self._store, self._membership, self._slots
         self._pacer = FailoverPacer()
-        self._tracker = tracker = InventoryTracker(mirror, membership, slots)
+        self._tracker = tracker = InventoryTracker(store, membership, slots)
         self._scanned_snapshot: StorageSnapshot | None = None
         self._queue: deque[LogId] = deque()
         self._queued = Broadcast()
@@ -59,9 +53,7 @@ class RepairReconciler:
         self._failure_counts: Counter[LogId] = Counter()
         # By server, the slots whose copies are not in the event log yet.
         self._repaired_slots: defaultdict[str, set[SlotId]] = defaultdict(set)
-        self.lost_nodes = LostNodeHandler(
-            mirror, membership, slots, tracker, commit, record_event, list_archived_ranges
-        )
+        self.lost_nodes = LostNodeHandler(store, membership, slots, tracker, self._list_archived_ranges)
         self.list_conditions = CopyConditionCache(membership, tracker).list_conditions
         # A new term usually begins with a failure.
         self._pacer.record_failover()
@@ -79,9 +71,8 @@ class RepairReconciler:
                     await self._scan_logs()
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
-        nodes = [
-            node.name for node in list_server_nodes(self._membership.spec.servers_by_name[server], NodeKind.STORAGE)
-        ]
+        server_spec = self._membership.spec.servers_by_name[server]
+        nodes = [node.name for node in list_server_nodes(server_spec, NodeKind.STORAGE)]
         if slots := self._list_leased_slots(lambda replica: replica.node in nodes):
             yield f"it is in the nodesets of slots {format_slots(slots)}"
         if extent_count := sum(map(self._tracker.count_required_extents, nodes)):
@@ -102,7 +93,7 @@ class RepairReconciler:
             self._slots.request_commit(self._list_leased_slots(lambda replica: not snapshot.is_working(replica)))
 
     async def _scan_logs(self) -> None:
-        lost_nodes = self.lost_nodes.directives.lost_nodes
+        lost_nodes = self._store.directives.lost_nodes
         await self._tracker.refresh_replications()
         await self.lost_nodes.apply_declarations(lost_nodes)
         unsettled = self._tracker.unsettled
@@ -142,7 +133,7 @@ class RepairReconciler:
 
     def _select_target(self, log: LogId, part: Replication) -> StorageNode | None:
         is_evacuation = not part.is_copy_missing
-        if is_evacuation and (self._control.get() or ControlRecord()).is_dump_in_progress:
+        if is_evacuation and self._store.control.is_dump_in_progress:
             return None
         seed = f"{log} {self._failure_counts[log]}"
         target = part.select_target(part.list_incomplete_nodes(), seed)
@@ -162,11 +153,9 @@ class RepairReconciler:
     async def _copy_range(self, log: LogId, part: Replication, target: StorageNode) -> bool:
         """Return whether `target` now holds any of the ticks."""
         member, bounds = self._membership.members[target.name], (part.extent.start_tick, part.extent.end_tick)
-        if member.connection is None:
-            return False
         request = CopyRange(*log, *bounds, [node.address for node in part.list_sources()])
         try:
-            progress = await member.connection.call(request, COPY_TIMEOUT_S)
+            progress = await self._membership.call_member(target.name, request, COPY_TIMEOUT_S)
         except TransportError as error:
             logger.warning("cannot copy slot=%d stream=%s to node=%s: %s", *log, target.name, error)
             return False
@@ -180,5 +169,5 @@ class RepairReconciler:
         servers = tuple(sorted(self._repaired_slots))
         slots = tuple(sorted({slot for slots in self._repaired_slots.values() for slot in slots}))
         message = f"copied extents of slots {format_slots(slots)} to servers {format_names(servers)}"
-        self._record_event("copies_repaired", message, slots=slots, servers=servers)
+        self._store.record_event("copies_repaired", message, slots=slots, servers=servers)
         self._repaired_slots.clear()

@@ -1,54 +1,21 @@
-"""Reports missing etcd members, and looks for late evidence that the store is older than the cluster."""
+"""Reports the etcd members that do not vote."""
 
-import asyncio
 from collections.abc import Iterator
-from dataclasses import dataclass
 
-from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.slots.table import SlotTable
-from runctl.controller.store.recovery import RECOVERY, find_unrecorded_epoch
+from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.addresses import list_member_servers
 from runctl.etcd.members import WaitReasons
-from runctl.etcd.store import ABSENT_REVISION, Transaction
 from runctl.model.health import Condition, Health, format_names
-from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ServerSpec, compute_quorum
-from runctl.node.signals import Signal
 from runctl.transport.network import Network
 
 
-@dataclass(eq=False)
-class StoreHealthReconciler:
-    _store: TermStore
-    _membership: Membership
-    _table: SlotTable
-    _network: Network
-
-    def __post_init__(self) -> None:
-        self._returned_members: dict[str, Member] = {}
-        self._changed = Signal()
-        self._wait_reasons = WaitReasons(self._network, self._list_missing_servers)
-        self._membership.change_listeners.append(self._check_member)
-
-    async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self._wait_reasons.run())
-            group.create_task(self._check_returned_members())
-
-    async def _check_returned_members(self) -> None:
-        while True:
-            await self._changed.wait()
-            members, self._returned_members = self._returned_members.values(), {}
-            if evidence := await find_unrecorded_epoch(self._table, members):
-                puts = {RECOVERY.prefix: RECOVERY.encode(evidence)}
-                await self._store.commit(Transaction({RECOVERY.prefix: ABSENT_REVISION}, puts))
-                self._store.is_rolled_back = True
-
-    def _check_member(self, member: Member) -> None:
-        if member.node.kind is NodeKind.STORAGE and member.is_reachable:
-            self._returned_members[member.node.name] = member
-            self._changed.notify()
+class StoreHealth:
+    def __init__(self, store: TermStore, membership: Membership, network: Network) -> None:
+        self._store = store
+        self._membership = membership
+        self.wait_reasons = WaitReasons(network, self._list_missing_servers)
 
     def _list_missing_servers(self) -> list[ServerSpec]:
         names = self._membership.list_live_servers().difference(self._store.etcd.list_voting_servers())
@@ -62,7 +29,7 @@ class StoreHealthReconciler:
             return
         if missing := sorted(server.name for server in self._list_missing_servers()):
             reasons = [
-                f" ({name}: {reason})" for name, reason in self._wait_reasons.by_server.items() if name in missing
+                f" ({name}: {reason})" for name, reason in self.wait_reasons.by_server.items() if name in missing
             ]
             yield Condition(
                 key="store_members_missing",

@@ -24,13 +24,14 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, LOSSES, SPEC, STATE_PREFIX, Table, parse_log_key
 from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
-from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
+from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
 from runctl.model.leases import LogState, build_recovered_record
 from runctl.model.run_state_cache import RecordT, merge_records
+from runctl.node.signals import Signal
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.protocol.membership import GetRunStateCache
@@ -57,27 +58,17 @@ ABSENT_STORAGE_TIMEOUT_S = 3.0
 RETRY_INTERVAL_S = 0.1
 
 
-async def call_members(members: Iterable[Member], request: Request[ReplyT], timeout_s: float) -> dict[str, ReplyT]:
+async def call_members(members: Iterable[Member], request: Request[ReplyT]) -> dict[str, ReplyT]:
     """Return the replies by node name, without those of the nodes that fail."""
     replies: dict[str, ReplyT] = {}
 
     async def call_member(member: Member) -> None:
         if member.connection and member.is_reachable:
             with contextlib.suppress(TransportError):
-                replies[member.node.name] = await member.connection.call(request, timeout_s)
+                replies[member.node.name] = await member.connection.call(request, QUERY_TIMEOUT_S)
 
     await asyncio.gather(*map(call_member, members))
     return dict(sorted(replies.items()))
-
-
-async def find_unrecorded_epoch(table: SlotTable, members: Iterable[Member]) -> str | None:
-    """Name an epoch that one of `members` has seen and the store has not granted."""
-    for node, inventory in (await call_members(members, GetInventory([]), QUERY_TIMEOUT_S)).items():
-        for slot, epoch in inventory.epochs.items():
-            stored_epoch = table.get_record(slot).last_epoch
-            if epoch > stored_epoch:
-                return f"it has epoch {stored_epoch} of slot {slot}, but {node} has seen {epoch}"
-    return None
 
 
 @dataclass(eq=False)
@@ -92,6 +83,9 @@ class StoreRecovery:
         self._marker = self._store.mirror.get_view(RECOVERY)
         self._evidence: str | None = None
         self._is_in_progress = False
+        self._returned_members: dict[str, Member] = {}
+        self._node_returned = Signal()
+        self._membership.change_listeners.append(self._observe_member)
 
     async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
@@ -101,7 +95,7 @@ class StoreRecovery:
         self._is_in_progress = True
         self._router.add(CheckDeclareLost, self._check_declaration)
         activate()
-        self._evidence = self._evidence or await find_unrecorded_epoch(self._table, self._list_storage_members())
+        self._evidence = self._evidence or await self._find_unrecorded_epoch(self._list_storage_members())
         if evidence := self._evidence:
             logger.warning("recovering an older store: %s", evidence)
             await self._collect_run_state_caches()
@@ -121,6 +115,29 @@ class StoreRecovery:
         self._is_in_progress = False
         self._detector.has_seen_active_controller = True
 
+    async def run(self) -> None:
+        """End the term if a storage node that returns shows that the store is older. The next term recovers it."""
+        while True:
+            await self._node_returned.wait()
+            members, self._returned_members = self._returned_members.values(), {}
+            if evidence := await self._find_unrecorded_epoch(members):
+                puts = {RECOVERY.prefix: RECOVERY.encode(evidence)}
+                await self._store.commit(Transaction({RECOVERY.prefix: ABSENT_REVISION}, puts))
+                self._store.is_rolled_back = True
+
+    def _observe_member(self, member: Member) -> None:
+        if member.node.kind is NodeKind.STORAGE and member.is_reachable:
+            self._returned_members[member.node.name] = member
+            self._node_returned.notify()
+
+    async def _find_unrecorded_epoch(self, members: Iterable[Member]) -> str | None:
+        """Name an epoch that one of `members` has seen and the store has not granted."""
+        for node, inventory in (await call_members(members, GetInventory([]))).items():
+            for slot, epoch in inventory.epochs.items():
+                if epoch > (stored_epoch := self._table.get_record(slot).last_epoch):
+                    return f"it has epoch {stored_epoch} of slot {slot}, but {node} has seen {epoch}"
+        return None
+
     async def _collect_run_state_caches(self) -> None:
         """This controller may have been down, or its disk may have gone back together with etcd's."""
         members = [member for kind in SCHEDULE_RECEIVERS for member in self._membership.list_members(kind)]
@@ -128,7 +145,7 @@ class StoreRecovery:
         members.sort(
             key=lambda member: (member.is_reachable, member.marks.schedule_version, member.node.kind is NodeKind.AGENT)
         )
-        reports = await call_members(members[-MAX_CACHE_SOURCE_COUNT:], GetRunStateCache(), QUERY_TIMEOUT_S)
+        reports = await call_members(members[-MAX_CACHE_SOURCE_COUNT:], GetRunStateCache())
         self._detector.add_run_state_caches(report.cache for report in reports.values())
 
     async def _restore_control(self, evidence: str) -> bool:
@@ -146,12 +163,8 @@ class StoreRecovery:
             )
         skip_used_numbers(change, seen.marks)
         try:
-            puts = await self._settle_records(
-                RUNS, merge_records(stored.runs, seen.runs.values()).values(), change.control
-            )
-            puts |= await self._settle_records(
-                DUMPS, merge_records(stored.dumps, seen.dumps.values()).values(), change.control
-            )
+            puts = await self._settle_records(RUNS, merge_records(stored.runs, seen.runs.values()), change.control)
+            puts |= await self._settle_records(DUMPS, merge_records(stored.dumps, seen.dumps.values()), change.control)
         except StoreUnavailableError as error:
             logger.warning("cannot read the registry of the older store: %s", error)
             return False
@@ -182,13 +195,13 @@ class StoreRecovery:
         return {SPEC.prefix: SPEC.encode(spec), CONFIGS.build_key(spec.generation): CONFIGS.encode(record)}
 
     async def _settle_records(
-        self, table: Table[RecordT], records: Iterable[RecordT], control: ControlRecord
+        self, table: Table[RecordT], records: dict[int, RecordT], control: ControlRecord
     ) -> dict[str, bytes]:
         """Return the puts for those of `records` that have left `control` but are not final in the registry."""
         unsettled = {(type(record), record.number) for record in control.list_records()}
         ended = {
             table.build_key(record.number): record
-            for record in records
+            for record in records.values()
             if (type(record), record.number) not in unsettled
         }
         # A run whose stop nobody remembers must not claim ticks that may never have been captured.
@@ -219,7 +232,7 @@ class StoreRecovery:
         spec, slots, seen = self._membership.spec, self._table, self._detector.state
         if asyncio.get_running_loop().time() < deadline and self._list_absent_members(self._list_serving_nodes()):
             return False
-        inventories = await call_members(self._list_storage_members(), GetInventory([]), QUERY_TIMEOUT_S)
+        inventories = await call_members(self._list_storage_members(), GetInventory([]))
         epochs = dict.fromkeys(spec.slots_by_id, Epoch(0))
         epochs |= {slot: record.last_epoch for slot, record in slots.records.items()}
         for inventory in inventories.values():

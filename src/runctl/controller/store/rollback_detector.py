@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections.abc import Iterable
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -29,9 +28,6 @@ from runctl.runs.coverage import derive_schedule, get_group_slots, list_record_m
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
 logger = logging.getLogger(__name__)
-
-KeyT = TypeVar("KeyT")
-ValueT = TypeVar("ValueT")
 
 STATE_FILE = "witness.json"
 MAX_RECORD_COUNT = 500
