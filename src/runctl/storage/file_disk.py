@@ -3,12 +3,10 @@
 Log writes use O_DIRECT and fdatasync; journal/storage-write-path.md has the measurements.
 """
 
-import asyncio
 import errno
 import os
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import FileIO
 from itertools import islice
@@ -25,7 +23,8 @@ from runctl.storage.disk import (
     find_misalignment,
     round_up_to_block,
 )
-from runctl.transport.buffers import MAX_BUFFERS_PER_CALL, allocate_aligned, discard_prefix
+from runctl.transport.buffers import BULK_BYTES, MAX_BUFFERS_PER_CALL, allocate_aligned, discard_prefix
+from runctl.transport.threads import ThreadPool
 
 STAGING_BYTES = 8 * 2**20
 
@@ -61,6 +60,9 @@ def write_fully(file: FileIO, parts: Sequence[memoryview], offset: int) -> int:
 
 def split_aligned_blocks(buffers: Sequence[Buffer], offset: int) -> Iterator[tuple[memoryview, bool]]:
     """Yield the pieces of `buffers`, and whether each is whole blocks both in memory and from file `offset`."""
+    if sum(map(len, buffers)) < BULK_BYTES:
+        yield memoryview(b"".join(buffers)), False
+        return
     for buffer in [memoryview(buffer) for buffer in buffers]:
         if find_misalignment(buffer, offset) == 0:
             start, end = -offset % BLOCK_SIZE, len(buffer) - (offset + len(buffer)) % BLOCK_SIZE
@@ -91,34 +93,32 @@ class FileDisk:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
         # Commits have their own thread, so they never queue behind reads or deletions.
-        self._commit_executor = ThreadPoolExecutor(1, "commit")
-        self._executor = ThreadPoolExecutor(4, "disk")
+        self._commit_threads = ThreadPool(1, "commit")
+        self._threads = ThreadPool(4, "disk")
         self._staging = allocate_aligned(STAGING_BYTES)
         self._log_file: FileIO | None = None
 
     def close(self) -> None:
-        self._commit_executor.shutdown()
-        self._executor.shutdown(cancel_futures=True)
+        self._commit_threads.close()
+        self._threads.close()
         if self._log_file:
             self._log_file.close()
 
     async def list_files(self) -> dict[str, int]:
-        return await asyncio.get_running_loop().run_in_executor(
-            self._executor, lambda: {path.name: path.stat().st_size for path in self._directory.iterdir()}
+        return await self._threads.submit_call(
+            lambda: {path.name: path.stat().st_size for path in self._directory.iterdir()}
         )
 
     async def get_space(self) -> FileSystemSpace:
-        status = await asyncio.get_running_loop().run_in_executor(self._executor, os.statvfs, self._directory)
+        status = await self._threads.submit_call(partial(os.statvfs, self._directory))
         return FileSystemSpace(status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize)
 
     async def read_spans(self, name: str, spans: Sequence[Span], bypass_cache: bool) -> list[memoryview]:
         read_file = read_direct if bypass_cache else read_cached
-        return await asyncio.get_running_loop().run_in_executor(
-            self._executor, read_file, self._directory / name, spans
-        )
+        return await self._threads.submit_call(partial(read_file, self._directory / name, spans))
 
     async def append_durably(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
-        await self._run_change(partial(self._append_buffers, name, offset, buffers), self._commit_executor)
+        await self._run_change(partial(self._append_buffers, name, offset, buffers), self._commit_threads)
 
     async def sync_file(self, name: str) -> None:
         await self._change_file(name, "r", lambda file: None)
@@ -131,10 +131,10 @@ class FileDisk:
 
     async def rename_file(self, name: str, new_name: str) -> None:
         rename = partial(os.rename, self._directory / name, self._directory / new_name)
-        await self._run_change(rename, self._commit_executor)
+        await self._run_change(rename, self._commit_threads)
 
     async def delete_file(self, name: str) -> None:
-        await self._run_change(partial((self._directory / name).unlink, missing_ok=True), self._executor)
+        await self._run_change(partial((self._directory / name).unlink, missing_ok=True), self._threads)
 
     async def _change_file(self, name: str, mode: str, change: Callable[[FileIO], object]) -> None:
         def change_and_sync() -> None:
@@ -142,11 +142,11 @@ class FileDisk:
                 change(file)
                 sync_data(file)
 
-        await self._run_change(change_and_sync, self._executor)
+        await self._run_change(change_and_sync, self._threads)
 
-    async def _run_change(self, change: Callable[[], None], executor: ThreadPoolExecutor) -> None:
+    async def _run_change(self, change: Callable[[], None], threads: ThreadPool) -> None:
         try:
-            await asyncio.get_running_loop().run_in_executor(executor, change)
+            await threads.submit_call(change)
         except OSError as error:
             error_type = NoSpaceError if error.errno in (errno.ENOSPC, errno.EDQUOT) else DiskFailedError
             raise error_type(f"a write in directory={self._directory} failed: {error}") from error

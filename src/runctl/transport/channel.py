@@ -1,68 +1,85 @@
 """Moves the bytes of one TCP socket: small amounts on the event loop, and bulk data by blocking calls in threads.
 
-At most one call per direction is in progress. A thread starts only on a socket that is ready and returns within twice
-BLOCKING_TIMEOUT_S, so a stalled peer occupies none.
+At most one call per direction is in progress. A thread starts only on a socket that is ready, and returns once the
+socket has blocked for BLOCKING_TIMEOUT_S, so a stalled peer occupies none.
 """
 
 import asyncio
 import contextlib
+import os
 import socket
 import struct
 from collections import deque
-from collections.abc import Callable, Iterable
-from concurrent.futures import Executor, Future
+from collections.abc import Callable
+from functools import partial
 from itertools import islice
-from typing import Any, Generic, Protocol, TypeVar
+from typing import TypeVar
 
-from runctl.transport.buffers import MAX_BUFFERS_PER_CALL, discard_prefix
+from runctl.transport.buffers import BULK_BYTES, MAX_BUFFERS_PER_CALL, FileSpan, discard_prefix, group_file_spans
 from runctl.transport.errors import FrameError
+from runctl.transport.threads import ThreadPool
 
 BLOCKING_TIMEOUT_S = 0.05
 LOW_WATER_BYTES = 2**19
 NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 
-ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
 
-class Receiver(Protocol[ItemT]):
-    @property
-    def is_receiving_bulk(self) -> bool: ...
-
-    def get_buffer(self) -> memoryview: ...
-
-    def decode_received(self, byte_count: int) -> Iterable[ItemT]:
-        """Return what `byte_count` new bytes in the buffer complete. This runs in a thread if `is_receiving_bulk`."""
-
-    def handle_received(self, items: Iterable[ItemT]) -> None: ...
-
-    def handle_error(self, error: OSError | FrameError) -> None: ...
-
-
-class SocketChannel(Generic[ItemT]):
-    def __init__(self, connected_socket: socket.socket, receiver: Receiver[ItemT], executor: Executor) -> None:
+class SocketChannel:
+    def __init__(
+        self,
+        connected_socket: socket.socket,
+        threads: ThreadPool,
+        on_readable: Callable[[], None],
+        on_error: Callable[[OSError | FrameError], None],
+    ) -> None:
         self.socket = connected_socket
         self.queued_bytes = 0
         self._descriptor = connected_socket.fileno()
-        self._receiver = receiver
-        self._executor = executor
+        self._threads = threads
+        self._on_readable = on_readable
+        self._on_error = on_error
         self._loop = asyncio.get_running_loop()
         self._queue: deque[memoryview] = deque()
-        self._has_queued_bulk = self._is_closed = False
+        self._is_closed = False
         self._thread_count = 0
         connected_socket.setblocking(True)
         connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             connected_socket.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", 0, int(BLOCKING_TIMEOUT_S * 1e6)))
-        self._loop.add_reader(self._descriptor, self._handle_readable)
+        self._loop.add_reader(self._descriptor, on_readable)
 
-    def send_buffers(self, buffers: list[bytes | memoryview], is_bulk: bool = False) -> None:
-        was_idle = not self._queue
-        self._queue.extend(map(memoryview, buffers))
-        self.queued_bytes += sum(map(len, buffers))
-        self._has_queued_bulk |= is_bulk
-        if was_idle:
-            self._send_queue()
+    def send_buffers(self, buffers: list[bytes | memoryview]) -> None:
+        was_idle, size = not self._queue, sum(map(len, buffers))
+        sent_size = self._send_available(buffers[:MAX_BUFFERS_PER_CALL]) if was_idle and size < BULK_BYTES else 0
+        if sent_size < size:
+            self._queue.extend(map(memoryview, buffers))
+            self.queued_bytes += size - sent_size
+            if was_idle:
+                discard_prefix(self._queue, sent_size)
+                self._send_queue()
+
+    def receive_bytes(self, buffer: memoryview, flags: int = socket.MSG_DONTWAIT) -> int:
+        """Return the number of bytes received into `buffer`, which may be 0."""
+        try:
+            if byte_count := self.socket.recv_into(buffer, 0, flags):
+                return byte_count
+        except BlockingIOError:
+            return 0
+        raise ConnectionError("closed by the peer")
+
+    def receive_bulk(
+        self, buffer: memoryview, decode: Callable[[int], ResultT], on_result: Callable[[ResultT], None]
+    ) -> None:
+        """In a thread, fill a prefix of `buffer` and call `decode` with its size. Then call `on_result` on the loop."""
+
+        def finish_receive(result: ResultT) -> None:
+            self._loop.add_reader(self._descriptor, self._on_readable)
+            on_result(result)
+
+        self._loop.remove_reader(self._descriptor)
+        self._run_in_thread(lambda: decode(self._fill_buffer(buffer)), finish_receive)
 
     def close(self) -> None:
         """Discard the queue. The descriptor stays open while a thread uses it, so that it is not reused."""
@@ -77,55 +94,50 @@ class SocketChannel(Generic[ItemT]):
         else:
             self.socket.close()
 
-    def _handle_readable(self) -> None:
-        receiver = self._receiver
-        try:
-            if not receiver.is_receiving_bulk:
-                receiver.handle_received(self._receive_items(receiver.get_buffer(), socket.MSG_DONTWAIT))
-        except BlockingIOError:
-            pass
-        except (OSError, FrameError) as error:
-            receiver.handle_error(error)
-        if receiver.is_receiving_bulk and not self._is_closed:
-            self._loop.remove_reader(self._descriptor)
-            self._run_in_thread(self._receive_bulk, self._finish_receive, list[ItemT]())
-
-    def _receive_bulk(self) -> list[ItemT]:
+    def _fill_buffer(self, buffer: memoryview) -> int:
         # The thread wakes once per LOW_WATER_BYTES instead of once per packet, while at least that much is to come.
-        if head := self._receiver.get_buffer()[:-LOW_WATER_BYTES]:
+        if head := buffer[:-LOW_WATER_BYTES]:
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, LOW_WATER_BYTES)
-            try:
-                list(self._receive_items(head, socket.MSG_WAITALL))
-            finally:
-                self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
-        return list(self._receive_items(self._receiver.get_buffer(), socket.MSG_WAITALL))
+            byte_count = self.receive_bytes(head, socket.MSG_WAITALL)
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+            if byte_count < len(head):
+                return byte_count
+        return len(head) + self.receive_bytes(buffer[len(head) :], socket.MSG_WAITALL)
 
-    def _receive_items(self, buffer: memoryview, flags: int) -> Iterable[ItemT]:
-        if byte_count := self.socket.recv_into(buffer, 0, flags):
-            return self._receiver.decode_received(byte_count)
-        raise ConnectionError("closed by the peer")
-
-    def _finish_receive(self, items: list[ItemT]) -> None:
-        self._loop.add_reader(self._descriptor, self._handle_readable)
-        self._receiver.handle_received(items)
+    def _send_available(self, buffers: list[bytes | memoryview] | list[memoryview]) -> int:
+        try:
+            return self.socket.sendmsg(buffers, (), NONBLOCKING_SEND_FLAGS)
+        except BlockingIOError:
+            return 0
+        except OSError as error:
+            self._loop.call_soon(self._on_error, error)
+            return 0
 
     def _send_queue(self) -> None:
         buffers = list(islice(self._queue, MAX_BUFFERS_PER_CALL))
-        if self._has_queued_bulk:
-            self._run_in_thread(lambda: self.socket.sendmsg(buffers, (), socket.MSG_NOSIGNAL), self._finish_send, 0)
-            return
-        try:
-            self._finish_send(self.socket.sendmsg(buffers, (), NONBLOCKING_SEND_FLAGS))
-        except BlockingIOError:
-            self._finish_send(0)
-        except OSError as error:
-            self._loop.call_soon(self._receiver.handle_error, error)
+        if self.queued_bytes >= BULK_BYTES:
+            self._run_in_thread(partial(self._send_bulk, buffers), self._finish_send)
+        else:
+            self._finish_send(self._send_available(buffers))
+
+    def _send_bulk(self, buffers: list[memoryview]) -> int:
+        sent_size = expected_size = 0
+        with contextlib.suppress(BlockingIOError):
+            for group in group_file_spans(buffers):
+                if isinstance(group, FileSpan):
+                    expected_size += group.size
+                    sent_size += os.sendfile(self._descriptor, *group)
+                else:
+                    expected_size += sum(map(len, group))
+                    sent_size += self.socket.sendmsg(group, (), socket.MSG_NOSIGNAL)
+                if sent_size < expected_size:
+                    break
+        return sent_size
 
     def _finish_send(self, byte_count: int) -> None:
         self.queued_bytes -= byte_count
         if not self.queued_bytes:
             self._queue.clear()
-            self._has_queued_bulk = False
             return
         discard_prefix(self._queue, byte_count)
         self._loop.add_writer(self._descriptor, self._handle_writable)
@@ -134,25 +146,17 @@ class SocketChannel(Generic[ItemT]):
         self._loop.remove_writer(self._descriptor)
         self._send_queue()
 
-    def _run_in_thread(
-        self, call: Callable[[], ResultT], on_result: Callable[[ResultT], None], timeout_result: ResultT
-    ) -> None:
-        def finish_call(future: Future[ResultT]) -> None:
+    def _run_in_thread(self, call: Callable[[], ResultT], on_result: Callable[[ResultT], None]) -> None:
+        def finish_call(future: asyncio.Future[ResultT]) -> None:
             self._thread_count -= 1
+            try:
+                result = future.result()
+                if not self._is_closed:
+                    on_result(result)
+            except (OSError, FrameError) as error:
+                self._on_error(error)
             if self._is_closed:
                 self.close()
-                return
-            try:
-                on_result(future.result())
-            except BlockingIOError:
-                on_result(timeout_result)
-            except (OSError, FrameError) as error:
-                self._receiver.handle_error(error)
 
         self._thread_count += 1
-        self._executor.submit(call).add_done_callback(lambda future: self._call_on_loop(finish_call, future))
-
-    def _call_on_loop(self, callback: Callable[[Any], None], argument: object) -> None:
-        # The loop may have been closed.
-        with contextlib.suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(callback, argument)
+        self._threads.submit_call(call).add_done_callback(finish_call)

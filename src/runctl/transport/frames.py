@@ -9,7 +9,8 @@ import hmac
 import struct
 from collections.abc import Iterator
 from enum import IntEnum
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from runctl.transport.buffers import BULK_BYTES, acquire_buffer
 from runctl.transport.errors import FrameError
@@ -29,7 +30,7 @@ class FrameKind(IntEnum):
     PONG = 4
 
 
-class Frame(NamedTuple):
+class Frame(Struct, gc=False):
     kind: int
     call_id: int
     type_code: int
@@ -37,33 +38,45 @@ class Frame(NamedTuple):
     body: memoryview
 
 
-def compute_mac(key: bytes, *parts: bytes | memoryview) -> bytes:
-    return hashlib.blake2b(b"".join(parts), key=key, digest_size=MAC_SIZE).digest()
+def start_mac(key: bytes, content: bytes = b"") -> hashlib.blake2b:
+    return hashlib.blake2b(content, key=key, digest_size=MAC_SIZE)
 
 
-class FrameWriter:
+def compute_mac(key: bytes, content: bytes) -> bytes:
+    return start_mac(key, content).digest()
+
+
+class FrameAuthenticator:
+    """The MACs of one direction of a connection."""
+
     def __init__(self, key: bytes) -> None:
-        self._key = key
+        self._keyed_mac = start_mac(key)
         self._sequence = 0
 
+    def _compute_next_mac(self, prefix: bytes | memoryview, header: bytes | memoryview) -> bytes:
+        mac = self._keyed_mac.copy()
+        mac.update(self._sequence.to_bytes(8, "little") + prefix + header)
+        self._sequence += 1
+        return mac.digest()
+
+
+class FrameWriter(FrameAuthenticator):
     def build_frame(
         self, kind: int, call_id: int, type_code: int, header: bytes, buffers: list[memoryview]
     ) -> list[bytes | memoryview]:
-        body_size = sum(map(len, buffers))
+        body_size = sum(map(len, buffers)) if buffers else 0
         if len(header) + body_size > MAX_FRAME_BYTES:
             raise FrameError(f"frame size={len(header) + body_size} exceeds the limit of {MAX_FRAME_BYTES} bytes")
         prefix = PREFIX.pack(len(header), body_size, type_code, call_id, kind)
-        mac = compute_mac(self._key, self._sequence.to_bytes(8, "little"), prefix, header)
-        self._sequence += 1
-        return [prefix + mac + header, *buffers]
+        return [prefix + self._compute_next_mac(prefix, header) + header, *buffers]
 
 
-class FrameReader:
+class FrameReader(FrameAuthenticator):
     """An incremental parser. The remainder of a large frame is received directly into its final buffer."""
 
-    def __init__(self, key: bytes) -> None:
-        self._key = key
-        self._sequence = 0
+    def __init__(self, key: bytes, is_relay: bool = False) -> None:
+        super().__init__(key)
+        self._is_relay = is_relay
         self._partial_prefix = b""
         self._partial_frame = memoryview(b"")
         # The unfilled end of the partial frame. Receive into it, then call `advance_frame`.
@@ -81,10 +94,15 @@ class FrameReader:
             if header_size + body_size > limit:
                 raise FrameError(f"frame size={header_size + body_size} exceeds the limit of {limit} bytes")
             size = HEADER_OFFSET + header_size + body_size
+            if size == len(data):
+                yield self._verify_frame(data)
+                return
             if size > len(data):
                 self.is_receiving_bulk = body_size >= BULK_BYTES
                 self._partial_frame = (
-                    acquire_buffer(size, size - body_size) if self.is_receiving_bulk else memoryview(bytearray(size))
+                    acquire_buffer(size, size - body_size, is_memory_file=self._is_relay)
+                    if self.is_receiving_bulk
+                    else memoryview(bytearray(size))
                 )
                 self._partial_frame[: len(data)] = data
                 self.unfilled = self._partial_frame[len(data) :]
@@ -105,8 +123,8 @@ class FrameReader:
         header_size, _, type_code, call_id, kind = PREFIX.unpack_from(data)
         body_offset = HEADER_OFFSET + header_size
         header = data[HEADER_OFFSET:body_offset]
-        expected_mac = compute_mac(self._key, self._sequence.to_bytes(8, "little"), data[: PREFIX.size], header)
-        if not hmac.compare_digest(expected_mac, data[PREFIX.size : HEADER_OFFSET]):
-            raise FrameError(f"frame sequence={self._sequence} has a wrong MAC")
-        self._sequence += 1
+        if not hmac.compare_digest(
+            self._compute_next_mac(data[: PREFIX.size], header), data[PREFIX.size : HEADER_OFFSET]
+        ):
+            raise FrameError(f"frame sequence={self._sequence - 1} has a wrong MAC")
         return Frame(kind, call_id, type_code, header, data[body_offset:])

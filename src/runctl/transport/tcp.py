@@ -6,13 +6,13 @@ import logging
 import os
 import socket
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from runctl.model.identifiers import Address
 from runctl.protocol.base import MESSAGE_TYPES, Message
-from runctl.transport.buffers import BULK_BYTES
+from runctl.transport.buffers import get_memory_file
 from runctl.transport.channel import SocketChannel
 from runctl.transport.codec import decode_value, encode_value
 from runctl.transport.connection import Connection, Router
@@ -21,13 +21,14 @@ from runctl.transport.errors import AuthenticationError, FrameError, Unreachable
 from runctl.transport.frames import MAX_FRAME_BYTES, Frame, FrameKind, FrameReader, FrameWriter
 from runctl.transport.handshake import HELLO, build_hello, derive_session_key, find_key, negotiate_version
 from runctl.transport.network import get_address_family
+from runctl.transport.threads import ThreadPool
 
 logger = logging.getLogger(__name__)
 
 # Shorter than the kernel's first SYN retransmission, so that callers redial sooner than it would.
 CONNECT_TIMEOUT_S = 0.5
 MAX_SEND_QUEUE_BYTES = 2 * MAX_FRAME_BYTES
-SCRATCH_BYTES = 65536
+SCRATCH_BYTES = 2**17
 LISTEN_BACKLOG = 4096
 MAX_THREAD_COUNT = 64
 # The golden ratio spreads the phases of consecutive PIDs evenly.
@@ -54,6 +55,14 @@ async def connect_socket(address: Address) -> socket.socket:
         return socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno()))
 
 
+def decode_frame(frame: Frame, with_checksums: bool = False) -> DecodedFrame:
+    message_type = MESSAGE_TYPES.get(frame.type_code)
+    message = (
+        decode_value(message_type, frame.header, frame.body, with_checksums=with_checksums) if message_type else None
+    )
+    return frame.kind, frame.call_id, message
+
+
 class TcpConnection(Connection):
     def __init__(
         self,
@@ -61,21 +70,26 @@ class TcpConnection(Connection):
         keys: Sequence[bytes],
         router: Router,
         scratch: memoryview,
-        executor: Executor,
+        threads: ThreadPool,
         *,
         is_client: bool,
+        is_relay: bool,
     ) -> None:
         super().__init__(router)
         self._keys = list(keys[:1] if is_client else keys)
         self._scratch = scratch
         self._is_client = is_client
+        self._is_relay = is_relay
         self._own_hello = self._peer_hello = b""
         self._reader: FrameReader | None = None
         self._writer: FrameWriter | None = None
         self._handshake_ended = asyncio.Event()
         self._error_type = UnreachableError
         self._has_sent_bulk_frame = False
-        self._channel = SocketChannel(connected_socket, self, executor)
+        # For each unanswered PING, the buffers that were sent before it without a copy.
+        # Only its PONG proves that the kernel no longer reads them.
+        self._pinned_buffers: deque[list[memoryview]] = deque()
+        self._channel = SocketChannel(connected_socket, threads, self._handle_readable, self._handle_error)
         if is_client:
             self._send_hello(self._keys[0])
 
@@ -84,33 +98,41 @@ class TcpConnection(Connection):
         if self.is_closed:
             raise self._error_type(f"cannot connect to {address}: {self.close_reason}")
 
-    @property
-    def is_receiving_bulk(self) -> bool:
-        return self._reader is not None and self._reader.is_receiving_bulk
-
-    def get_buffer(self) -> memoryview:
-        return self._reader.unfilled if self._reader and self._reader.unfilled else self._scratch
-
-    def decode_received(self, byte_count: int) -> Iterator[DecodedFrame]:
-        is_bulk = self.is_receiving_bulk
-        for kind, call_id, type_code, header, body in self._parse_received(byte_count):
-            message_type = MESSAGE_TYPES.get(type_code)
-            yield (
-                kind,
-                call_id,
-                decode_value(message_type, header, body, with_checksums=is_bulk) if message_type else None,
-            )
-
-    def handle_received(self, items: Iterable[DecodedFrame]) -> None:
-        for frame in items:
-            if self.is_closed:
+    def _handle_readable(self) -> None:
+        reader, channel = self._reader, self._channel
+        try:
+            if reader is None:
+                self._receive_hello()
                 return
-            self._handshake_ended.set()
-            self._receive(*frame)
-        if self._handshake_ended.is_set():
-            self._silent_intervals = 0
+            if not reader.unfilled:
+                for frame in reader.parse_frames(self._scratch[: channel.receive_bytes(self._scratch)]):
+                    self._handle_frame(decode_frame(frame))
+            elif not reader.is_receiving_bulk:
+                self._handle_frame(self._advance_frame(channel.receive_bytes(reader.unfilled)))
+            if reader.is_receiving_bulk and not self.is_closed:
+                channel.receive_bulk(reader.unfilled, self._advance_frame, self._handle_frame)
+        except (OSError, FrameError) as error:
+            self._handle_error(error)
 
-    def handle_error(self, error: OSError | FrameError) -> None:
+    def _advance_frame(self, byte_count: int) -> DecodedFrame | None:
+        """For a bulk frame, this runs in a thread."""
+        assert self._reader
+        frame = next(self._reader.advance_frame(byte_count), None)
+        return decode_frame(frame, with_checksums=True) if frame else None
+
+    def _handle_frame(self, frame: DecodedFrame | None) -> None:
+        """None means that a part of a frame has arrived."""
+        if frame is None:
+            if self._handshake_ended.is_set():
+                self._silent_intervals = 0
+        elif not self.is_closed:
+            if frame[2] is None:
+                self._handshake_ended.set()
+                if frame[0] == FrameKind.PONG and self._pinned_buffers:
+                    self._pinned_buffers.popleft()
+            self._receive(*frame)
+
+    def _handle_error(self, error: OSError | FrameError) -> None:
         if isinstance(error, OSError):
             self.close(f"the connection was lost: {error}")
             return
@@ -119,18 +141,11 @@ class TcpConnection(Connection):
         self._error_type = AuthenticationError
         self.close(str(error))
 
-    def _parse_received(self, byte_count: int) -> Iterator[Frame]:
-        if self._reader and self._reader.unfilled:
-            return self._reader.advance_frame(byte_count)
-        received = self._scratch[:byte_count]
-        if self._reader is None:
-            missing_count = HELLO.size - len(self._peer_hello)
-            self._peer_hello += received[:missing_count]
-            if byte_count < missing_count:
-                return iter(())
+    def _receive_hello(self) -> None:
+        buffer = self._scratch[: HELLO.size - len(self._peer_hello)]
+        self._peer_hello += buffer[: self._channel.receive_bytes(buffer)]
+        if len(self._peer_hello) == HELLO.size:
             self._reader = self._start_session()
-            received = received[missing_count:]
-        return self._reader.parse_frames(received)
 
     def _send_hello(self, key: bytes) -> None:
         self._own_hello = build_hello(key)
@@ -156,13 +171,18 @@ class TcpConnection(Connection):
             self.close(f"the peer left more than {MAX_SEND_QUEUE_BYTES} bytes unread")
             return
         header, buffers = encode_value(message) if message else (b"", [])
-        body_size = sum(map(len, buffers))
-        if body_size >= BULK_FRAME_BYTES and not self._has_sent_bulk_frame:
-            self._has_sent_bulk_frame = True
-            replace_bbr(self._channel.socket)
-        type_code = message.type_code if message else 0
-        frame = self._writer.build_frame(kind, call_id, type_code, header, buffers)
-        self._channel.send_buffers(frame, is_bulk=body_size >= BULK_BYTES)
+        frames = self._writer.build_frame(kind, call_id, message.type_code if message else 0, header, buffers)
+        if buffers:
+            body_size = sum(map(len, buffers))
+            if body_size >= BULK_FRAME_BYTES and not self._has_sent_bulk_frame:
+                self._has_sent_bulk_frame = True
+                replace_bbr(self._channel.socket)
+            if any(map(get_memory_file, buffers)):
+                frames += self._writer.build_frame(FrameKind.PING, 0, 0, b"", [])
+                self._pinned_buffers.append(buffers)
+        elif kind is FrameKind.PING:
+            self._pinned_buffers.append([])
+        self._channel.send_buffers(frames)
 
     def _get_keepalive_delay(self) -> float:
         """The connections that a process has dialled share one wake-up, at a phase that its PID selects."""
@@ -173,6 +193,9 @@ class TcpConnection(Connection):
 
     def _close_channel(self) -> None:
         self._channel.close()
+        while self._pinned_buffers:
+            for file in filter(None, map(get_memory_file, self._pinned_buffers.pop())):
+                file.is_reusable = False
         self._handshake_ended.set()
 
 
@@ -212,10 +235,12 @@ class TcpListener:
 class TcpNetwork:
     """Dials with the first of `keys` and accepts any of them, which allows a rotation without downtime."""
 
-    def __init__(self, keys: Sequence[bytes]) -> None:
+    def __init__(self, keys: Sequence[bytes], *, is_relay: bool = False) -> None:
+        """With `is_relay`, bulk data is received into memory files, from which it is sent on without a copy."""
         self._keys = list(keys)
+        self._is_relay = is_relay
         self._scratch = memoryview(bytearray(SCRATCH_BYTES))
-        self._executor = ThreadPoolExecutor(MAX_THREAD_COUNT, "transport")
+        self._threads = ThreadPool(MAX_THREAD_COUNT, "transport")
         self._senders: dict[Address, UdpSender] = {}
 
     async def connect(self, address: Address, router: Router | None = None) -> TcpConnection:
@@ -237,7 +262,15 @@ class TcpNetwork:
         return TcpListener(server, partial(self._create_connection, router=router, is_client=False))
 
     def _create_connection(self, connected_socket: socket.socket, router: Router, is_client: bool) -> TcpConnection:
-        return TcpConnection(connected_socket, self._keys, router, self._scratch, self._executor, is_client=is_client)
+        return TcpConnection(
+            connected_socket,
+            self._keys,
+            router,
+            self._scratch,
+            self._threads,
+            is_client=is_client,
+            is_relay=self._is_relay,
+        )
 
     def listen_datagrams(self, address: Address) -> UdpListener:
         return UdpListener(self._keys, address)

@@ -4,12 +4,13 @@ import socket
 import pytest
 from msgspec.structs import replace
 
-from runctl.model.chunks import is_chunk_intact
+from runctl.model.chunks import Blob, is_chunk_intact
 from runctl.model.identifiers import Address
 from runctl.protocol.base import Done
 from runctl.protocol.queries import GetHealth, GetSlots
 from runctl.protocol.storage import LogData
 from runctl.transport import handshake
+from runctl.transport.buffers import acquire_buffer, get_memory_file
 from runctl.transport.connection import Router
 from runctl.transport.datagrams import decode_datagram, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, RefusedError, UnreachableError
@@ -46,6 +47,45 @@ async def test_small_and_bulk_messages_keep_their_order_and_their_buffers():
     await asyncio.gather(*(connection.call(message, 20) for message in messages))
     assert received == messages
     assert all(is_chunk_intact(message.chunks[0]) for message in received)
+
+
+@run_in_loop
+async def test_relay_sends_any_selection_of_chunks_from_its_receive_buffer():
+    chunks = [build_chunk(tick, tick + 1, size) for tick, size in enumerate([9_000_000, 0, 70, 600_000, 8_000_000])]
+    source, router, received = await start_server(lambda: LogData(chunks)), Router(), []
+    router.add(LogData, lambda _, message: received.append(message.chunks))
+    sink = await TcpNetwork([KEY]).listen(Address("127.0.0.1", 0), router)
+    relay = PeerPool(TcpNetwork([KEY], is_relay=True))
+    relayed = (await relay.call(source.address, GetHealth(), 20)).chunks
+    assert get_memory_file(relayed[0].data.view)
+    for indexes in ([0, 1, 2, 3, 4], [4, 0, 3], [2]):
+        await relay.call(sink.address, LogData([*(relayed[index] for index in indexes), chunks[2]]), 20)
+        assert received.pop() == [chunks[index] for index in [*indexes, 2]]
+
+
+@pytest.mark.parametrize("is_closed_early", [False, True])
+@run_in_loop
+async def test_memory_file_is_reused_only_after_the_peer_has_received_it(is_closed_early):
+    listener, chunk = await start_server(Done), build_chunk(0, 1, 2**20)
+    connection = await TcpNetwork([KEY]).connect(listener.address)
+    await connection.call(GetHealth(), 20)
+    [server], loop = listener._connections, asyncio.get_running_loop()
+    loop.remove_reader(server._channel.socket.fileno())
+
+    def acquire_file():
+        return get_memory_file(acquire_buffer(len(chunk.data), is_memory_file=True))
+
+    file = acquire_file()
+    connection.send(LogData([replace(chunk, data=Blob(acquire_buffer(len(chunk.data), is_memory_file=True)))]))
+    await asyncio.sleep(0.2)
+    assert acquire_file() is not file
+    if is_closed_early:
+        connection.close()
+    else:
+        loop.add_reader(server._channel.socket.fileno(), server._handle_readable)
+        await connection.call(GetHealth(), 20)
+    await asyncio.sleep(0.1)
+    assert (acquire_file() is file) != is_closed_early
 
 
 @run_in_loop
