@@ -162,7 +162,7 @@ class TcpConnection(Connection):
         own, peer = self._own_hello, self._peer_hello
         self._writer = FrameWriter(derive_session_key(key, own, peer, is_from_client=self._is_client))
         self._transmit(FrameKind.PING, 0, None)
-        return FrameReader(derive_session_key(key, peer, own, is_from_client=not self._is_client))
+        return FrameReader(derive_session_key(key, peer, own, is_from_client=not self._is_client), self._is_relay)
 
     def _transmit(self, kind: FrameKind, call_id: int, message: Message | None) -> None:
         if self._writer is None or self.is_closed:
