@@ -96,7 +96,8 @@ class StatusCache:
         """Notice an outage of etcd, and the return of either source, before a request has to wait for it."""
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S)
-            self._control_fetch.request_fetch()
+            if not (self._is_store_available and self._context.store.get_leader_server()):
+                self._control_fetch.request_fetch()
             if not self._is_controller_available:
                 self._health_fetch.request_fetch()
 

@@ -143,8 +143,8 @@ class MemberProcess:
             **{f"peer-{name}": value for name, value in tls_flags.items()},
             # The certificate authenticates a peer. Its source address can differ from its host with several interfaces.
             f"{experimental_prefix}peer-skip-client-san-verification": "true",
-            "heartbeat-interval": 25,
-            "election-timeout": 250,
+            "heartbeat-interval": 50,
+            "election-timeout": 300,
             "pre-vote": "true",
             # The check refuses to add a learner while any voter is down. Supervisors remove only stopped members.
             "strict-reconfig-check": "false",

@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
-import aiohttp
 import msgspec
 from grpclib.client import Channel, StreamStreamMethod, UnaryUnaryMethod
 from grpclib.exceptions import GRPCError, StreamTerminatedError
@@ -197,6 +196,9 @@ class RpcClient:
                 channel.close()
 
     async def _fetch_json(self, url: str, response_type: type[ResponseT], timeout_s: float) -> ResponseT:
+        # The import takes 0.2 s, and only a member that rejoins needs it.
+        import aiohttp
+
         try:
             async with (
                 asyncio.timeout(timeout_s),

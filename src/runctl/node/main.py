@@ -74,8 +74,11 @@ def run_node(
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     # No daemon does linear algebra, and NumPy would otherwise start a thread per core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Imports create little garbage, and collections would add a sixth to their time.
+    gc.disable()
     module = importlib.import_module(DAEMON_MODULES[node.kind])
     gc.freeze()
+    gc.enable()
     if node.kind in (NodeKind.CONTROLLER, NodeKind.API):
         gc.set_threshold(CONTROL_PLANE_GC_THRESHOLD)
 

@@ -85,8 +85,9 @@ def kill_processes(pids: Collection[int]) -> None:
 
 def find_cluster_pids(cluster_id: str) -> list[int]:
     """Find a cluster's processes by their environment, which works even if the simulator's own processes are gone."""
-    return [
-        process.pid
-        for process in psutil.process_iter(["environ"])
-        if (process.info["environ"] or {}).get(CLUSTER_ID_VARIABLE) == cluster_id
-    ]
+    variable, pids = f"{CLUSTER_ID_VARIABLE}={cluster_id}".encode(), []
+    for pid in psutil.pids():
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/environ", "rb", buffering=0) as file:
+            if variable in file.read().split(b"\0"):
+                pids.append(pid)
+    return pids
