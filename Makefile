@@ -1,8 +1,13 @@
 PYTHON ?= python3
 VENV := .venv
-# A simulated cluster and its audit need about three cores, and timers need slack.
-TEST_WORKERS ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n > 0 ? n : 1)))
-CORE_TESTS := tests/unit tests/fuzz tests/simulation/test_failover.py tests/cluster/test_failover.py
+CORE_COUNT := $(shell nproc)
+# Each worker imports and collects all the tests, so more than 16 gain nothing.
+UNIT_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 16 ? $(CORE_COUNT) : 16)))
+# A simulated cluster needs up to two cores, and timers need slack.
+TEST_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 3 ? 1 : $(CORE_COUNT) * 2 / 5)))
+PYTEST := $(VENV)/bin/pytest --dist loadgroup --durations 10
+UNIT_TESTS := tests/unit tests/fuzz tests/simulation/test_failover.py
+FAILOVER_TESTS := tests/cluster/test_failover.py
 
 .PHONY: install demo demo-lowest test test-extended test-lab test-all lint
 
@@ -25,14 +30,15 @@ demo-lowest: $(VENV)/installed
 	$(VENV)/lowest/bin/runctl demo
 
 test: install
-	$(VENV)/bin/pytest --numprocesses $(TEST_WORKERS) $(CORE_TESTS)
+	$(PYTEST) --numprocesses $(UNIT_WORKERS) $(UNIT_TESTS)
+	$(PYTEST) --numprocesses $(TEST_WORKERS) $(FAILOVER_TESTS)
 
 test-extended: install
-	$(VENV)/bin/pytest --numprocesses $(TEST_WORKERS) $(addprefix --ignore=,$(CORE_TESTS) tests/lab)
+	$(PYTEST) --numprocesses $(TEST_WORKERS) $(addprefix --ignore=,$(UNIT_TESTS) $(FAILOVER_TESTS) tests/lab)
 
 # Each of these tests needs the whole of a large machine.
 test-lab: install
-	$(VENV)/bin/pytest tests/lab
+	$(PYTEST) tests/lab
 
 test-all: test
 	$(MAKE) test-extended

@@ -12,30 +12,35 @@ from pathlib import Path
 
 import psutil
 import pytest
-from xdist.scheduler import LoadFileScheduling
 
 LAB_DIRECTORY = Path(__file__).parents[1] / "lab"
 LAB_CORE_COUNT = 16
 LAB_MEMORY_GB = 24
 LAB_DISK_GB = 45
 FAULT_MATRIX_PATH = "tests/cluster/test_fault_matrix.py"
-# These consist of many short units of work, which fill the time until the last long module ends.
-LAST_PATHS = ("tests/unit", FAULT_MATRIX_PATH, "tests/lab")
+# Long tests go first, and short ones fill the time until those end. The longest matching prefix applies.
+PATH_ORDER = (
+    "tests/cluster/test_chaos.py",
+    "tests/promise_check",
+    "tests/cluster/archive/test_soak.py",
+    "tests/cluster/test_control_plane_outage.py",
+    "tests/cluster",
+    "tests/simulation/test_seeds.py",
+    FAULT_MATRIX_PATH,
+    "tests/simulation/test_mutations.py",
+    "tests/simulation",
+    "",
+    "tests/lab",
+)
+# A module's tests that share one of these run on one worker, so it boots once. The fault matrix has one per worker.
+SHARED_FIXTURES = {"start_module_cluster", "module_hardware", "open_any_store"}
 
 _held_locks = ExitStack()
 _HOLDS_LOCK = pytest.StashKey[bool]()
 
 
-class ModuleScheduling(LoadFileScheduling):
-    """A module runs on one worker, so its cluster boots once. Only the fault matrix is shared, case by case."""
-
-    def _split_scope(self, nodeid):
-        return nodeid if nodeid.startswith(FAULT_MATRIX_PATH) else super()._split_scope(nodeid)
-
-
-def pytest_xdist_make_scheduler(config, log):
-    config.option.loadscopereorder = False
-    return ModuleScheduling(config, log)
+def get_order_index(item):
+    return PATH_ORDER.index(max(filter(item.nodeid.startswith, PATH_ORDER), key=len))
 
 
 def is_lab_test(item):
@@ -55,8 +60,12 @@ def describe_missing_lab_resources():
     )
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: [item.nodeid.startswith(path) for path in reversed(LAST_PATHS)])
+    items.sort(key=get_order_index)
+    for item in items:
+        if SHARED_FIXTURES.intersection(item.fixturenames) and not item.nodeid.startswith(FAULT_MATRIX_PATH):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
     if missing := describe_missing_lab_resources():
         for item in filter(is_lab_test, items):
             item.add_marker(pytest.mark.skip(reason=f"the lab profile needs {missing}"))

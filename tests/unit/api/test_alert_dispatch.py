@@ -9,6 +9,7 @@ from tests.support.waiting import wait_until
 
 
 def test_frozen_request_does_not_extend_the_dump_of_its_retry(api, monkeypatch):
+    second_client = api.create_client(endpoints=[api.start_server("second")])
     clock = SimpleNamespace(monotonic=lambda: 0.0)
     monkeypatch.setattr(alert_dispatch, "time", clock)
     # A frozen process reaches neither timeout.
@@ -26,7 +27,8 @@ def test_frozen_request_does_not_extend_the_dump_of_its_retry(api, monkeypatch):
     with ThreadPoolExecutor(1) as executor:
         first_attempt = executor.submit(api.client.send_alert, "burst")
         wait_until(frozen.is_set)
-        retry = api.client.send_alert("burst")
+        retry = second_client.send_alert("burst")
+        assert not first_attempt.done()
         clock.monotonic = lambda: 40.0
         resumed.set()
         assert first_attempt.result().accepted_tick == retry.accepted_tick
