@@ -6,7 +6,7 @@ A cell is the interval between two consecutive multiples of `grid_ticks`.
 
 import hashlib
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cache
 
 from crc32c import crc32c
@@ -45,11 +45,13 @@ def _build_size_table(mean_size: float) -> list[int]:
 
 
 class StreamGenerator:
-    def __init__(self, traffic: StreamTraffic) -> None:
+    def __init__(self, traffic: StreamTraffic, acquire_buffer: Callable[[int], memoryview] | None = None) -> None:
+        """With `acquire_buffer`, large chunks are generated directly into the buffers that it returns."""
+        self._acquire_buffer = acquire_buffer
         self._traffic = traffic
         self._stream_code = traffic.stream.code
         digest = hashlib.sha256(f"{traffic.seed}/{traffic.slot}/{traffic.stream}".encode()).digest()
-        self._encrypt = AESGCM(digest[:16]).encrypt
+        self._cipher = AESGCM(digest[:16])
         self._cell_offset = int.from_bytes(digest[16:20], "little")
         self._zeros = _allocate_zeros(traffic.max_fragment_bytes)
         cell_s = to_seconds(traffic.grid_ticks)
@@ -69,28 +71,37 @@ class StreamGenerator:
 
     def build_chunk(self, start_tick: int, end_tick: int, max_bytes: int) -> Chunk | None:
         """Return the fragments that start in [start_tick, end_tick), up to the one that reaches `max_bytes`."""
-        slot, stream_code, encrypt, zeros = self._traffic.slot, self._stream_code, self._encrypt, self._zeros
-        pack_prefix, pack_entry = PAYLOAD_PREFIX.pack, INDEX_ENTRY.pack
+        extents, chunk_size = [], 0
+        for extent in self._iterate_extents(start_tick, end_tick):
+            extents.append(extent)
+            chunk_size += extent[2] + INDEX_ENTRY.size
+            if chunk_size >= max_bytes:
+                break
+        if not extents:
+            return None
+        slot, stream_code, cipher, zeros = self._traffic.slot, self._stream_code, self._cipher, self._zeros
+        buffer = self._acquire_buffer(chunk_size) if chunk_size >= CHUNK_BYTES and self._acquire_buffer else None
+        offset = index_size = len(extents) * INDEX_ENTRY.size
         index: list[bytes] = []
         payloads: list[bytes] = []
-        chunk_start_tick = chunk_end_tick = 0
-        for fragment_start_tick, chunk_end_tick, size in self._iterate_extents(start_tick, end_tick):
-            if not index:
-                chunk_start_tick = fragment_start_tick
+        for fragment_start_tick, fragment_end_tick, size in extents:
             checksum = 0
             if size:
-                prefix = pack_prefix(slot, stream_code, fragment_start_tick)
-                body = encrypt(prefix, zeros[: size - MIN_PAYLOAD_BYTES], None)
-                checksum = crc32c(body, crc32c(prefix))
-                payloads += prefix, body
-            index.append(pack_entry(chunk_end_tick, size, checksum))
-            max_bytes -= size + INDEX_ENTRY.size
-            if max_bytes <= 0:
-                break
-        if not index:
-            return None
-        data = b"".join(index + payloads)
-        return Chunk(Tick(chunk_start_tick), Tick(chunk_end_tick), NO_EPOCH, None, len(index), crc32c(data), Blob(data))
+                prefix = PAYLOAD_PREFIX.pack(slot, stream_code, fragment_start_tick)
+                if buffer:
+                    payload, offset = buffer[offset : offset + size], offset + size
+                    payload[: len(prefix)] = prefix
+                    cipher.encrypt_into(prefix, zeros[: size - MIN_PAYLOAD_BYTES], None, payload[len(prefix) :])
+                    checksum = crc32c(payload)
+                else:
+                    body = cipher.encrypt(prefix, zeros[: size - MIN_PAYLOAD_BYTES], None)
+                    checksum = crc32c(body, crc32c(prefix))
+                    payloads += prefix, body
+            index.append(INDEX_ENTRY.pack(fragment_end_tick, size, checksum))
+        if buffer:
+            buffer[:index_size] = b"".join(index)
+        data = buffer or b"".join(index + payloads)
+        return Chunk(Tick(extents[0][0]), Tick(extents[-1][1]), NO_EPOCH, None, len(index), crc32c(data), Blob(data))
 
     def build_chunks(self, start_tick: int, end_tick: int, max_bytes: int) -> list[Chunk]:
         """Like `build_chunk`, in chunks of about CHUNK_BYTES."""
@@ -102,21 +113,6 @@ class StreamGenerator:
             if max_bytes <= 0:
                 break
         return chunks
-
-    def iterate_chunk_ranges(self, start_tick: int, end_tick: int, max_bytes: int) -> Iterator[tuple[int, int]]:
-        """Yield the tick range of each chunk that `build_chunks` returns, without generating it."""
-        chunk_bytes = 0
-        for fragment_start_tick, fragment_end_tick, size in self._iterate_extents(start_tick, end_tick):
-            if not chunk_bytes:
-                chunk_start_tick = fragment_start_tick
-            chunk_bytes += size + INDEX_ENTRY.size
-            if chunk_bytes >= min(max_bytes, CHUNK_BYTES):
-                yield chunk_start_tick, fragment_end_tick
-                max_bytes, chunk_bytes = max_bytes - chunk_bytes, 0
-                if max_bytes <= 0:
-                    return
-        if chunk_bytes:
-            yield chunk_start_tick, fragment_end_tick
 
     def count_payload_bytes(self, start_tick: int, end_tick: int) -> int:
         return sum(size for _, _, size in self._iterate_extents(start_tick, end_tick))

@@ -6,6 +6,7 @@ record per seek. Sequential reads need no record, so the ledger grows with failo
 
 import mmap
 import struct
+import threading
 from pathlib import Path
 from typing import NamedTuple
 
@@ -55,9 +56,11 @@ class SessionWriter:
         write_file_atomically(path, HEADER.pack(FORMAT_VERSION, start_tick, start_tick))
         self._file = path.open("a+b", buffering=0)
         self._header = memoryview(mmap.mmap(self._file.fileno(), HEADER.size)).cast("Q")
+        self._header_lock = threading.Lock()
 
     def record_production(self, produced_tick: Tick) -> None:
-        self._header[2] = max(self._header[2], produced_tick)
+        with self._header_lock:
+            self._header[2] = max(self._header[2], produced_tick)
 
     def record_seek(self, seek: Seek) -> None:
         self._file.write(SEEK_RECORD.pack(*seek))

@@ -2,30 +2,34 @@
 
 import asyncio
 import gc
-from functools import lru_cache
+import os
+from functools import lru_cache, partial
 from pathlib import Path
-from typing import cast
 
 import uvloop
 
 from runctl.model.chunks import Chunk, build_gap_chunk
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.ticks import Tick, floor_to_grid
+from runctl.model.ticks import Tick, floor_to_grid, to_seconds
 from runctl.node.credentials import FRONTEND_KEY_FILE, read_keys
+from runctl.node.files import raise_descriptor_limit
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.frontend import PROBE_BYTES, ReadRings, RingData, RingRead
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.faults import FAULTS_FILE, FaultPeriod, build_faulty_reply, read_fault_periods
+from runctl.sim.frontend.generator import StreamGenerator
 from runctl.sim.frontend.ledger import Seek, SessionWriter, list_session_files
-from runctl.sim.frontend.read_ahead import ReadAheadGenerator
 from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, StreamTraffic, index_traffic, read_plan
-from runctl.transport.connection import Connection, Router
+from runctl.transport.buffers import BULK_BYTES, acquire_buffer
+from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.frames import MAX_FRAME_BYTES
 from runctl.transport.tcp import TcpNetwork
+from runctl.transport.threads import ThreadPool
 
 # Reads after this many bytes of a reply get no chunks, so the reply always fits in a frame.
 MAX_REPLY_BYTES = MAX_FRAME_BYTES // 2
 LEDGER_INTERVAL_S = 0.1
+GENERATOR_THREAD_COUNT = 6
 
 
 class Rings:
@@ -34,7 +38,7 @@ class Rings:
     def __init__(self, plan: FrontendPlan, session: SessionWriter) -> None:
         self._plan = plan
         self._session = session
-        self._generators: dict[StreamKey, ReadAheadGenerator] = {}
+        self._generators: dict[StreamKey, StreamGenerator] = {}
         self._traffic: dict[StreamKey, StreamTraffic] = {}
         self._served_ticks: dict[StreamKey, Tick] = {}
         self.add_streams(plan)
@@ -42,7 +46,17 @@ class Rings:
     def add_streams(self, plan: FrontendPlan) -> None:
         for key, traffic in index_traffic([plan]).items():
             if self._traffic.get(key) != traffic:
-                self._traffic[key], self._generators[key] = traffic, ReadAheadGenerator(traffic)
+                self._traffic[key] = traffic
+                self._generators[key] = StreamGenerator(traffic, partial(acquire_buffer, is_memory_file=True))
+
+    def has_bulk_read(self, reads: list[RingRead], present_tick: Tick) -> bool:
+        """Return whether one of `reads` is large enough for its generator to release the GIL for most of the time."""
+        for read in reads:
+            if read.max_bytes >= BULK_BYTES and (traffic := self._traffic.get((read.slot, read.stream))):
+                duration_s = to_seconds(min(read.end_tick, present_tick) - read.start_tick)
+                if traffic.bytes_per_s * duration_s >= 2 * BULK_BYTES:
+                    return True
+        return False
 
     def read_rings(self, reads: list[RingRead], present_tick: Tick) -> RingData:
         newest_tick = floor_to_grid(present_tick - self._plan.latency_ticks, self._plan.grid_ticks)
@@ -87,7 +101,8 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     history_ticks = 0 if list_session_files(frontend_directory) else plan.ring_depth_ticks
     start_tick = floor_to_grid(clock.get_present_tick() - history_ticks, plan.grid_ticks)
     rings = Rings(plan, SessionWriter(frontend_directory, start_tick))
-    faults_path, plan_path = frontend_directory / FAULTS_FILE, frontend_directory / PLAN_FILE
+    faults_path, plan_path = str(frontend_directory / FAULTS_FILE), str(frontend_directory / PLAN_FILE)
+    threads = ThreadPool(GENERATOR_THREAD_COUNT, "generator")
 
     @lru_cache(1)
     def read_periods(*_file_version: int) -> list[FaultPeriod]:
@@ -97,13 +112,14 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     def load_plan(*_file_version: int) -> None:
         rings.add_streams(read_plan(frontend_directory))
 
-    def serve_request(_: Connection, request: ReadRings) -> RingData:
+    def serve_request(_: Connection, request: ReadRings) -> HandlerResult:
         # The clock is read first, so that no tick is served from a plan that was replaced before that tick.
-        present_tick, plan_status = clock.get_present_tick(), plan_path.stat()
+        present_tick, plan_status = clock.get_present_tick(), os.stat(plan_path)
         load_plan(plan_status.st_ino, plan_status.st_mtime_ns)
-        status = faults_path.stat() if faults_path.exists() else None
+        status = os.stat(faults_path) if os.access(faults_path, os.F_OK) else None
         periods = read_periods(status.st_ino, status.st_mtime_ns) if status else []
-        return cast(RingData, build_faulty_reply(rings.read_rings, request.reads, periods, present_tick))
+        build_reply = partial(build_faulty_reply, rings.read_rings, request.reads, periods, present_tick)
+        return threads.submit_call(build_reply) if rings.has_bulk_read(request.reads, present_tick) else build_reply()
 
     router.add(ReadRings, serve_request)
     gc.freeze()
@@ -114,4 +130,5 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
 
 def run_frontend(frontend_directory: Path, credentials_directory: Path) -> None:
     retain_freed_memory()
+    raise_descriptor_limit()
     uvloop.run(serve_frontend(frontend_directory, credentials_directory))
