@@ -22,6 +22,8 @@ ResponseT = TypeVar("ResponseT", bound=ResponseModel)
 
 MAX_ATTEMPT_COUNT = 20
 _BACKOFF_STEP_S = 0.005
+# For a command that waits for work of other daemons.
+SLOW_COMMAND_TIMEOUT_S = 30.0
 # Stored as the result of an abandoned request, so that no delayed attempt of it can commit.
 _ABANDONED_RECORD = CommandRecord(fingerprint="abandoned", response="")
 

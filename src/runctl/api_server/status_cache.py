@@ -18,7 +18,7 @@ from runctl.api_server.alert_dispatch import AlertDispatcher
 from runctl.api_server.context import ApiContext
 from runctl.api_server.health_reports import fetch_health_report
 from runctl.etcd.shift_tables import ALARMS
-from runctl.etcd.store import StoreUnavailableError
+from runctl.etcd.store import STORE_PROBE_INTERVAL_S, StoreUnavailableError
 from runctl.model.alarms import list_reasons, sort_conditions
 from runctl.model.control import Alert, ControlRecord
 from runctl.model.health import Condition, Health, compute_health, format_names
@@ -29,7 +29,6 @@ from runctl.runs.exclusions import list_active_exclusions
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 
-PROBE_INTERVAL_S = 0.25
 # Longer than an election of etcd's leader and of a controller.
 SOURCE_TIMEOUT_S = 1.5
 
@@ -95,7 +94,7 @@ class StatusCache:
     async def run(self) -> None:
         """Notice an outage of etcd, and the return of either source, before a request has to wait for it."""
         while True:
-            await asyncio.sleep(PROBE_INTERVAL_S)
+            await asyncio.sleep(STORE_PROBE_INTERVAL_S)
             if not (self._is_store_available and self._context.store.get_leader_server()):
                 self._control_fetch.request_fetch()
             if not self._is_controller_available:

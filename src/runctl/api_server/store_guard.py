@@ -8,13 +8,11 @@ import asyncio
 import contextlib
 
 from runctl.api_server.context import ApiContext
-from runctl.etcd.store import StoreUnavailableError, Transaction, TransactionResult
+from runctl.etcd.store import STORE_PROBE_INTERVAL_S, StoreUnavailableError, Transaction, TransactionResult
 from runctl.model.control import ControlRecord
 from runctl.protocol.membership import GetMarks
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
-
-CHECK_INTERVAL_S = 0.25
 
 
 class StoreGuard:
@@ -27,7 +25,7 @@ class StoreGuard:
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 await self.verify_store()
-            await asyncio.sleep(CHECK_INTERVAL_S)
+            await asyncio.sleep(STORE_PROBE_INTERVAL_S)
 
     async def verify_store(self) -> None:
         """Raise StoreUnavailableError unless the store is current. Call it between reading and committing."""

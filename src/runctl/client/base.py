@@ -35,6 +35,8 @@ ResponseT = TypeVar("ResponseT")
 QueryParameters = Mapping[str, object]
 
 DEFAULT_TIMEOUT_S = 60.0
+# For a request whose duration depends on the data or on a dump. Probes detect a failed server meanwhile.
+LONG_OPERATION_TIMEOUT_S = 86_400.0
 # No further pass over the endpoints starts later than this after the first failure.
 DEFAULT_FAILOVER_TIMEOUT_S = 4.0
 # The timeout of a connection attempt or a probe. It doubles with each pass, so an overloaded server is still usable.

@@ -29,17 +29,14 @@ from runctl.api.schemas.runs import (
     TagRunRequest,
     UptimeReport,
 )
-from runctl.client.base import ClientBase, build_command
+from runctl.client.base import LONG_OPERATION_TIMEOUT_S, ClientBase, build_command
 from runctl.client.paging import collect_pages
 from runctl.model.control import RunRecord
 from runctl.model.health import format_slots
 
-# The server bounds the wait, which lasts as long as a dump defers the transition.
-_TRANSITION_TIMEOUT_S = 86400.0
-
 
 def _send_transition(client: ClientBase, command: str, body: PartitionRequest, wait: bool) -> RunResult:
-    result = client.post(f"/runs/{command}?wait={wait}", RunResult, body, timeout_s=_TRANSITION_TIMEOUT_S)
+    result = client.post(f"/runs/{command}?wait={wait}", RunResult, body, timeout_s=LONG_OPERATION_TIMEOUT_S)
     if wait and not result.is_finished:
         raise OutcomeUnknownError(
             f"`{command}` is recorded for run {result.number}, but no controller has finished it; "
@@ -92,13 +89,13 @@ class RunMethods(ClientBase):
         wait: bool = True,
     ) -> PartitionInfo:
         body = build_command(ConfigureRequest, request_id, partition=partition, run_type=run_type)
-        return self.post(f"/partitions/configure?wait={wait}", PartitionInfo, body, timeout_s=_TRANSITION_TIMEOUT_S)
+        return self.post(f"/partitions/configure?wait={wait}", PartitionInfo, body, timeout_s=LONG_OPERATION_TIMEOUT_S)
 
     def scrap_partition(
         self, partition: str | None = None, *, request_id: str | None = None, wait: bool = True
     ) -> PartitionInfo:
         body = build_command(PartitionRequest, request_id, partition=partition)
-        return self.post(f"/partitions/scrap?wait={wait}", PartitionInfo, body, timeout_s=_TRANSITION_TIMEOUT_S)
+        return self.post(f"/partitions/scrap?wait={wait}", PartitionInfo, body, timeout_s=LONG_OPERATION_TIMEOUT_S)
 
     def start_run(
         self,

@@ -16,9 +16,9 @@ from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.alarms import CONSEQUENCE_KEYS, RACK_KEY_PREFIX, Alarm, advance_alarm, group_conditions
 from runctl.model.health import Condition
+from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.node.webhook import post_alarm
 
-POLL_INTERVAL_S = 0.5
 # A condition must be present, or absent, in this many consecutive polls. An ordinary handover is shorter.
 RAISE_POLL_COUNT = 3
 CLEAR_POLL_COUNT = 3
@@ -57,14 +57,14 @@ class AlarmReconciler:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._deliver_notifications())
             while True:
-                await asyncio.sleep(max(POLL_INTERVAL_S, self._membership.timing.progress_interval_s))
+                await asyncio.sleep(max(SCAN_INTERVAL_S, self._membership.timing.progress_interval_s))
                 with self._watchdog.monitor_pass("alarms"):
                     await self._reconcile_alarms()
 
     async def _wait_for_first_boot(self) -> None:
         if not self._table.records:
-            for _ in range(round(FIRST_BOOT_TIMEOUT_S / POLL_INTERVAL_S)):
-                await asyncio.sleep(POLL_INTERVAL_S)
+            for _ in range(round(FIRST_BOOT_TIMEOUT_S / SCAN_INTERVAL_S)):
+                await asyncio.sleep(SCAN_INTERVAL_S)
                 if self._progress.reports.keys() >= self._membership.spec.slots_by_id.keys():
                     break
 
@@ -123,7 +123,7 @@ class AlarmReconciler:
     async def _deliver_notifications(self) -> None:
         """Delivery is recorded in the alarm, so a successor sends whatever this controller did not."""
         while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(SCAN_INTERVAL_S)
             spec = self._membership.spec
             has_failed = False
             for alarm in list(self._alarms.values.values()):

@@ -9,7 +9,13 @@ from runctl.controller.batching import BatchCommitter
 from runctl.controller.servers.detector import ObserverClock
 from runctl.etcd.keys import DIRECTIVES, EVENTS, TERM, build_event_key
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import ABSENT_REVISION, StoreUnavailableError, Transaction, TransactionResult
+from runctl.etcd.store import (
+    ABSENT_REVISION,
+    STORE_PROBE_INTERVAL_S,
+    StoreUnavailableError,
+    Transaction,
+    TransactionResult,
+)
 from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.events import Event
@@ -17,7 +23,6 @@ from runctl.runs.tables import CONTROL
 
 logger = logging.getLogger(__name__)
 
-STORE_PROBE_INTERVAL_S = 0.25
 # Longer than an etcd election.
 STORE_PROBE_TIMEOUT_S = 1.0
 SLOW_STORE_TIMEOUT_S = 2.5

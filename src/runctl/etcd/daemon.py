@@ -19,7 +19,7 @@ from runctl.etcd.addresses import (
     list_member_servers,
 )
 from runctl.etcd.binary import EtcdBinaryError, describe_version_conflict
-from runctl.etcd.client import EtcdStore, open_store
+from runctl.etcd.client import TRANSFER_TIMEOUT_S, EtcdStore, open_store
 from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start, is_voting
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
@@ -55,7 +55,6 @@ ELECTION_STALL_TIMEOUT_S = 5.0
 # etcd admits one learner at a time. One whose supervisor is absent for this long is removed.
 ABSENT_LEARNER_TIMEOUT_S = 3.0
 DAMAGED_FAILURE_COUNT = 3
-TRANSFER_TIMEOUT_S = 1.0
 # A leader whose syncs take longer hands over to a member whose disk is this many times faster.
 SLOW_SYNC_LATENCY_S = 0.04
 SLOW_DISK_RATIO = 5

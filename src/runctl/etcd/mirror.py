@@ -12,6 +12,8 @@ from runctl.etcd.keys import Table, ValueT
 from runctl.etcd.store import (
     ABSENT_REVISION,
     DEFAULT_TIMEOUT_S,
+    LIST_TIMEOUT_S,
+    STORE_RETRY_INTERVAL_S,
     Entry,
     Outcome,
     Store,
@@ -24,8 +26,6 @@ from runctl.node.signals import Broadcast, Signal
 
 logger = logging.getLogger(__name__)
 
-RETRY_INTERVAL_S = 0.1
-LIST_TIMEOUT_S = 10.0
 WATCH_DELAY_LIMIT_S = 0.02
 
 
@@ -140,7 +140,7 @@ class Mirror:
                     )
             except StoreUnavailableError as error:
                 logger.debug("listing prefix=%s again: %s", self._prefix, error)
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
     async def _list_keys(self) -> None:
         # The listing is linearizable, so it supersedes earlier commits even if a restore has lowered the revisions.

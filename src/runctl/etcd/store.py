@@ -9,6 +9,11 @@ from msgspec import Struct
 # The revision of a key that does not exist.
 ABSENT_REVISION = 0
 DEFAULT_TIMEOUT_S = 2.0
+# For a read of many keys. etcd can be slow while its members rejoin, and a repeated read would be no faster.
+LIST_TIMEOUT_S = 10.0
+STORE_RETRY_INTERVAL_S = 0.1
+# Of every check that etcd is reachable and current.
+STORE_PROBE_INTERVAL_S = 0.25
 # The limits of one transaction: its compares, its puts plus deletes, and the size of its keys and values.
 MAX_OPERATION_COUNT = 10_000
 # etcd 3.4.16 would accept more, but cannot restart once its write-ahead log holds an entry of 10 MiB.

@@ -14,6 +14,14 @@ MAX_EVICTION_TIMEOUT_S = 3.0
 STALL_TOLERANCE_S = 0.25
 MIN_HEARTBEAT_INTERVAL_S = 0.1
 MIN_PROGRESS_INTERVAL_S = 0.25
+# Between two passes of background work that no save waits for, such as repair, drains and alarms.
+SCAN_INTERVAL_S = 0.5
+# How long the first placement of slots and processes waits for further servers to boot.
+BOOT_SETTLE_S = 3.0
+# For a controller's request that waits for a disk, which may be slow without having failed.
+DISK_CALL_TIMEOUT_S = 30.0
+# The event loop's timers have a resolution of 1 ms, so a shorter delay could make a loop spin.
+MIN_TIMER_DELAY_S = 0.002
 # The rates, per kind of daemon, at which one controller receives heartbeats and progress reports.
 HEARTBEATS_PER_SECOND = 2000
 REPORTS_PER_SECOND = 700

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.run_state_cache import RunStateCache
-from runctl.model.timing import derive_timing
+from runctl.model.timing import MIN_TIMER_DELAY_S, derive_timing
 from runctl.node.context import NodeContext
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message, ReplyT, Request
@@ -28,9 +28,6 @@ from runctl.transport.errors import AuthenticationError, RefusedError, Unreachab
 from runctl.transport.standing import REDIAL_INTERVAL_S
 
 logger = logging.getLogger(__name__)
-
-# A timer can fire up to a millisecond early, and must not then fire again for the same period.
-MIN_TIMER_DELAY_S = 0.002
 
 
 class ControllerLink(Router):

@@ -6,6 +6,8 @@ import math
 QUIET_PERIOD_S = 2.0
 # Continuous failovers must not stop repair, because that is when a missing copy matters most.
 MAX_DEFERRAL_S = 10.0
+# Between two slices of a long computation, so that the event loop handles messages meanwhile.
+SLICE_INTERVAL_S = 0.005
 
 
 class FailoverPacer:

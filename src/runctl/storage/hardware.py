@@ -6,13 +6,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from runctl.model.identifiers import Address
+from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.protocol.storage import Append
 from runctl.storage.disk import DiskFailedError
 from runctl.transport.errors import TransportError
 from runctl.transport.hedging import HedgedCaller
 from runctl.transport.peers import PeerPool
 
-CHECK_INTERVAL_S = 0.5
 LINK_TIMEOUT_S = 1.0
 
 
@@ -27,7 +27,7 @@ async def watch_directory(directory: Path) -> None:
         return False
 
     while True:
-        await asyncio.sleep(CHECK_INTERVAL_S)
+        await asyncio.sleep(SCAN_INTERVAL_S)
         if await asyncio.to_thread(is_replaced):
             raise DiskFailedError(f"directory={directory} was unmounted or replaced")
 
@@ -45,7 +45,7 @@ class DataLinkMonitor:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(CHECK_INTERVAL_S)
+            await asyncio.sleep(SCAN_INTERVAL_S)
             self.is_link_down = bool(self._addresses) and not (await self._probe_peers() or await self._probe_peers())
 
     async def _probe_peers(self) -> bool:

@@ -16,6 +16,7 @@ from runctl.api.schemas.archive import (
 )
 from runctl.api.schemas.runs import RecordNumber
 from runctl.api_server.auth import Expert, Operator, Viewer
+from runctl.api_server.commands import SLOW_COMMAND_TIMEOUT_S
 from runctl.api_server.context import Context
 from runctl.api_server.search import SearchText, matches_search
 from runctl.model.archive import OffsiteCopy, iterate_log_ranges
@@ -26,7 +27,6 @@ from runctl.protocol.archive import FileLocation, FileSelection, GetArchiveFiles
 router = APIRouter()
 
 _LIST_TIMEOUT_S = 5.0
-_COMMAND_TIMEOUT_S = 30.0
 
 
 def _describe_file(location: FileLocation) -> FileInfo:
@@ -78,7 +78,7 @@ async def list_files(
 async def mark_files_copied(context: Context, principal: Operator, request: MarkCopiedRequest) -> MarkCopiedResult:
     """Record that the selected files have been copied off site. It replaces an earlier record."""
     command = MarkFilesCopied(_build_selection(request), OffsiteCopy(request.location, principal.name, time.time()))
-    return MarkCopiedResult(marked=(await context.controller.call(command, _COMMAND_TIMEOUT_S)).names)
+    return MarkCopiedResult(marked=(await context.controller.call(command, SLOW_COMMAND_TIMEOUT_S)).names)
 
 
 @router.post("/files/release")
@@ -87,7 +87,7 @@ async def release_files(context: Context, principal: Expert, request: ReleaseReq
     command = ReleaseArchiveFiles(
         _build_selection(request), principal.name, request.reason, request.dry_run, request.force
     )
-    reply = await context.controller.call(command, _COMMAND_TIMEOUT_S)
+    reply = await context.controller.call(command, SLOW_COMMAND_TIMEOUT_S)
     released_bytes = sum(file.size_bytes for file in reply.released)
     return ReleaseResult(
         released=[file.name for file in reply.released], released_bytes=released_bytes, kept=reply.kept

@@ -11,7 +11,7 @@ from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription,
 from runctl.api.schemas.tokens import Principal
 from runctl.api.targets import check_slots_exist, list_slot_partitions, resolve_server
 from runctl.api_server.auth import Operator, Viewer
-from runctl.api_server.commands import Decision, commit_command
+from runctl.api_server.commands import SLOW_COMMAND_TIMEOUT_S, Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.history import HistoryRange, read_history
 from runctl.api_server.locks import check_control_lock
@@ -22,7 +22,6 @@ from runctl.protocol.queries import GetServers, GetSlots, MoveSlots, RebalanceSl
 
 router = APIRouter()
 
-_MOVE_TIMEOUT_S = 30.0
 _DESCRIBED_EVENTS = HistoryRange(limit=100)
 
 
@@ -93,7 +92,7 @@ async def move_slots(context: Context, principal: Operator, request: MoveRequest
         await check_control_lock(context, principal, list_slot_partitions(context.spec, request.slots))
         origins = await _record_origins(context, principal, request)
         message = MoveSlots(sorted(set(request.slots)), target, principal.name, origins=origins)
-        return Decision(MoveResult.model_validate(await context.controller.call(message, _MOVE_TIMEOUT_S)))
+        return Decision(MoveResult.model_validate(await context.controller.call(message, SLOW_COMMAND_TIMEOUT_S)))
 
     return await commit_command(context, principal, "move", request, MoveResult, decide_moves)
 
@@ -105,7 +104,7 @@ async def rebalance_slots(context: Context, principal: Operator, request: Comman
     async def decide_moves() -> Decision[MoveResult]:
         # A retry is harmless, because a balanced placement yields no moves.
         await check_control_lock(context, principal, list_slot_partitions(context.spec, context.spec.slots_by_id))
-        moves = await context.controller.call(RebalanceSlots(principal.name), _MOVE_TIMEOUT_S)
+        moves = await context.controller.call(RebalanceSlots(principal.name), SLOW_COMMAND_TIMEOUT_S)
         return Decision(MoveResult.model_validate(moves))
 
     return await commit_command(context, principal, "rebalance", request, MoveResult, decide_moves)

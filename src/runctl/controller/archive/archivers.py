@@ -11,6 +11,7 @@ from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.term_store import TermStore
 from runctl.model.archive import ArchiveFile
 from runctl.model.identifiers import NodeKind
+from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
 from runctl.node.signals import Signal
 from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, FileCopy, PollArchiver, WriteTask
 from runctl.transport.connection import Connection
@@ -18,8 +19,6 @@ from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
 
-_POLL_INTERVAL_S = 0.5
-_POLL_TIMEOUT_S = 30.0
 _MAX_NAMES_PER_POLL = 50
 # Capture is behind if a fragment has waited this much longer than the flush interval.
 _MAX_CAPTURE_LAG_S = 0.5
@@ -105,7 +104,7 @@ class ArchiverPool:
                     if view.is_draining != (view.member.node.server.name in self._store.directives.draining_servers):
                         view.is_draining = not view.is_draining
                         self._unsettled_names.update(view.copies)
-                await asyncio.sleep(_POLL_INTERVAL_S)
+                await asyncio.sleep(SCAN_INTERVAL_S)
 
     async def _follow_archiver(self, view: ArchiverView) -> None:
         while self._is_declared(view):
@@ -118,7 +117,7 @@ class ArchiverPool:
                 for names in (view.publish_names, view.delete_names, view.release_names):
                     names.clear()
                 self._unsettled_names.update(view.copies)
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await asyncio.sleep(SCAN_INTERVAL_S)
         del self.views[view.member.node.name]
         self._unsettled_names.update(view.copies)
 
@@ -131,7 +130,7 @@ class ArchiverPool:
         while self._is_declared(view):
             poll = self._build_poll(view, session)
             view.is_task_sent = True
-            report = await connection.call(poll, _POLL_TIMEOUT_S)
+            report = await connection.call(poll, DISK_CALL_TIMEOUT_S)
             view.last_heartbeat_time = asyncio.get_running_loop().time()
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
@@ -154,7 +153,7 @@ class ArchiverPool:
             if view.is_task_sent:
                 view.task = report.running_task
             if not (view.task or view.delete_names or view.release_names):
-                await view.order_added.wait(_POLL_INTERVAL_S)
+                await view.order_added.wait(SCAN_INTERVAL_S)
 
     def _can_lift_rate_limit(self) -> bool:
         """A dump is archived at full speed only while no dump is being captured and no slot is behind."""
@@ -173,7 +172,7 @@ class ArchiverPool:
             session=session,
             max_bytes_per_s=max(min_bytes_per_s, self.max_bytes_per_s / max(1, busy_count)),
             disk_capacity_bytes=view.member.node.server.disk_capacity_bytes,
-            task_wait_s=0.0 if view.publish_names else _POLL_INTERVAL_S,
+            task_wait_s=0.0 if view.publish_names else SCAN_INTERVAL_S,
             task=None if view.is_task_sent else view.task,
             publish_names=sorted(view.publish_names),
             delete_names=sorted(view.delete_names)[:_MAX_NAMES_PER_POLL],

@@ -18,6 +18,7 @@ from runctl.model.archive import ArchiveFile, FileState
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, Tick
+from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
 # Keyed by file name.
@@ -25,7 +26,6 @@ CATALOGUE = Table(HISTORY_PREFIX + "catalogue/", ArchiveFile)
 # Small transactions do not delay the commits of a failover.
 KEYS_PER_TRANSACTION = 100
 _PAGE_SIZE = 200
-_RETRY_INTERVAL_S = 0.5
 
 
 async def _iterate_entries(store: Store, table: Table[ValueT], start_key: str) -> AsyncIterator[Entry]:
@@ -61,7 +61,7 @@ class Catalogue:
                     self._apply_entry(entry)
                 self.loaded.set()
             except StoreUnavailableError:
-                await asyncio.sleep(_RETRY_INTERVAL_S)
+                await asyncio.sleep(SCAN_INTERVAL_S)
 
     async def commit_files(self, files: Mapping[str, ArchiveFile | None]) -> None:
         """Write or, for None, delete entries. Return only when the catalogue in memory is known to match etcd."""
@@ -77,7 +77,7 @@ class Catalogue:
             for entry in result.current:
                 if entry.key in values:
                     self._apply_entry(entry)
-            await asyncio.sleep(_RETRY_INTERVAL_S)
+            await asyncio.sleep(SCAN_INTERVAL_S)
 
     def list_untrimmed_files(self) -> list[ArchiveFile]:
         """Return the files that, with the trimmed prefixes, hold every archived tick."""

@@ -34,7 +34,7 @@ from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
-from runctl.node.pacing import FailoverPacer
+from runctl.node.pacing import SLICE_INTERVAL_S, FailoverPacer
 from runctl.protocol.archive import WriteTask
 from runctl.protocol.maintenance import DiskState
 from runctl.protocol.membership import StorageReport
@@ -49,8 +49,6 @@ _HOLE_CLOSING_TIMEOUT_S = 5.0
 _PASS_TIMEOUT_S = 600.0
 _PLANNED_LOGS_PER_S = 1200
 _LOGS_PER_STEP = 100
-# A commit takes about ten iterations of the event loop, which must not each wait for a step.
-_STEP_INTERVAL_S = 0.005
 # Planning more logs than this takes much of a second, so a failover or a dump cancels the pass.
 _MAX_UNINTERRUPTED_LOG_COUNT = 3600
 # A file is at most this fraction of the underground's or one archiver's capacity, so small disks are freed in time.
@@ -143,7 +141,7 @@ class ArchiveReconciler:
         logs = [(slot, stream) for slot in self._table.records for stream in Stream]
         for index, log in enumerate(logs):
             if index % _LOGS_PER_STEP == 0:
-                await asyncio.sleep(_STEP_INTERVAL_S)
+                await asyncio.sleep(SLICE_INTERVAL_S)
                 if len(logs) > _MAX_UNINTERRUPTED_LOG_COUNT and (is_yielding or self._pacer.compute_deferral()):
                     return {}
             trimmed_tick, saved_tick = (

@@ -17,6 +17,7 @@ from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.health import format_slots
 from runctl.model.spec import NodeSpec, iterate_server_nodes
+from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.node.signals import Signal
 from runctl.protocol.maintenance import CheckDrain, DrainState, DrainStatus, GetDrainStatus
 from runctl.runs.tables import CONTROL
@@ -25,7 +26,6 @@ from runctl.transport.errors import RefusedError
 
 logger = logging.getLogger(__name__)
 
-SCAN_INTERVAL_S = 0.5
 MIRROR_TIMEOUT_S = 1.0
 
 

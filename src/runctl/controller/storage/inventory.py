@@ -19,6 +19,7 @@ from runctl.model.extents import Extent, Replica, list_extent_ranges, select_ext
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MIN_TICK, TickRange, merge_ranges, subtract_ranges
+from runctl.node.pacing import SLICE_INTERVAL_S
 from runctl.protocol.storage import GetInventory
 from runctl.transport.errors import TransportError
 
@@ -27,7 +28,6 @@ logger = logging.getLogger(__name__)
 INVENTORY_TIMEOUT_S = 2.0
 # The logs assessed in one iteration of the event loop.
 SLICE_SIZE = 32
-SLICE_INTERVAL_S = 0.005
 
 
 class InventoryTracker:

@@ -20,6 +20,7 @@ from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import list_server_nodes
 from runctl.model.ticks import subtract_ranges
+from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
 from runctl.node.pacing import FailoverPacer
 from runctl.node.signals import Broadcast
 from runctl.protocol.storage import CopyRange
@@ -27,10 +28,8 @@ from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
 
-SCAN_INTERVAL_S = 0.5
 # A node that restarts within this time keeps its extents.
 REPLACEMENT_DELAY_S = 5.0
-COPY_TIMEOUT_S = 30.0
 MIN_WORKER_COUNT = 4
 NODES_PER_WORKER = 8
 
@@ -155,7 +154,7 @@ class RepairReconciler:
         member, bounds = self._membership.members[target.name], (part.extent.start_tick, part.extent.end_tick)
         request = CopyRange(*log, *bounds, [node.address for node in part.list_sources()])
         try:
-            progress = await self._membership.call_member(target.name, request, COPY_TIMEOUT_S)
+            progress = await self._membership.call_member(target.name, request, DISK_CALL_TIMEOUT_S)
         except TransportError as error:
             logger.warning("cannot copy slot=%d stream=%s to node=%s: %s", *log, target.name, error)
             return False

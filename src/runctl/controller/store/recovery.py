@@ -24,7 +24,14 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, LOSSES, SPEC, STATE_PREFIX, Table, parse_log_key
 from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
-from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
+from runctl.etcd.store import (
+    ABSENT_REVISION,
+    LIST_TIMEOUT_S,
+    STORE_RETRY_INTERVAL_S,
+    Outcome,
+    StoreUnavailableError,
+    Transaction,
+)
 from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
@@ -49,13 +56,10 @@ RECOVERY = Table(STATE_PREFIX + "recovery", str)
 # A controller that is down may have seen later versions of a slot's record, so this many are skipped.
 SKIPPED_VERSION_COUNT = 2**20
 QUERY_TIMEOUT_S = 1.0
-# etcd can be slow while its members rejoin, and a repeated read would be no faster.
-REGISTRY_READ_TIMEOUT_S = 10.0
 # All daemons remember about the same run state, so only this many are asked for it.
 MAX_CACHE_SOURCE_COUNT = 32
 # How long the recovery waits for the epochs of storage nodes that it could do without.
 ABSENT_STORAGE_TIMEOUT_S = 3.0
-RETRY_INTERVAL_S = 0.1
 
 
 async def call_members(members: Iterable[Member], request: Request[ReplyT]) -> dict[str, ReplyT]:
@@ -100,11 +104,11 @@ class StoreRecovery:
             logger.warning("recovering an older store: %s", evidence)
             await self._collect_run_state_caches()
             while not await self._restore_control(evidence):
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
             self._store.record_event("store_older", f"etcd is older than the cluster: {evidence}")
             deadline = asyncio.get_running_loop().time() + ABSENT_STORAGE_TIMEOUT_S
             while not await self._retire_leases(deadline):
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
             while self._marker.get():
                 await self._store.commit(
                     Transaction({RECOVERY.prefix: self._marker.get_revision()}, deletes=[RECOVERY.prefix])
@@ -208,7 +212,7 @@ class StoreRecovery:
         end_tick = self._store.control.last_tick
         return {
             key: table.encode(settle_record(ended[key], end_tick))
-            for key, value, _ in (await self._store.etcd.get_keys(list(ended), REGISTRY_READ_TIMEOUT_S)).entries
+            for key, value, _ in (await self._store.etcd.get_keys(list(ended), LIST_TIMEOUT_S)).entries
             if value is None or not table.decode(value).is_settled
         }
 

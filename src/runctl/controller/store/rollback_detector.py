@@ -12,7 +12,7 @@ from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.keys import LOSSES, SLOTS, SPEC, TERM, Table, TermRecord
 from runctl.etcd.migration import is_obsolete_key
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import StoreUnavailableError
+from runctl.etcd.store import STORE_RETRY_INTERVAL_S, StoreUnavailableError
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.model.formats import decode_versioned
 from runctl.model.gaps import Gap
@@ -36,7 +36,6 @@ MAX_LOSS_COUNT = 10_000
 SAVE_INTERVAL_S = 0.2
 # The longest that a slow disk of the active controller delays a step of a transition.
 SAVE_TIMEOUT_S = 0.25
-REGISTRY_READ_INTERVAL_S = 0.1
 
 
 class ObservedState(msgspec.Struct):
@@ -138,7 +137,7 @@ class RollbackDetector:
                     self._remember_records(runs, dumps)
             except StoreUnavailableError:
                 self._control_changed.notify()
-            await asyncio.sleep(REGISTRY_READ_INTERVAL_S)
+            await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
     async def _read_final_records(
         self, table: Table[RecordT], records: dict[int, RecordT], last_number: int
