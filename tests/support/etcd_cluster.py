@@ -19,7 +19,7 @@ import uvloop
 from runctl.etcd.client import open_store
 from runctl.etcd.daemon import run_member
 from runctl.etcd.members import fetch_member_reports
-from runctl.etcd.process import DATA_DIRECTORY, PID_FILE, MemberSettings
+from runctl.etcd.process import DATA_DIRECTORY, PID_FILE, EtcdSettings
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, ServerSpec
@@ -85,7 +85,7 @@ class EtcdCluster:
 
     def __init__(self, directory, member_count=3, **settings):
         self.directory = directory
-        self._settings = MemberSettings(**settings)
+        self._settings = EtcdSettings(**settings)
         self._subnet = f"127.{64 + secrets.randbelow(128)}.{secrets.randbelow(256)}"
         self._supervisors = {}
         self.spec = ClusterSpec(name="test")
@@ -189,9 +189,7 @@ def has_exited(process):
 
 async def run_supervisor(arguments):
     """Run until SIGTERM, or until the test process closes stdin by exiting."""
-    directory, spec, server, settings = msgspec.json.decode(
-        arguments, type=tuple[str, ClusterSpec, str, MemberSettings]
-    )
+    directory, spec, server, settings = msgspec.json.decode(arguments, type=tuple[str, ClusterSpec, str, EtcdSettings])
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {server} %(message)s")
     task = asyncio.create_task(run_member(build_context(Path(directory), spec, server), settings))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)

@@ -111,9 +111,12 @@ class AlertRelay:
         """Return the acceptance to capture. One that is not provisional is never replaced: a client may rely on it."""
         if alert in self._alerts:
             return alert
-        if alert.is_provisional and (held := next((item for item in self._alerts if item.key == alert.key), None)):
+        if alert.is_provisional and (held := next((other for other in self._alerts if other.key == alert.key), None)):
             return held
-        self._alerts = [*(item for item in self._alerts if not (item.is_provisional and item.key == alert.key)), alert]
+        self._alerts = [
+            *(other for other in self._alerts if not (other.is_provisional and other.key == alert.key)),
+            alert,
+        ]
         self._may_hold_windows = True
         for signal in (self._windows_changed, self._alert_added, self._save_requested):
             signal.notify()

@@ -73,7 +73,7 @@ def read_output(path: Path, cursor: str | None, line_count: int) -> OutputPage:
         data = data[: data.rfind(b"\n") + 1 or None]
     data = data[: codecs.utf_8_decode(data, "replace", False)[1]]
     end = start + len(data)
-    inode, file = next(item for item in reversed(files.items()) if item[1].start <= end)
+    inode, file = next(entry for entry in reversed(files.items()) if entry[1].start <= end)
     if cursor is None:
         lines = (data.lstrip(UTF8_CONTINUATION_BYTES) if start else data).splitlines(keepends=True)
         data = b"".join(lines[max(0, len(lines) - line_count) :])

@@ -29,7 +29,9 @@ class BoundedHttpProtocol(HttpToolsProtocol):
         self._begin_request()
         if len(self.connections) > MAX_CONNECTION_COUNT:
             # Refusing the new connection instead would let idle ones keep an alert out.
-            waiting = [item for item in self.connections if isinstance(item, BoundedHttpProtocol) and item is not self]
+            waiting = [
+                other for other in self.connections if isinstance(other, BoundedHttpProtocol) and other is not self
+            ]
             min(waiting, key=BoundedHttpProtocol._get_eviction_order)._abort_connection()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -46,6 +48,8 @@ class BoundedHttpProtocol(HttpToolsProtocol):
             super().data_received(step)
             if self._head_byte_count > MAX_HEAD_BYTES:
                 self.send_400_response(f"the request line and headers exceed the limit of {MAX_HEAD_BYTES} bytes")
+                # uvloop's TLS shutdown would go on reading for as long as the client sends.
+                self.loop.call_soon(self._abort_connection)
             elif len(self.pipeline) > MAX_PIPELINED_REQUEST_COUNT:
                 self._abort_connection()
 

@@ -61,7 +61,11 @@ class MetricSet:
             "partition_running",
             "1 while the partition's state is running.",
             ["partition"],
-            ((item.name, item.state == "running") for item in status.partitions if status.is_store_available),
+            (
+                (partition.name, partition.state == "running")
+                for partition in status.partitions
+                if status.is_store_available
+            ),
         )
         self._add_gauge(
             "run_number",

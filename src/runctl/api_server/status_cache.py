@@ -159,13 +159,15 @@ class StatusCache:
     def _build_status(self, outage: Condition | None, unrecorded_alerts: list[Alert]) -> ClusterStatus:
         context, report = self._context, self._health
         control = self._control or ControlRecord()
-        conditions_by_key = {item.key: item for item in (*(report.conditions if report else ()), outage) if item}
+        conditions_by_key = {
+            condition.key: condition for condition in (*(report.conditions if report else ()), outage) if condition
+        }
         conditions = sort_conditions(conditions_by_key.values())
         partitions = [
             PartitionStatus(
                 name=partition.name,
                 state=control.get_partition(partition.name).state if self._control else "unknown",
-                health=compute_health(item for item in conditions if item.affects_partition(partition)),
+                health=compute_health(condition for condition in conditions if condition.affects_partition(partition)),
                 run_number=control.get_partition(partition.name).run_number,
                 modules=list(partition.modules),
             )
@@ -179,7 +181,7 @@ class StatusCache:
             "reasons": list_reasons(conditions),
             "conditions": conditions,
             "excluded": sorted({slot for exclusion in exclusions for slot in exclusion.slots}),
-            "exclusions": [asdict(item) | {"slots": sorted(item.slots)} for item in exclusions],
+            "exclusions": [asdict(exclusion) | {"slots": sorted(exclusion.slots)} for exclusion in exclusions],
             "partitions": partitions,
             "dump_number": max((dump.number for dump in control.dumps.values() if not dump.is_closed), default=None),
             "open_dumps": [*(dump for dump in control.dumps.values() if not dump.is_closed), *unrecorded_alerts],

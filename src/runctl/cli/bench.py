@@ -99,6 +99,8 @@ def _format_result(result: dict[str, Any]) -> str:
     rows = [{name: _format_figure(name, trial[name]) for name in _TRIAL_COLUMNS} for trial in result["trials"]]
     table = format_table(rows, [(name, itemgetter(name)) for name in _TRIAL_COLUMNS])
     violations = [
-        item for trial in result["trials"] for item in (*trial["audit_violations"], *trial.get("violations", ()))
+        violation
+        for trial in result["trials"]
+        for violation in (*trial["audit_violations"], *trial.get("violations", ()))
     ]
     return "\n\n".join([format_fields(conditions), table, format_fields(summary), *violations])

@@ -11,9 +11,9 @@ from runctl.cli.output import Column, print_table
 from runctl.model.health import format_slots
 
 EXCLUSION_COLUMNS: list[Column[ExclusionInfo]] = [
-    ("slots", lambda item: format_slots(item.slots)),
-    ("excluded_from", lambda item: "runs,dumps" if item.applies_to_dumps else "runs"),
-    ("start_tick", lambda item: "after the dump" if item.start_tick is None else item.start_tick),
+    ("slots", lambda exclusion: format_slots(exclusion.slots)),
+    ("excluded_from", lambda exclusion: "runs,dumps" if exclusion.applies_to_dumps else "runs"),
+    ("start_tick", lambda exclusion: "after the dump" if exclusion.start_tick is None else exclusion.start_tick),
     "stop_tick",
     "operator",
     "reason",

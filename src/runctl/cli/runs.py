@@ -75,7 +75,9 @@ def describe_run(number: int) -> None:
     run = create_client().get_run(number)
     fields = run.model_dump(exclude={"exclusions", "losses", "process_absences"})
     fields["pauses"] = [f"{start}-{stop or ''}" for start, stop in run.pauses]
-    fields["config_changes"] = [f"generation {item.generation} at tick {item.tick}" for item in run.config_changes]
+    fields["config_changes"] = [
+        f"generation {change.generation} at tick {change.tick}" for change in run.config_changes
+    ]
     fields["configuration"] = f"runctl get config --generation {run.config_generation}"
     print_result(run, format_fields(fields) + _format_absences(run) + format_missing_data(run.exclusions, run.losses))
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from runctl.etcd.addresses import get_client_url, list_member_servers
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
-from runctl.etcd.monitor import PROBE_INTERVAL_S, MemberMonitor, Route
+from runctl.etcd.monitor import PROBE_INTERVAL_S, EtcdMonitor, Route
 from runctl.etcd.requests import (
     DESCENDING_SORT_ORDER,
     RECEIPT_PREFIX,
@@ -66,7 +66,7 @@ UNREACHED_WRITE = {"request_delete_range": {"key": RECEIPT_PREFIX.encode()}}
 
 
 class EtcdStore:
-    def __init__(self, rpc: RpcClient, monitor: MemberMonitor, late_timeout_s: float = LATE_REQUEST_TIMEOUT_S) -> None:
+    def __init__(self, rpc: RpcClient, monitor: EtcdMonitor, late_timeout_s: float = LATE_REQUEST_TIMEOUT_S) -> None:
         self._late_timeout_s = late_timeout_s
         self.rpc = rpc
         self.monitor = monitor
@@ -318,7 +318,7 @@ async def connect_store(
     interval_s = derive_timing(spec).heartbeat_interval_s
     late_timeout_s = LATE_REQUEST_TIMEOUT_S * interval_s / MIN_HEARTBEAT_INTERVAL_S
     with closing(RpcClient(credentials_directory)) as rpc:
-        monitor = MemberMonitor(rpc, urls, probe_interval_s, loop_delay_s=interval_s - MIN_HEARTBEAT_INTERVAL_S)
+        monitor = EtcdMonitor(rpc, urls, probe_interval_s, loop_delay_s=interval_s - MIN_HEARTBEAT_INTERVAL_S)
         task = asyncio.create_task(monitor.run())
         try:
             yield EtcdStore(rpc, monitor, late_timeout_s)

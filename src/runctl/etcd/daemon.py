@@ -32,14 +32,14 @@ from runctl.etcd.members import (
     list_members,
 )
 from runctl.etcd.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
-from runctl.etcd.process import MemberProcess, MemberSettings
-from runctl.etcd.rpc import Member, RangeResponse, RpcError, StatusResponse
+from runctl.etcd.process import EtcdProcess, EtcdSettings
+from runctl.etcd.rpc import EtcdMember, RangeResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
 from runctl.model.formats import UnsupportedFormatError
 from runctl.model.spec import ServerSpec
 from runctl.node.context import NodeContext
-from runctl.protocol.store_members import GetMemberReport, LogPosition, MemberReport, MemberState, SkipAbsentMembers
+from runctl.protocol.store_members import GetMemberReport, MemberReport, MemberState, RaftPosition, SkipAbsentMembers
 from runctl.transport.connection import Connection, Router
 from runctl.transport.peers import PeerPool
 
@@ -62,14 +62,14 @@ NOT_DECLARED_REASON = "the configuration does not give this server the etcd role
 STORE_ERRORS = (RpcError, StoreUnavailableError, UnsupportedFormatError)
 
 
-class MemberSupervisor:
-    def __init__(self, context: NodeContext, store: EtcdStore, settings: MemberSettings) -> None:
+class EtcdSupervisor:
+    def __init__(self, context: NodeContext, store: EtcdStore, settings: EtcdSettings) -> None:
         self._context = context
         self._server = context.node.server
         self._store = store
         self._loop = asyncio.get_running_loop()
         self._peers = PeerPool(context.network)
-        self._process = MemberProcess(context, settings)
+        self._process = EtcdProcess(context, settings)
         self._maintenance = Maintenance(store, self._server, settings)
         self._report = MemberReport(server=self._server.name, state=MemberState.WAITING, nonce="")
         self._adopt_members(context.spec.generation, list_member_servers(context.spec))
@@ -171,9 +171,9 @@ class MemberSupervisor:
     async def _read_declared_members(self) -> None:
         """The read is linearizable, so it also proves that there is a quorum. It returns the spec only if changed."""
         request = {"key": SPEC.build_key().encode(), "min_mod_revision": self._spec_revision + 1}
-        for item in (await self._store.call("KV/Range", request, RangeResponse)).kvs:
-            spec = SPEC.decode(item.value)
-            self._spec_revision = item.mod_revision
+        for key_value in (await self._store.call("KV/Range", request, RangeResponse)).kvs:
+            spec = SPEC.decode(key_value.value)
+            self._spec_revision = key_value.mod_revision
             self._adopt_members(spec.generation, list_member_servers(spec))
 
     async def _remove_undeclared_members(self) -> None:
@@ -208,7 +208,7 @@ class MemberSupervisor:
         members = await change_membership(self._store, "add", request)
         return await self._run_etcd(MemberState.LEARNER, self._build_peer_urls(members))
 
-    async def _wait_for_learner(self, learner: Member) -> None:
+    async def _wait_for_learner(self, learner: EtcdMember) -> None:
         servers = [server for server in self._report.member_servers if get_peer_url(server) in learner.peer_urls]
         is_running = any(
             report.state is not MemberState.WAITING for report in await fetch_member_reports(self._peers, servers)
@@ -252,9 +252,9 @@ class MemberSupervisor:
 
     def _discard_data(self) -> None:
         self._process.discard_data()
-        self._report.cluster_id, self._report.position, self._report.is_verified = None, LogPosition(), False
+        self._report.cluster_id, self._report.position, self._report.is_verified = None, RaftPosition(), False
 
-    def _build_peer_urls(self, members: list[Member]) -> dict[str, str]:
+    def _build_peer_urls(self, members: list[EtcdMember]) -> dict[str, str]:
         """etcd matches the other members by URL, so their names need only be distinct."""
         own_url = get_peer_url(self._server)
         urls = [url for member in members for url in member.peer_urls if url != own_url]
@@ -326,7 +326,9 @@ class MemberSupervisor:
             ):
                 max_latency_s = self._report.sync_latency_s / SLOW_DISK_RATIO
                 faster_servers = {
-                    item.server for item in await self._fetch_other_reports() if item.sync_latency_s < max_latency_s
+                    report.server
+                    for report in await self._fetch_other_reports()
+                    if report.sync_latency_s < max_latency_s
                 }
                 if faster_servers:
                     with suppress(StoreUnavailableError):
@@ -360,10 +362,10 @@ class MemberSupervisor:
         self._failure_count, self._commit_index = 0, status.raft_index
 
 
-async def run_member(context: NodeContext, settings: MemberSettings) -> None:
+async def run_member(context: NodeContext, settings: EtcdSettings) -> None:
     async with open_store(context, PROBE_INTERVAL_S) as store:
-        await MemberSupervisor(context, store, settings).run()
+        await EtcdSupervisor(context, store, settings).run()
 
 
 async def run_daemon(context: NodeContext) -> None:
-    await run_member(context, MemberSettings())
+    await run_member(context, EtcdSettings())

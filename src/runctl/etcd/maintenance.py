@@ -6,7 +6,7 @@ import logging
 from runctl.etcd.addresses import get_client_url
 from runctl.etcd.client import EtcdStore
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
-from runctl.etcd.process import MemberSettings
+from runctl.etcd.process import EtcdSettings
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.rpc import Response, StatusResponse
 from runctl.etcd.store import MAX_OPERATION_COUNT, Transaction, compute_prefix_end
@@ -26,7 +26,7 @@ def _has_space_alarm(status: StatusResponse) -> bool:
 
 
 class Maintenance:
-    def __init__(self, store: EtcdStore, server: ServerSpec, settings: MemberSettings) -> None:
+    def __init__(self, store: EtcdStore, server: ServerSpec, settings: EtcdSettings) -> None:
         self._store = store
         self._server = server
         self._settings = settings

@@ -7,7 +7,7 @@ from contextlib import closing, suppress
 from runctl.etcd.addresses import get_peer_url, get_supervisor_address, list_member_servers
 from runctl.etcd.client import EtcdStore
 from runctl.etcd.requests import MessageFields
-from runctl.etcd.rpc import Member, MembersResponse, RpcError, StatusResponse
+from runctl.etcd.rpc import EtcdMember, MembersResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
 from runctl.protocol.store_members import GetMemberReport, MemberReport
@@ -18,11 +18,11 @@ from runctl.transport.peers import PeerPool
 REPORT_TIMEOUT_S = 1.0
 
 
-async def list_members(store: EtcdStore) -> list[Member]:
+async def list_members(store: EtcdStore) -> list[EtcdMember]:
     return (await store.call("Cluster/MemberList", {}, MembersResponse)).members
 
 
-async def change_membership(store: EtcdStore, action: str, request: MessageFields) -> list[Member]:
+async def change_membership(store: EtcdStore, action: str, request: MessageFields) -> list[EtcdMember]:
     """Send one "add", "remove" or "promote" request, which is not idempotent, and return the new members."""
     route = store.monitor.route
     if route is None:
@@ -31,11 +31,11 @@ async def change_membership(store: EtcdStore, action: str, request: MessageField
     return (await store.rpc.call(route.url, method, request, MembersResponse, DEFAULT_TIMEOUT_S)).members
 
 
-def find_member(members: Iterable[Member], server: ServerSpec) -> Member | None:
+def find_member(members: Iterable[EtcdMember], server: ServerSpec) -> EtcdMember | None:
     return next((member for member in members if get_peer_url(server) in member.peer_urls), None)
 
 
-async def is_member_working(store: EtcdStore, member: Member) -> bool:
+async def is_member_working(store: EtcdStore, member: EtcdMember) -> bool:
     """Return whether `member` answers and has a leader. The store's monitor may not have discovered it yet."""
     for url in member.client_urls:
         with suppress(RpcError):

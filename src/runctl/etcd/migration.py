@@ -15,8 +15,8 @@ import msgspec
 
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.keys import LIVE_PREFIX, LOSSES, SLOTS, TRIMS, Table
-from runctl.etcd.mirror import RETRY_INTERVAL_S, Mirror
-from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, Transaction
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import ABSENT_REVISION, STORE_RETRY_INTERVAL_S, Entry, Outcome, Transaction
 from runctl.model.gaps import Gap, intersect_gaps, list_skipped_ranges, remove_overlaps, subtract_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.leases import LogState, SlotRecord, build_recovered_record
@@ -58,7 +58,7 @@ async def migrate_store(mirror: Mirror, spec: ClusterSpec) -> None:
         logger.info("migrating the store to format_version=%d", FORMAT_VERSION)
         for transaction in plan_migration(mirror.list_entries(), spec):
             if (await mirror.commit(transaction)).outcome is not Outcome.APPLIED:
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
                 break
 
 

@@ -136,7 +136,7 @@ class Mirror:
                 await self._list_keys()
                 async for entries, revision in self.store.watch_prefix(self._prefix, self.revision):
                     self._apply_batch(
-                        [item for item in entries if item.revision > self._ahead.get(item.key, 0)], revision
+                        [entry for entry in entries if entry.revision > self._ahead.get(entry.key, 0)], revision
                     )
             except StoreUnavailableError as error:
                 logger.debug("listing prefix=%s again: %s", self._prefix, error)
@@ -147,7 +147,7 @@ class Mirror:
         superseded, shown = dict(self._ahead), dict(self._entries)
         prefix_end = compute_prefix_end(self._prefix)
         entries, revision = await self.store.get_range(self._prefix, prefix_end, timeout_s=LIST_TIMEOUT_S)
-        if revision < self.revision or any(item.revision < shown.get(item.key, item).revision for item in entries):
+        if revision < self.revision or any(entry.revision < shown.get(entry.key, entry).revision for entry in entries):
             self._on_rollback()
         self._ahead = {key: known for key, known in self._ahead.items() if superseded.get(key) != known}
         listed = {key: Entry(key, None, revision) for key in self._entries} | {entry.key: entry for entry in entries}

@@ -47,7 +47,7 @@ class ProbedMember:
     probe_time: float = math.inf
 
 
-class MemberMonitor:
+class EtcdMonitor:
     """Call `run` in a task."""
 
     def __init__(

@@ -28,7 +28,7 @@ PROBE_FILE = "sync-probe"
 
 
 @dataclass(frozen=True)
-class MemberSettings:
+class EtcdSettings:
     # etcd maps its database into memory, with up to twice this much history. A paged read must end within this time.
     history_retention_s: int = 30
     quota_bytes: int = 8 * 2**30
@@ -39,8 +39,8 @@ class MemberSettings:
     snapshot_entry_count: int = 5000
 
 
-class MemberProcess:
-    def __init__(self, context: NodeContext, settings: MemberSettings) -> None:
+class EtcdProcess:
+    def __init__(self, context: NodeContext, settings: EtcdSettings) -> None:
         self._context = context
         self._settings = settings
         self.resolve_binary()

@@ -65,8 +65,8 @@ def parse_reads(keys: Iterable[str], response: TxnResponse) -> list[Entry]:
     return [found.get(key) or Entry(key, None, ABSENT_REVISION) for key in keys]
 
 
-def parse_entry(item: KeyValue, *, is_deleted: bool = False) -> Entry:
-    return Entry(item.key.decode(), None if is_deleted else item.value, item.mod_revision)
+def parse_entry(key_value: KeyValue, *, is_deleted: bool = False) -> Entry:
+    return Entry(key_value.key.decode(), None if is_deleted else key_value.value, key_value.mod_revision)
 
 
 def _build_compare(key: str, revision: int) -> MessageFields:

@@ -98,7 +98,7 @@ class StatusResponse(Response, rename="camel"):
         return self.leader == self.header.member_id
 
 
-class Member(Struct):
+class EtcdMember(Struct):
     id: str = field(name="ID", default="")
     # `name` and `client_urls` are empty until the member has started.
     name: str = ""
@@ -108,7 +108,7 @@ class Member(Struct):
 
 
 class MembersResponse(Response):
-    members: list[Member] = []
+    members: list[EtcdMember] = []
 
 
 class VersionResponse(Struct):
@@ -136,9 +136,9 @@ class RpcClient:
                 response = await _run_in_task(grpc_method(request_class(**request), metadata=GRPC_METADATA))
         return msgspec.convert(convert_message(response), response_type)
 
-    async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[Member]:
+    async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[EtcdMember]:
         """Return the members, without IDs. Unlike the client port, the peer port answers before there is a quorum."""
-        return await self._fetch_json(f"{peer_url}/members", list[Member], timeout_s)
+        return await self._fetch_json(f"{peer_url}/members", list[EtcdMember], timeout_s)
 
     async def fetch_cluster_version(self, url: str, timeout_s: float) -> tuple[int, ...]:
         """Return the major and minor version. `url` is a member's client or peer URL."""

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from runctl.protocol.store_members import LogPosition
+from runctl.protocol.store_members import RaftPosition
 
 WAL_DIRECTORY = "member/wal"
 FRAME_HEADER = struct.Struct("<Q")
@@ -35,9 +35,9 @@ def read_cluster_id(data_directory: Path) -> int | None:
     return 0
 
 
-def read_log_position(data_directory: Path) -> LogPosition:
+def read_log_position(data_directory: Path) -> RaftPosition:
     """Checksums are left to etcd, which refuses to start from a damaged log."""
-    snapshot_position = LogPosition()
+    snapshot_position = RaftPosition()
     with suppress(OSError, LookupError):
         for path in reversed(_list_log_files(data_directory)):
             last_entry = None
@@ -47,10 +47,10 @@ def read_log_position(data_directory: Path) -> LogPosition:
                     last_entry = record if record[-1] or 3 in _parse_payload_integers(record) else last_entry
                 elif record[:2] == SNAPSHOT_RECORD_PREFIX:
                     fields = _parse_payload_integers(record)
-                    snapshot_position = max(snapshot_position, LogPosition(fields.get(2, 0), fields.get(1, 0)))
+                    snapshot_position = max(snapshot_position, RaftPosition(fields.get(2, 0), fields.get(1, 0)))
             if last_entry is not None:
                 fields = _parse_payload_integers(last_entry)
-                return max(snapshot_position, LogPosition(term=fields[2], index=fields[3]))
+                return max(snapshot_position, RaftPosition(term=fields[2], index=fields[3]))
     return snapshot_position
 
 

@@ -55,7 +55,7 @@ class Sample(NamedTuple):
     first: OffsetBounds
 
 
-class Candidate(NamedTuple):
+class OffsetCandidate(NamedTuple):
     """The median front-end's offset, how many front-ends share it, and for how long all of those have."""
 
     bounds: OffsetBounds
@@ -169,7 +169,9 @@ class ClusterClock:
             self.is_confirmed = is_undisputed and now - self._start_time >= delay_s
 
     def _count_votes(self, now: float) -> None:
-        self._samples = {key: item for key, item in self._samples.items() if now - item.latest.time < MAX_SAMPLE_AGE_S}
+        self._samples = {
+            key: samples for key, samples in self._samples.items() if now - samples.latest.time < MAX_SAMPLE_AGE_S
+        }
         agreeing = [sample.latest for sample in self._samples.values() if self._agrees_with(sample.latest)]
         if agreeing:
             self._narrow_bounds(self._select_median(agreeing), now)
@@ -184,12 +186,12 @@ class ClusterClock:
             is_running = to_ticks(candidate.constant_s) > TOLERANCE_TICKS
             self._is_outvoted = is_running and candidate.vote_count > len(agreeing)
 
-    def _find_candidate(self) -> Candidate:
+    def _find_candidate(self) -> OffsetCandidate:
         bounds = self._select_median([sample.latest for sample in self._samples.values()])
         voters = self._list_voters(bounds)
-        return Candidate(bounds, len(voters), min(voter.latest.time - voter.first.time for voter in voters))
+        return OffsetCandidate(bounds, len(voters), min(voter.latest.time - voter.first.time for voter in voters))
 
-    def _should_adopt(self, candidate: Candidate, agreeing_count: int) -> bool:
+    def _should_adopt(self, candidate: OffsetCandidate, agreeing_count: int) -> bool:
         if self._bounds is None:
             return self.frontend_count > 0 or candidate.constant_s >= CONFIRMED_S
         if not self.frontend_count:

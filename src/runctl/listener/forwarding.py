@@ -12,7 +12,7 @@ from runctl.api.errors import BadInputError, OutcomeUnknownError, TooLargeError,
 from runctl.client.client import Client
 from runctl.listener.feeds import Feed
 from runctl.listener.monitor import FeedMonitor
-from runctl.listener.policy import Action, FeedMessage, choose_action, is_test_source
+from runctl.listener.policy import FeedMessage, NoticeAction, choose_action, is_test_source
 from runctl.model.ticks import to_seconds
 
 logger = logging.getLogger(__name__)
@@ -64,10 +64,10 @@ def _forward_message(client: Client, feed: Feed, settings: ListenerSettings, rec
     message = FeedMessage(settings.broker, record.topic() or "", has_test_header, record.timestamp()[1] / 1000)
     while True:
         action = choose_action(message, _fetch_unix_time(client), settings.max_age_s, settings.starts_drills)
-        if action not in (Action.ALERT, Action.DRILL):
+        if action not in (NoticeAction.ALERT, NoticeAction.DRILL):
             return action
         try:
-            result = client.send_notice(content, is_drill=action is Action.DRILL)
+            result = client.send_notice(content, is_drill=action is NoticeAction.DRILL)
         except (BadInputError, TooLargeError) as error:
             return f"skipped: {error}"
         except OutcomeUnknownError as error:

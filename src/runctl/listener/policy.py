@@ -15,20 +15,20 @@ class FeedMessage(NamedTuple):
     publication_time: float
 
 
-class Action(StrEnum):
+class NoticeAction(StrEnum):
     ALERT = "alert"
     DRILL = "drill"
     SKIP_TEST = "skipped: it is a test"
     SKIP_OLD = "skipped: it is older than --max-age-s"
 
 
-def choose_action(message: FeedMessage, now: float, max_age_s: float, starts_drills: bool) -> Action:
+def choose_action(message: FeedMessage, now: float, max_age_s: float, starts_drills: bool) -> NoticeAction:
     """A fire drill's notice looks like a real one, so its topic decides. The API server checks the content."""
     if now - message.publication_time > max_age_s:
-        return Action.SKIP_OLD
+        return NoticeAction.SKIP_OLD
     if message.has_test_header or is_test_source(message.broker, message.topic):
-        return Action.DRILL if starts_drills else Action.SKIP_TEST
-    return Action.ALERT
+        return NoticeAction.DRILL if starts_drills else NoticeAction.SKIP_TEST
+    return NoticeAction.ALERT
 
 
 def is_test_source(broker: str, topic: str) -> bool:

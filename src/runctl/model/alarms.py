@@ -106,7 +106,9 @@ def get_severity(condition: Condition) -> str:
 
 def sort_conditions(conditions: Collection[Condition]) -> list[Condition]:
     """Put the most severe first, except that each root cause precedes the conditions that it can explain."""
-    consequences = [item for item in conditions if item.key in CONSEQUENCE_KEYS + SEPARATE_CONSEQUENCE_KEYS]
+    consequences = [
+        condition for condition in conditions if condition.key in CONSEQUENCE_KEYS + SEPARATE_CONSEQUENCE_KEYS
+    ]
 
     def compute_rank(condition: Condition) -> tuple[bool, int, bool]:
         is_rack_failure = condition.key.startswith(RACK_KEY_PREFIX)
@@ -119,7 +121,10 @@ def sort_conditions(conditions: Collection[Condition]) -> list[Condition]:
 def list_reasons(sorted_conditions: Sequence[Condition]) -> list[str]:
     """Return a sentence for each condition that lowers health, and for each root cause that precedes one."""
     indexes = [index for index, condition in enumerate(sorted_conditions) if condition.health is not Health.HEALTHY]
-    return [f"{item.cause}; remedy: {item.remedy}" for item in sorted_conditions[: max(indexes, default=-1) + 1]]
+    return [
+        f"{condition.cause}; remedy: {condition.remedy}"
+        for condition in sorted_conditions[: max(indexes, default=-1) + 1]
+    ]
 
 
 def group_conditions(conditions: Sequence[Condition]) -> list[Condition]:
@@ -137,7 +142,7 @@ def group_conditions(conditions: Sequence[Condition]) -> list[Condition]:
         replace(
             condition,
             health=compute_health([condition, *consequences]),
-            cause="; ".join(item.cause for item in (condition, *consequences)),
+            cause="; ".join(related.cause for related in (condition, *consequences)),
         )
         for condition in causes
     ]

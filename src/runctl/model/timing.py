@@ -20,7 +20,7 @@ SCAN_INTERVAL_S = 0.5
 BOOT_SETTLE_S = 3.0
 # For a controller's request that waits for a disk, which may be slow without having failed.
 DISK_CALL_TIMEOUT_S = 30.0
-# The event loop's timers have a resolution of 1 ms, so a shorter delay could make a loop spin.
+# A timer can fire up to a millisecond early, and must not then fire again for the same period.
 MIN_TIMER_DELAY_S = 0.002
 # The rates, per kind of daemon, at which one controller receives heartbeats and progress reports.
 HEARTBEATS_PER_SECOND = 2000

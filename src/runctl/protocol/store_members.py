@@ -17,7 +17,7 @@ class MemberState(StrEnum):
     VOTER = "voter"
 
 
-class LogPosition(Struct, frozen=True, order=True, array_like=True):
+class RaftPosition(Struct, frozen=True, order=True, array_like=True):
     """The last entry of a Raft log. The order is the one in which Raft compares candidates."""
 
     term: int = 0
@@ -34,7 +34,7 @@ class MemberReport(Message, kw_only=True):
     # The cluster that the data directory belongs to: 0 if that is unreadable, and None if there is no data.
     cluster_id: int | None = None
     # Known only in the state WAITING.
-    position: LogPosition = LogPosition()
+    position: RaftPosition = RaftPosition()
     # This supervisor has held the data directory ever since the member was part of a quorum, so it is not older.
     is_verified: bool = False
     # etcd has repeatedly failed to start from the data directory.

@@ -29,7 +29,7 @@ START_TOLERANCE_TICKS = to_ticks(1.0)
 HISTORY_TICKS = to_ticks(5.0)
 
 
-class Requirement(NamedTuple):
+class ProcessRequirement(NamedTuple):
     # None means every partition.
     partition: str | None
     followed_partition: str | None
@@ -44,9 +44,9 @@ class Observation(NamedTuple):
     run_number: RunNumber | None = None
 
 
-def list_requirements(spec: ClusterSpec) -> dict[str, Requirement]:
+def list_requirements(spec: ClusterSpec) -> dict[str, ProcessRequirement]:
     return {
-        name: Requirement(process.partition, find_followed_partition(spec, process))
+        name: ProcessRequirement(process.partition, find_followed_partition(spec, process))
         for process in spec.processes
         if process.required
         for name in list_replica_names(process)
@@ -62,11 +62,11 @@ def add_process_failures(run: RunRecord, messages: Iterable[str]) -> RunRecord:
 class AbsenceTracker:
     def __init__(self) -> None:
         # By replica name.
-        self.requirements: Mapping[str, Requirement] = {}
+        self.requirements: Mapping[str, ProcessRequirement] = {}
         self._histories: dict[str, list[Observation]] = {}
         self._outages: list[ProcessAbsence] = []
 
-    def set_requirements(self, requirements: Mapping[str, Requirement]) -> None:
+    def set_requirements(self, requirements: Mapping[str, ProcessRequirement]) -> None:
         self.requirements = requirements
         self._histories = {name: history for name, history in self._histories.items() if name in requirements}
 
@@ -98,13 +98,13 @@ class AbsenceTracker:
             ]
             stored = [self._close_absence(absence, present_tick) for absence in run.process_absences]
             absences = _merge_absences(
-                run, [*stored, *(item for item in observed if self._is_required(item.process, run))]
+                run, [*stored, *(absence for absence in observed if self._is_required(absence.process, run))]
             )
             if absences != run.process_absences:
                 messages = (
-                    f"process {item.process} was absent: {item.cause}"
-                    for item in absences
-                    if item.process != OVERFLOW_PROCESS and item not in run.process_absences
+                    f"process {absence.process} was absent: {absence.cause}"
+                    for absence in absences
+                    if absence.process != OVERFLOW_PROCESS and absence not in run.process_absences
                 )
                 change.put_record(add_process_failures(replace(run, process_absences=absences), messages))
                 is_stored = False
@@ -112,7 +112,7 @@ class AbsenceTracker:
             self._outages.clear()
             for name in names:
                 history = self._histories[name]
-                is_obsolete = is_present(name) and not any(item.cause for item in history)
+                is_obsolete = is_present(name) and not any(observation.cause for observation in history)
                 while len(history) > 1 and (is_obsolete or history[1].tick < present_tick - HISTORY_TICKS):
                     del history[0]
 
@@ -124,7 +124,7 @@ class AbsenceTracker:
         history = self._histories.get(absence.process)
         if absence.end_tick != MAX_TICK or (absence.process in self.requirements and not history):
             return absence
-        ticks = [item.tick for item in history] if history else [present_tick]
+        ticks = [observation.tick for observation in history] if history else [present_tick]
         return replace(
             absence, end_tick=next((tick for tick in ticks if tick > absence.start_tick), Tick(absence.start_tick + 1))
         )
@@ -135,14 +135,19 @@ class AbsenceTracker:
         groups = [
             (is_absent, list(items))
             for is_absent, items in groupby(
-                history, lambda item: bool(item.cause) or (is_follower and item.run_number != run.number)
+                history,
+                lambda observation: bool(observation.cause) or (is_follower and observation.run_number != run.number),
             )
         ]
         end_ticks = [*(items[0].tick for _, items in groups[1:]), MAX_TICK]
         for (is_absent, items), end_tick in zip(groups, end_ticks, strict=True):
             # The states that were in effect during the run.
-            first_index = max(0, sum(item.tick <= run.start_tick for item in items) - 1)
-            causes = [item.cause for item in items[first_index:] if item.cause and item.tick < run.stop_tick]
+            first_index = max(0, sum(observation.tick <= run.start_tick for observation in items) - 1)
+            causes = [
+                observation.cause
+                for observation in items[first_index:]
+                if observation.cause and observation.tick < run.stop_tick
+            ]
             elapsed_ticks = min(end_tick, run.stop_tick, present_tick) - max(items[0].tick, run.start_tick)
             if is_absent and (causes or elapsed_ticks >= min(START_TOLERANCE_TICKS, run.stop_tick - run.start_tick)):
                 yield ProcessAbsence(name, items[0].tick, end_tick, causes[0] if causes else NOT_STARTED_CAUSE)
@@ -151,7 +156,7 @@ class AbsenceTracker:
 def _merge_absences(run: RunRecord, absences: Iterable[ProcessAbsence]) -> tuple[ProcessAbsence, ...]:
     """Return the union for each process within `run`, in tick order. A range keeps the cause with which it began."""
     merged: list[ProcessAbsence] = []
-    for absence in sorted(absences, key=lambda item: (item.process, max(item.start_tick, run.start_tick))):
+    for absence in sorted(absences, key=lambda absence: (absence.process, max(absence.start_tick, run.start_tick))):
         start_tick, end_tick = max(absence.start_tick, run.start_tick), min(absence.end_tick, run.stop_tick)
         if start_tick >= end_tick:
             continue
@@ -159,8 +164,8 @@ def _merge_absences(run: RunRecord, absences: Iterable[ProcessAbsence]) -> tuple
             merged[-1] = replace(merged[-1], end_tick=max(merged[-1].end_tick, end_tick))
         else:
             merged.append(replace(absence, start_tick=start_tick, end_tick=end_tick))
-    merged.sort(key=lambda item: (item.process == OVERFLOW_PROCESS, item.start_tick))
+    merged.sort(key=lambda absence: (absence.process == OVERFLOW_PROCESS, absence.start_tick))
     if excess := merged[MAX_ABSENCE_COUNT:]:
-        start_tick = min(item.start_tick for item in excess)
+        start_tick = min(absence.start_tick for absence in excess)
         merged[MAX_ABSENCE_COUNT:] = [ProcessAbsence(OVERFLOW_PROCESS, start_tick, run.stop_tick, OVERFLOW_CAUSE)]
     return tuple(merged)

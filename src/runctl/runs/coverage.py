@@ -55,7 +55,9 @@ def compute_coverage(record: CaptureRecord, slot: SlotId) -> dict[Stream, Covera
     group = next((group for group in record.slot_groups if slot in get_group_slots(group)), None)
     if group is None:
         return {}
-    exclusions = tuple((item.start_tick, item.stop_tick) for item in record.exclusions if slot in item.slots)
+    exclusions = tuple(
+        (exclusion.start_tick, exclusion.stop_tick) for exclusion in record.exclusions if slot in exclusion.slots
+    )
     pauses = record.pauses if isinstance(record, RunRecord) else ()
     coverage = _build_coverage((record.start_tick, record.stop_tick), exclusions, pauses)
     return dict.fromkeys(list_group_streams(record, group), coverage)
@@ -65,8 +67,8 @@ def compute_coverage(record: CaptureRecord, slot: SlotId) -> dict[Stream, Covera
 def _build_coverage(whole: TickRange, exclusions: tuple[TickRange, ...], pauses: tuple[TickRange, ...]) -> Coverage:
     included = subtract_ranges([whole], exclusions)
     requested = subtract_ranges(included, pauses)
-    gaps = [Gap(*item, GapReason.EXCLUDED) for item in subtract_ranges([whole], included)]
-    gaps += [Gap(*item, GapReason.PAUSED) for item in subtract_ranges(included, requested)]
+    gaps = [Gap(*part, GapReason.EXCLUDED) for part in subtract_ranges([whole], included)]
+    gaps += [Gap(*part, GapReason.PAUSED) for part in subtract_ranges(included, requested)]
     return Coverage(requested, sorted(gaps))
 
 
@@ -79,8 +81,8 @@ def group_equivalent_slots(record: CaptureRecord) -> list[tuple[SlotGroup, list[
     result = []
     for group in record.slot_groups:
         classes = [get_group_slots(group)]
-        for item in record.exclusions:
-            classes = [part for slots in classes for part in (slots & item.slots, slots - item.slots) if part]
+        for exclusion in record.exclusions:
+            classes = [part for slots in classes for part in (slots & exclusion.slots, slots - exclusion.slots) if part]
         result += [(group, sorted(slots)) for slots in classes]
     return result
 
@@ -104,9 +106,9 @@ def compute_gaps(
     for gap in [*subtract_overruns(losses, [*losses, *skipped]), *skipped]:
         if overlap := clip_ranges(remaining, gap.start_tick, gap.end_tick):
             reason = gap.reason if gap.reason.is_loss or gap.reason is GapReason.PENDING else GapReason.ALERT_LATE
-            gaps += [Gap(*item, reason) for item in overlap]
+            gaps += [Gap(*part, reason) for part in overlap]
             remaining = subtract_ranges(remaining, overlap)
-    return gaps + [Gap(*item, GapReason.PENDING) for item in clip_ranges(remaining, saved_tick, end_tick)]
+    return gaps + [Gap(*part, GapReason.PENDING) for part in clip_ranges(remaining, saved_tick, end_tick)]
 
 
 def derive_schedule(control: ControlRecord) -> Schedule:

@@ -19,7 +19,7 @@ MAX_EXCLUSION_COUNT = 500
 
 def list_active_exclusions(control: ControlRecord) -> list[Exclusion]:
     """Return the exclusions that operators have made and not ended."""
-    return [item for item in control.exclusions if item.stop_tick == MAX_TICK and item.operator]
+    return [exclusion for exclusion in control.exclusions if exclusion.stop_tick == MAX_TICK and exclusion.operator]
 
 
 def exclude_slots(change: ControlChange, slots: frozenset[SlotId], applies_to_dumps: bool, reason: str) -> None:
@@ -63,12 +63,14 @@ def is_later_exclusion(exclusion: Exclusion, alert: Alert, grid_ticks: int) -> b
 def defer_later_exclusions(change: ControlChange, alert: Alert) -> None:
     """Make the exclusions that began between the acceptance of `alert` and its recording wait for its dump."""
     exclusions, deferred = [], []
-    for item in change.control.exclusions:
-        is_later = is_later_exclusion(item, alert, change.spec.grid_ticks)
-        shortens_dump = is_later and item.operator and item.applies_to_dumps and item.start_tick < alert.stop_tick
-        exclusions.append(replace(item, applies_to_dumps=False) if shortens_dump else item)
-        if shortens_dump and item.stop_tick == MAX_TICK:
-            deferred.append(replace(item, start_tick=MAX_TICK))
+    for exclusion in change.control.exclusions:
+        is_later = is_later_exclusion(exclusion, alert, change.spec.grid_ticks)
+        shortens_dump = (
+            is_later and exclusion.operator and exclusion.applies_to_dumps and exclusion.start_tick < alert.stop_tick
+        )
+        exclusions.append(replace(exclusion, applies_to_dumps=False) if shortens_dump else exclusion)
+        if shortens_dump and exclusion.stop_tick == MAX_TICK:
+            deferred.append(replace(exclusion, start_tick=MAX_TICK))
     change.update_control(
         exclusions=tuple(exclusions), deferred_exclusions=(*deferred, *change.control.deferred_exclusions)
     )
@@ -82,13 +84,17 @@ def begin_exclusion(change: ControlChange, exclusion: Exclusion) -> None:
 def end_exclusions(change: ControlChange, slots: frozenset[SlotId], stop_tick: Tick) -> None:
     """End the open and deferred exclusions of `slots`. An exclusion that also lists other slots is split."""
     parts: list[Exclusion] = []
-    for item in change.control.exclusions:
-        if item.stop_tick == MAX_TICK:
-            parts.append(replace(item, slots=item.slots & slots, stop_tick=stop_tick))
-            parts.append(replace(item, slots=item.slots - slots))
+    for exclusion in change.control.exclusions:
+        if exclusion.stop_tick == MAX_TICK:
+            parts.append(replace(exclusion, slots=exclusion.slots & slots, stop_tick=stop_tick))
+            parts.append(replace(exclusion, slots=exclusion.slots - slots))
         else:
-            parts.append(item)
-    change.update_control(exclusions=tuple(item for item in parts if item.slots and item.start_tick < item.stop_tick))
+            parts.append(exclusion)
+    change.update_control(
+        exclusions=tuple(
+            exclusion for exclusion in parts if exclusion.slots and exclusion.start_tick < exclusion.stop_tick
+        )
+    )
     _cancel_deferred_exclusions(change, slots)
 
 
@@ -97,5 +103,5 @@ def collect_slots(exclusions: Iterable[Exclusion]) -> frozenset[SlotId]:
 
 
 def _cancel_deferred_exclusions(change: ControlChange, slots: frozenset[SlotId]) -> None:
-    remaining = (replace(item, slots=item.slots - slots) for item in change.control.deferred_exclusions)
-    change.update_control(deferred_exclusions=tuple(item for item in remaining if item.slots))
+    remaining = (replace(exclusion, slots=exclusion.slots - slots) for exclusion in change.control.deferred_exclusions)
+    change.update_control(deferred_exclusions=tuple(exclusion for exclusion in remaining if exclusion.slots))

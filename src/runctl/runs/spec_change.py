@@ -98,7 +98,9 @@ def _add_slots(change: ControlChange, slots: frozenset[SlotId]) -> None:
     is_tick_needed = change.present_tick is not None or change.control.list_records()
     tick = change.take_tick() if is_tick_needed else change.control.last_tick
     # A slot that was removed earlier has been excluded since its removal.
-    new_slots = slots - collect_slots(item for item in change.control.exclusions if item.stop_tick == MAX_TICK)
+    new_slots = slots - collect_slots(
+        exclusion for exclusion in change.control.exclusions if exclusion.stop_tick == MAX_TICK
+    )
     end_exclusions(change, slots, tick)
     if new_slots:
         exclusion = Exclusion(slots=new_slots, start_tick=MIN_TICK, stop_tick=tick, reason=NOT_IN_CONFIGURATION)
@@ -115,7 +117,9 @@ def _add_slots(change: ControlChange, slots: frozenset[SlotId]) -> None:
 def _check_slots_idle(change: ControlChange, slots: frozenset[SlotId]) -> None:
     """Refuse a change of module or streams while a record covers the old or the new module of `slots`."""
     new_modules = {change.spec.slots_by_id[slot].module for slot in slots}
-    new_partitions = {item.name for item in change.spec.partitions if new_modules.intersection(item.modules)}
+    new_partitions = {
+        partition.name for partition in change.spec.partitions if new_modules.intersection(partition.modules)
+    }
     for record in change.control.list_records():
         is_run = isinstance(record, RunRecord)
         is_target = not isinstance(record, RunRecord) or record.partition in new_partitions

@@ -32,7 +32,8 @@ def decode_voevent(content: bytes) -> dict[str, Any]:
     if root.tag.rpartition("}")[2] != "VOEvent":
         raise ValueError(f"the root element is {root.tag[:100]!r}; expected VOEvent")
     parameters = {
-        item.get("name", "").lower(): item.get("value", "").strip().lower() for item in root.iterfind(".//{*}Param")
+        element.get("name", "").lower(): element.get("value", "").strip().lower()
+        for element in root.iterfind(".//{*}Param")
     }
     flags = {name for name, value in parameters.items() if value in ("true", "1")}
     role = root.get("role", "observation").strip().lower()
@@ -50,6 +51,6 @@ def decode_voevent(content: bytes) -> dict[str, Any]:
 
 
 def _find_messenger(root: ElementTree.Element) -> str | None:
-    concepts = ((item.text or "").strip() for item in root.iterfind("{*}Why//{*}Concept"))
+    concepts = ((element.text or "").strip() for element in root.iterfind("{*}Why//{*}Concept"))
     text = ";".join([root.get("ivorn", ""), *concepts]).lower()
     return next((messenger for marker, messenger in _MESSENGERS_BY_MARKER.items() if marker in text), None)

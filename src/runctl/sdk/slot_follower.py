@@ -54,7 +54,9 @@ class SlotFollower:
             while True:
                 if save and save.done():
                     if checkpoint := save.result():
-                        self._unread = {slot: self._unread.get(slot, item) for slot, item in checkpoint.unread.items()}
+                        self._unread = {
+                            slot: self._unread.get(slot, ranges) for slot, ranges in checkpoint.unread.items()
+                        }
                     save = None
                 if save is None and time.monotonic() - save_time >= CHECKPOINT_INTERVAL_S:
                     save, save_time = executor.submit(self._save_checkpoint, self._build_checkpoint()), time.monotonic()

@@ -41,8 +41,14 @@ def check_acknowledged_alerts(alerts: Iterable[Alert], dumps: Sequence[DumpRecor
         covered = [(dump.start_tick, dump.stop_tick) for dump in overlapping]
         for start_tick, end_tick in subtract_ranges([(alert.start_tick, alert.stop_tick)], covered):
             yield f"alert {alert.id} was acknowledged, but no dump covers [{start_tick}, {end_tick})"
-        exclusions = [item for dump in overlapping for item in dump.exclusions if item.start_tick < alert.stop_tick]
-        later = [item for item in exclusions if is_later_exclusion(item, alert, grid_ticks)]
-        earlier = [item for item in exclusions if item not in later and item.stop_tick > alert.accepted_tick]
+        exclusions = [
+            exclusion for dump in overlapping for exclusion in dump.exclusions if exclusion.start_tick < alert.stop_tick
+        ]
+        later = [exclusion for exclusion in exclusions if is_later_exclusion(exclusion, alert, grid_ticks)]
+        earlier = [
+            exclusion
+            for exclusion in exclusions
+            if exclusion not in later and exclusion.stop_tick > alert.accepted_tick
+        ]
         if slots := collect_slots(later) - collect_slots(earlier):
             yield f"slots {format_slots(slots)} were excluded from the dump of alert {alert.id} after its acceptance"

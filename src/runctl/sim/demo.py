@@ -105,7 +105,7 @@ def _cut_rack_power(experiment: Experiment, report_progress: ProgressReporter) -
     time.sleep(STEP_INTERVAL_S)
     report_progress(f"Restoring the power of rack {rack}.")
     experiment.cluster.restore(failure.target)
-    wait_until(lambda: all(item.state != "down" for item in experiment.client.list_servers()), f"rack {rack} is up")
+    wait_until(lambda: all(server.state != "down" for server in experiment.client.list_servers()), f"rack {rack} is up")
     report_progress(f"Rack {rack} is up again, as spare capacity.")
     return slot_count
 

@@ -114,7 +114,7 @@ def test_only_recent_real_snews_notices_start_dumps_once_each(cluster, broker):
 
 
 def test_silent_feeds_raise_alarms_until_they_return(cluster, broker):
-    def has_heard_heartbeat():
+    def has_received_heartbeat():
         broker.publish("gcn.heartbeat", b"{}")
         return find_alarm(cluster, "gcn") is None
 
@@ -123,7 +123,7 @@ def test_silent_feeds_raise_alarms_until_they_return(cluster, broker):
     declare_processes(cluster, broker.build_listener("gcn"), broker.build_listener("snews"))
     assert "gcn.heartbeat (no message arrives)" in wait_until(lambda: find_alarm(cluster, "gcn")).cause
     assert find_alarm(cluster, "snews") is None
-    wait_until(has_heard_heartbeat)
+    wait_until(has_received_heartbeat)
 
     broker.process.send_signal(signal.SIGSTOP)
     assert "snews2.alert" in wait_until(lambda: find_alarm(cluster, "gcn") and find_alarm(cluster, "snews")).cause
@@ -131,6 +131,6 @@ def test_silent_feeds_raise_alarms_until_they_return(cluster, broker):
     notice = json.loads((SAMPLE_DIRECTORY / "gcn.json").read_bytes()) | {"trigger_time": datetime.now(UTC).isoformat()}
     broker.publish(GCN_TOPIC, json.dumps(notice | {"id": "SN.41", "alert_tense": "test"}))
     broker.publish(GCN_TOPIC, json.dumps(notice))
-    wait_until(lambda: has_heard_heartbeat() and not find_alarm(cluster, "snews"))
+    wait_until(lambda: has_received_heartbeat() and not find_alarm(cluster, "snews"))
     assert wait_until(lambda: list_alerts(cluster, "Sample")) == [("Sample/SN.42", False)]
     assert {replica.restart_count for replica in wait_for_replicas(cluster).values()} == {0}

@@ -17,7 +17,7 @@ from runctl.etcd.rpc import StatusResponse
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position
 from runctl.node.credentials import RotationPhase, rotate_credentials
-from runctl.protocol.store_members import LogPosition, MemberState, SkipAbsentMembers
+from runctl.protocol.store_members import MemberState, RaftPosition, SkipAbsentMembers
 from runctl.transport.peers import PeerPool
 from tests.support.etcd_cluster import (
     WAIT_TIMEOUT_S,
@@ -292,7 +292,7 @@ def test_log_position_matches_the_status_of_etcd(start_etcd):
         await put_value(store, "/key", bytes(300))
         status = await store.call("Maintenance/Status", {}, StatusResponse, WAIT_TIMEOUT_S)
         etcd.kill_members("s1")
-        assert read_log_position(etcd.get_data_directory("s1")) == LogPosition(status.raft_term, status.raft_index)
+        assert read_log_position(etcd.get_data_directory("s1")) == RaftPosition(status.raft_term, status.raft_index)
         assert str(read_cluster_id(etcd.get_data_directory("s1"))) == status.header.cluster_id
 
 

@@ -61,6 +61,11 @@ def test_oversized_request_without_a_token_closes_the_connection(api, open_conne
     assert api.client.list_notes() == []
 
 
+def test_oversized_header_gets_a_response_that_names_the_limit(open_connection):
+    connection = open_connection((REQUEST_START + b"Name: ").ljust(65537, b"a"))
+    assert b"exceed the limit of 65536 bytes" in connection.recv(65536)
+
+
 def test_unfinished_requests_time_out(open_connection):
     starts = [b"", REQUEST_START, REQUEST_START + b"Content-Length: 9\r\n\r\nhalf", REQUEST_START + b"\r\nGET"]
     connections = list(map(open_connection, starts))

@@ -6,14 +6,14 @@ from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, d
 from runctl.etcd.members import explain_unsafe_member_change
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
-from runctl.protocol.store_members import LogPosition, MemberReport, MemberState
+from runctl.protocol.store_members import MemberReport, MemberState, RaftPosition
 
 ACKNOWLEDGED_INDEX = 3
 
 
 def build_report(server, index=None, state=MemberState.WAITING, cluster_id=7, **fields):
     """An `index` of None means an empty disk."""
-    disk = {} if index is None else {"cluster_id": cluster_id, "position": LogPosition(1, index)}
+    disk = {} if index is None else {"cluster_id": cluster_id, "position": RaftPosition(1, index)}
     return MemberReport(server=server, state=state, nonce=f"nonce-{server}", **disk, **fields)
 
 

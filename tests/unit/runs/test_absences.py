@@ -5,14 +5,14 @@ import pytest
 from runctl.model.control import ProcessAbsence
 from runctl.model.ticks import to_ticks
 from runctl.runs import transitions
-from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, Observation, Requirement
+from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, Observation, ProcessRequirement
 from runctl.runs.change import ControlChange
 from tests.support.run_control import convert_to_seconds
 
 
 def create_tracker():
     tracker = AbsenceTracker()
-    tracker.set_requirements({"dqm-0": Requirement("a", "a")})
+    tracker.set_requirements({"dqm-0": ProcessRequirement("a", "a")})
     return tracker
 
 

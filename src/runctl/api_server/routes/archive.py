@@ -31,7 +31,7 @@ _LIST_TIMEOUT_S = 5.0
 
 def _describe_file(location: FileLocation) -> FileInfo:
     file = location.file
-    slots = format_slots(item.slot for item in iterate_log_ranges(file.stream, file.ranges))
+    slots = format_slots(log_range.slot for log_range in iterate_log_ranges(file.stream, file.ranges))
     return FileInfo.model_validate(asdict(file) | {"slots": slots, "copies": location.copies})
 
 

@@ -103,7 +103,9 @@ def _assign_selected_slots(spec: ClusterSpec, replica: ReplicaRecord, selection:
     if process is None or not process.replicas:
         raise UnavailableError(f"generation {spec.generation} declares no replica of process {replica.process.name}")
     if selection is None:
-        modules = {name for item in spec.partitions if item.name == process.partition for name in item.modules}
+        modules = {
+            name for partition in spec.partitions if partition.name == process.partition for name in partition.modules
+        }
         slots = {slot.slot for slot in spec.slots if process.partition is None or slot.module in modules}
     elif not (slots := spec.slots_by_id.keys() & parse_slots_argument(selection)):
         raise NotFoundError(f"none of slots {selection[:100]} exists; the slots are {format_slots(spec.slots_by_id)}")
@@ -123,7 +125,10 @@ async def _plan_handover(
     old = {parse_replica_key(CHECKPOINTS, key)[1]: CHECKPOINTS.decode(value) for key, value, _ in entries if value}
     stored: dict[int, UnreadRanges] = {index: checkpoint.unread for index, checkpoint in old.items()}
     positions = redistribute_slots(stored, assignment, replica.index, reported.unread, initial_tick)
-    new = {index: replace(item, unread=positions[index]) for index, item in (old | {replica.index: reported}).items()}
+    new = {
+        index: replace(checkpoint, unread=positions[index])
+        for index, checkpoint in (old | {replica.index: reported}).items()
+    }
     puts = {
         CHECKPOINTS.build_key(name, index): CHECKPOINTS.encode(checkpoint)
         for index, checkpoint in new.items()

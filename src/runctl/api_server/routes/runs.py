@@ -93,7 +93,7 @@ async def list_runs(
     tags = await read_tags(context, runs if tag or selection.search else selection.select_records(runs))
     if tag:
         runs = [run for run in runs if tag == (tags[run.number].tag if run.number in tags else "none")]
-    runs = selection.select_records(runs, {number: f"{item.tag} {item.reason}" for number, item in tags.items()})
+    runs = selection.select_records(runs, {number: f"{tag.tag} {tag.reason}" for number, tag in tags.items()})
     if len(runs) > MAX_ROW_LIMIT:
         raise TooLargeError(f"{len(runs)} runs exceed the limit of {MAX_ROW_LIMIT}; page with `limit` and `before`")
     snapshot = await read_snapshot(context, runs)
@@ -210,7 +210,9 @@ async def _list_detector_gaps(
 ) -> tuple[list[LogGap], CaptureSnapshot]:
     registry = context.get_service(RunRegistry)
     records: list[CaptureRecord] = [*await registry.list_runs(), *await registry.list_dumps()]
-    records = sorted((record for record in records if record.start_tick < end_tick), key=lambda item: item.start_tick)
+    records = sorted(
+        (record for record in records if record.start_tick < end_tick), key=lambda record: record.start_tick
+    )
     slot_count = max(1, len(slots or context.spec.slots))
     if start_tick is None:
         record_limit = max(1, DEFAULT_GAP_QUERY_SIZE // slot_count)

@@ -47,7 +47,7 @@ def audit_directory(layout: ClusterLayout) -> AuditReport:
         traces = read_traces(layout.logs_directory)
         state = asyncio.run(fetch_cluster_state(spec, layout.credentials_directory))
         state.acknowledged_alerts = acknowledged_alerts
-        traffic = [item for ledger in read_ledgers(layout.frontends_directory) for item in ledger.plan.streams]
+        traffic = [stream for ledger in read_ledgers(layout.frontends_directory) for stream in ledger.plan.streams]
         storage = digest_nodes(find_node_directories(server_directories, NodeKind.STORAGE), traffic)
         storage.traces = traces
         # Whatever was deleted from storage before it was read is below these trimmed ticks, and in the archive.
@@ -73,7 +73,9 @@ def audit_machine_digests(spec: ClusterSpec, credentials_directory: Path, digest
         raise AuditError("a digest is older than the end of the latest run or dump; make the digests again")
     ledgers = [ledger for digest in digests for ledger in digest.ledgers]
     sessions = [session for ledger in ledgers for session in ledger.sessions]
-    return merge_digests(state, digests, ledgers, max((item.produced_tick for item in sessions), default=MIN_TICK))
+    return merge_digests(
+        state, digests, ledgers, max((session.produced_tick for session in sessions), default=MIN_TICK)
+    )
 
 
 def _has_extent_moved(state: ClusterState, later_state: ClusterState) -> bool:

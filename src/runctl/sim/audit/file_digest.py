@@ -33,7 +33,7 @@ class FileDigest:
 
 class FileComparer:
     def __init__(self, traffic: Iterable[StreamTraffic]) -> None:
-        self._generators = {(item.slot, item.stream): StreamGenerator(item) for item in traffic}
+        self._generators = {(plan.slot, plan.stream): StreamGenerator(plan) for plan in traffic}
         self._dump_streams = {
             slot: stream for slot, stream in self._generators if (slot, Stream.RAW) not in self._generators
         }
@@ -44,8 +44,8 @@ class FileComparer:
     def _digest_log_file(self, path: Path) -> FileDigest:
         digest = FileDigest(path.name)
         content: dict[LogId, list[ContentRange]] = defaultdict(list)
-        commits = (item for item in read_log_file(path, self._dump_streams) if isinstance(item, Commit))
-        for log, chunk, _ in (item for commit in commits for item in iterate_chunks(commit)):
+        commits = (record for record in read_log_file(path, self._dump_streams) if isinstance(record, Commit))
+        for log, chunk, _ in (record for commit in commits for record in iterate_chunks(commit)):
             if not self._is_chunk_expected(log, chunk):
                 # Readers detect a failed checksum, so it is a missing copy and not wrong data.
                 if not is_chunk_intact(chunk):

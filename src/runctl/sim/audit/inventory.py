@@ -12,7 +12,7 @@ from runctl.sim.audit.report import Violation
 from runctl.storage.log_format import LOG_SUFFIX
 
 
-class Inventory:
+class FileInventory:
     """`violations` are those that one node's files prove by themselves."""
 
     def __init__(self, digests: list[MachineDigest], catalogue: list[ArchiveFile]) -> None:

@@ -18,7 +18,7 @@ from runctl.sim.audit.content import (
     list_content_ranges,
     merge_content,
 )
-from runctl.sim.audit.inventory import Inventory
+from runctl.sim.audit.inventory import FileInventory
 from runctl.sim.audit.report import Violation, ViolationKind, build_violation
 from runctl.sim.audit.state import ClusterState
 
@@ -26,7 +26,7 @@ from runctl.sim.audit.state import ClusterState
 class AssembledLog:
     """Each tick comes from the first source that has it: the archive, etcd, the controller's layout or a save trace."""
 
-    def __init__(self, log: LogId, state: ClusterState, inventory: Inventory, archive_copy_count: int) -> None:
+    def __init__(self, log: LogId, state: ClusterState, inventory: FileInventory, archive_copy_count: int) -> None:
         self.log = log
         self._state = state
         self._inventory = inventory

@@ -52,13 +52,13 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
         for session in ledger.sessions:
             for seek in session.seeks:
                 seeks[seek.slot, seek.stream_code][seek.start_tick] = seek.readable_tick
-        for item in ledger.plan.streams:
+        for traffic in ledger.plan.streams:
             dropped = [
-                (floor_to_grid(start_tick, item.grid_ticks), ceil_to_grid(end_tick, item.grid_ticks))
-                for start_tick, end_tick in list_dropped_ranges(ledger.fault_periods, item.slot)
+                (floor_to_grid(start_tick, traffic.grid_ticks), ceil_to_grid(end_tick, traffic.grid_ticks))
+                for start_tick, end_tick in list_dropped_ranges(ledger.fault_periods, traffic.slot)
             ]
-            histories[item.slot, item.stream] = SourceHistory(
-                produced, seeks[item.slot, item.stream.code], readable_tick, dropped
+            histories[traffic.slot, traffic.stream] = SourceHistory(
+                produced, seeks[traffic.slot, traffic.stream.code], readable_tick, dropped
             )
     return histories
 

@@ -6,7 +6,7 @@ from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, count_ticks, intersect_ranges
 from runctl.sim.audit.digest import MachineDigest
-from runctl.sim.audit.inventory import Inventory
+from runctl.sim.audit.inventory import FileInventory
 from runctl.sim.audit.log_assembly import AssembledLog
 from runctl.sim.audit.log_checks import (
     SourceHistory,
@@ -31,7 +31,7 @@ def merge_digests(
     state: ClusterState, digests: list[MachineDigest], ledgers: list[Ledger], present_tick: Tick
 ) -> AuditReport:
     _check_traffic(digests, ledgers)
-    inventory = Inventory(digests, state.catalogue)
+    inventory = FileInventory(digests, state.catalogue)
     sources, requests = index_ledgers(ledgers, present_tick), index_requests(state)
     capture_starts = collect_capture_starts(state)
     archive_copy_count = min(state.spec.replica_count, len(state.spec.list_nodes(NodeKind.ARCHIVER)))

@@ -65,8 +65,8 @@ class StreamGenerator:
         self._base_sizes = _build_size_table(base_size)
         self._burst_sizes = _build_size_table(base_size * factor)
         self._injected_sizes = [
-            (range(item.start_tick, item.end_tick), _build_size_table(traffic.bytes_per_s * cell_s * item.factor))
-            for item in traffic.injected_bursts
+            (range(burst.start_tick, burst.end_tick), _build_size_table(traffic.bytes_per_s * cell_s * burst.factor))
+            for burst in traffic.injected_bursts
         ]
 
     def build_chunk(self, start_tick: int, end_tick: int, max_bytes: int) -> Chunk | None:

@@ -44,9 +44,9 @@ def run_reaper(layout: ClusterLayout) -> None:
 
 
 def _run_supervisor(layout: ClusterLayout) -> None:
-    from runctl.sim.host.supervisor import Supervisor
+    from runctl.sim.host.supervisor import HardwareSupervisor
 
-    Supervisor(layout).serve_requests()
+    HardwareSupervisor(layout).serve_requests()
 
 
 if __name__ == "__main__":

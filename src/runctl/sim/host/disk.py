@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from runctl.sim.host.disk_contents import iterate_data_files, measure_used_bytes
-from runctl.sim.host.seccomp import DiskCall, DiskCallListener, Operation
+from runctl.sim.host.seccomp import DiskCall, DiskCallListener, DiskOperation
 
 _BLOCK_BYTES = 4096
 # struct statfs on 64-bit Linux: type, bsize, blocks, bfree, bavail, files, ffree, fsid, namelen, frsize, flags, spare.
@@ -68,9 +68,9 @@ class SimulatedDisk:
 
     def _answer_call(self, call: DiskCall, arrival_time: float) -> None:
         try:
-            if call.operation is Operation.SYNC:
+            if call.operation is DiskOperation.SYNC:
                 self._answer_sync(call, arrival_time)
-            elif call.operation is Operation.STATFS:
+            elif call.operation is DiskOperation.STATFS:
                 self._answer_statfs(call)
             else:
                 self._answer_write(call)
@@ -137,7 +137,7 @@ def _has_space(fault: DiskFault, byte_count: int) -> bool:
 
 
 def _read_end_offset(call: DiskCall) -> int:
-    if call.operation is not Operation.PWRITEV:
+    if call.operation is not DiskOperation.PWRITEV:
         # The length and the offset of pwrite, or the offset and the length of fallocate.
         return call.arguments[2] + call.arguments[3]
     with _open_memory(call) as memory_fd:

@@ -73,7 +73,9 @@ class Injector:
         if fault.kind in NETWORK_KINDS:
             self._update_firewall(active)
         elif fault.kind in FRONTEND_REPLY_KINDS:
-            active.period_indexes = {item: begin_frontend_fault(item.directory, fault) for item in selections}
+            active.period_indexes = {
+                selection: begin_frontend_fault(selection.directory, fault) for selection in selections
+            }
         elif fault.kind is FaultKind.SLOW_CPU:
             active.throttle = Throttle(fault.cpu_percent, partial(self._list_throttled_pids, active))
         self._active_faults.append(active)
@@ -128,7 +130,9 @@ class Injector:
 
     def _resolve_target(self, target: str, kind: FaultKind) -> list[Selection]:
         selections = self._machines.resolve_target(target)
-        has_readout = any(item.machine.server and item.machine.server.slot_capacity for item in selections)
+        has_readout = any(
+            selection.machine.server and selection.machine.server.slot_capacity for selection in selections
+        )
         if kind in FRONTEND_KINDS and has_readout and (target == ALL_SERVERS or target.startswith("site/")):
             return [Selection(frontend) for frontend in self._machines.frontends.values()]
         # Power, network and clock belong to the machine that runs a process.
@@ -212,7 +216,9 @@ class Injector:
                 machine.call_init(Init.set_program_enabled, True)
 
     def _select_affected(self, *kinds: FaultKind) -> set[Selection]:
-        return {item for active in self._active_faults if active.fault.kind in kinds for item in active.selections}
+        return {
+            selection for active in self._active_faults if active.fault.kind in kinds for selection in active.selections
+        }
 
     def _update_firewall(self, active: ActiveFault) -> None:
         previous_table, active.firewall_table = active.firewall_table, None
@@ -236,11 +242,17 @@ class Injector:
             for active, selection in entries
             if active.fault.kind in DISK_CALL_KINDS
         }
-        steps = [(item, active.fault.offset_s) for active, item in entries if active.fault.kind is FaultKind.CLOCK_STEP]
+        steps = [
+            (selection, active.fault.offset_s)
+            for active, selection in entries
+            if active.fault.kind is FaultKind.CLOCK_STEP
+        ]
         for machine in {selection.machine for selection in selections}:
-            disk_faults = [fault for (_, item), fault in self._disk_faults.items() if item.machine is machine]
+            disk_faults = [fault for (_, selection), fault in self._disk_faults.items() if selection.machine is machine]
             machine.call_init(Init.set_disk_faults, disk_faults)
-            machine.call_init(Init.set_clock_offset, sum(step for item, step in steps if item.machine is machine))
+            machine.call_init(
+                Init.set_clock_offset, sum(step for selection, step in steps if selection.machine is machine)
+            )
 
     def _change_disk_contents(self, kind: FaultKind, selections: set[Selection]) -> float:
         if kind is FaultKind.CORRUPT_DISK:

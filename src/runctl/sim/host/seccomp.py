@@ -16,7 +16,7 @@ from typing import NamedTuple
 from runctl.sim.host.linux import PR_SET_NO_NEW_PRIVS, call_libc
 
 
-class Operation(Enum):
+class DiskOperation(Enum):
     SYNC = auto()
     PWRITE = auto()
     PWRITEV = auto()
@@ -32,9 +32,9 @@ class _Architecture(NamedTuple):
 
 
 _OPERATIONS = (
-    *(Operation.SYNC, Operation.SYNC),
-    *(Operation.PWRITE, Operation.PWRITEV, Operation.PWRITEV),
-    *(Operation.FALLOCATE, Operation.STATFS),
+    *(DiskOperation.SYNC, DiskOperation.SYNC),
+    *(DiskOperation.PWRITE, DiskOperation.PWRITEV, DiskOperation.PWRITEV),
+    *(DiskOperation.FALLOCATE, DiskOperation.STATFS),
 )
 _ARCHITECTURES = {
     "x86_64": _Architecture(0xC000003E, 317, (74, 75, 18, 296, 328, 285, 137)),
@@ -60,7 +60,7 @@ _RESPONSE = struct.Struct("QqiI")
 class DiskCall(NamedTuple):
     call_id: int
     thread_id: int
-    operation: Operation
+    operation: DiskOperation
     arguments: list[int]
 
 

@@ -31,7 +31,7 @@ from runctl.sim.processes import SimulatedProcess
 _REFRESH_INTERVAL_S = 2.0
 
 
-class Supervisor:
+class HardwareSupervisor:
     """It has one thread, because it forks. `SimulatedCluster` documents the methods."""
 
     _connection: Connection

@@ -35,16 +35,18 @@ def check_history(history: History, timeout_s: float = DEFAULT_TIMEOUT_S) -> lis
 def _merge_attempts(attempts: list[Operation]) -> Operation:
     """A request takes effect once, between its first attempt and its first reply; without a reply, possibly never."""
     answered = [attempt for attempt in attempts if attempt.result is not Result.UNKNOWN]
-    first = min(answered, key=lambda item: item.complete_time, default=replace(attempts[0], complete_time=math.inf))
+    first = min(
+        answered, key=lambda attempt: attempt.complete_time, default=replace(attempts[0], complete_time=math.inf)
+    )
     return replace(first, invoke_time=min(attempt.invoke_time for attempt in attempts))
 
 
 def _check_retries(attempts: dict[str, list[Operation]]) -> Iterator[str]:
     for request_id, operations in attempts.items():
         replies = {
-            (item.result.value, item.run and item.run.number, item.dump and item.dump.number)
-            for item in operations
-            if item.result is not Result.UNKNOWN
+            (operation.result.value, operation.run and operation.run.number, operation.dump and operation.dump.number)
+            for operation in operations
+            if operation.result is not Result.UNKNOWN
         }
         if len(replies) > 1:
             yield f"retries of request {request_id} had different results: {replies}"
@@ -81,7 +83,11 @@ def _check_dumps(history: History, operations: list[Operation]) -> Iterator[str]
             final = dumps.get(seen.number)
             if final is None or final.start_tick > seen.start_tick or final.stop_tick < seen.stop_tick:
                 yield f"dump {seen.number} was cut short: {seen} became {final}"
-    stops = [item for item in operations if item.command is Command.STOP and item.result is not Result.REFUSED]
+    stops = [
+        operation
+        for operation in operations
+        if operation.command is Command.STOP and operation.result is not Result.REFUSED
+    ]
     for run in (run for runs in (history.final_runs or {}).values() for run in runs):
         if run.end_reason == "stop" and run.stop_tick is not None:
             times = [stop.invoke_time for stop in stops if stop.run is None or stop.run.number == run.number]
@@ -95,7 +101,9 @@ def _search_order(history: History, operations: list[Operation], timeout_s: floa
     operations = [op for op in operations if op.command is not Command.ALERT and op.result is not Result.NOT_READY]
     partitions = sorted({*history.initial_runs, *(operation.partition for operation in operations)})
     # Bit N of a mask stands for operations[N].
-    required_mask = sum(1 << index for index, item in enumerate(operations) if item.result is not Result.UNKNOWN)
+    required_mask = sum(
+        1 << index for index, operation in enumerate(operations) if operation.result is not Result.UNKNOWN
+    )
     initial_state = tuple(summarize_run(history.initial_runs.get(partition)) for partition in partitions)
     stack = [deepest := ((1 << len(operations)) - 1, initial_state)]
     visited = set(stack)

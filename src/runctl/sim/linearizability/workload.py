@@ -81,7 +81,7 @@ class RacingClients:
                 name: [_observe_run(run) for run in runs if run.partition == name] for name in self._partitions
             },
             final_dumps=[
-                DumpObservation(item.number, item.start_tick, item.stop_tick) for item in self._client.list_dumps()
+                DumpObservation(dump.number, dump.start_tick, dump.stop_tick) for dump in self._client.list_dumps()
             ],
         )
 
