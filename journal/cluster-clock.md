@@ -41,7 +41,11 @@ Only the last was built. The others were rejected by reasoning.
   a 3 s error of +30 s, and losses were recorded up to 28 s into the future. A first clock that is ahead of the wall clock
   now yields no loss until it has lasted. The price is up to 30 s more loss after a cold start with wrong wall clocks.
 - The controller still took the ticks of deferred stops from that unconfirmed clock. In 29 of 200,000 seeds a run ended 30 s
-  or a day in the future. It now waits for confirmation. Commands and alerts do not wait.
+  or a day in the future. It now waits for confirmation.
+- Commands wait too, and also for a first clock that is behind: a stop would have been backdated to the previous transition.
+- An alert cannot wait, and cannot know which clock is wrong. Using the wall clock would lose the burst whenever the servers boot
+  before NTP. One window over both could be a day long. So it uses the front-ends' time, and gets a second window after a step.
+  The step takes 2 to 2.5 s after the error ends, which comes out of that window's ring headroom.
 - In 5 of those 200,000 seeds a cold start set the clock 0.4 to 1 s wrong. The wall clock agreed with both offsets to within
   1 s, so the correction and every loss waited 30 s. The wall clock now also decides at a tolerance of 0.25 s.
 - `utc_offset_s` is a number, not `tai` or `utc`, so that no table of leap seconds can become stale.

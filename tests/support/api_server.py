@@ -87,7 +87,8 @@ class ApiHarness:
         self.router.add(GetHealth, self._report_health)
         self.marks = HighWaterMarks()
         self.router.add(GetMarks, lambda *_: MarksReport(self.marks))
-        self.router.add(ReadRings, lambda *_: RingData(self._get_present_tick(), 0, 0, []))
+        self.frontend_error_ticks = 0
+        self.router.add(ReadRings, lambda *_: RingData(self._get_present_tick() + self.frontend_error_ticks, 0, 0, []))
         # The slots whose writers confirm an alert.
         self.held_slots = list(self.spec.slots_by_id)
         self.router.add(DeliverAlert, lambda _, request: HeldAlert(request.alert, self.held_slots))
@@ -128,6 +129,7 @@ class ApiHarness:
             pid=1,
             network=self._network,
             frontend_network=self._network,
+            read_wall_clock=lambda: self.spec.convert_tick_to_time(self._get_present_tick()),
         )
 
         async def start_task():

@@ -58,7 +58,8 @@ async def commit_control_command(
         control, revision = await read_control_for_change(context)
         # After the reads of etcd, which can take seconds, so that health is current at `present_tick`.
         conditions = await _fetch_conditions(context) if needs_health else []
-        present_tick = await fetch_present_tick(context)
+        clock = context.clock
+        present_tick = clock.get_confirmed_tick() if clock.get_present_tick() else await fetch_present_tick(context)
         change = ControlChange(control, context.spec, present_tick, principal.name)
         spec_revision = context.mirror.get_view(SPEC).get_revision()
         compares = {**change.build_transaction(revision, spec_revision).compares, **lock_compares}

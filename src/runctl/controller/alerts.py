@@ -61,7 +61,7 @@ class AlertRecorder:
         number, control = self._dump_numbers.get(alert), self._store.mirror.get_view(CONTROL).get()
         if number is None or control is None or control.last_dump_number < number:
             return False
-        oldest_tick = (self._clock.get_present_tick() or MIN_TICK) - to_ticks(self._membership.spec.ring_depth_s)
+        oldest_tick = (self._clock.get_confirmed_tick() or MIN_TICK) - to_ticks(self._membership.spec.ring_depth_s)
         return number not in control.dumps or alert.stop_tick < oldest_tick
 
     async def _record_alerts(self) -> None:
@@ -81,7 +81,7 @@ class AlertRecorder:
             self._dump_numbers = {
                 alert: number for alert, number in self._dump_numbers.items() if not self._is_expired(alert)
             }
-            horizon_tick = (self._clock.get_present_tick() or MIN_TICK) - to_ticks(ALERT_ID_RETENTION_S)
+            horizon_tick = (self._clock.get_confirmed_tick() or MIN_TICK) - to_ticks(ALERT_ID_RETENTION_S)
             with contextlib.suppress(StoreUnavailableError):
                 entries, _ = await self._store.etcd.get_range(start_key, ALERTS.prefix_end, limit=PRUNE_PAGE_SIZE)
                 start_key = entries[-1].key if len(entries) == PRUNE_PAGE_SIZE else ALERTS.prefix

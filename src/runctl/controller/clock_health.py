@@ -12,7 +12,7 @@ from runctl.frontend.streams import FAULT_HOLD_S
 from runctl.model.health import Condition, Health, format_slots
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
+from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, to_seconds, to_ticks
 from runctl.runs.exclusions import collect_slots
 
 STEP_NOTICE_S = 600.0
@@ -72,7 +72,8 @@ class ClockHealth:
             spec
             for spec in filter(None, map(self._membership.spec.slots_by_id.get, self._leading_slots))
             for stream in spec.streams
-            if self._progress.get_saved_tick(spec.slot, stream) > max_tick and spec.frontend not in leading
+            if spec.frontend not in leading
+            and not clip_ranges(self._progress.list_unsaved_ranges(spec.slot, stream), present_tick, Tick(max_tick))
         }
         if slots := self._select_included(slots):
             slot_ids = sorted(slot.slot for slot in slots)

@@ -180,7 +180,11 @@ class RunReconciler:
 
     def _update_trackers(self, change: ControlChange, now: float) -> None:
         ended: list[CaptureRecord] = [run for run in change.control.runs.values() if run.stop_tick != MAX_TICK]
-        ended += [dump for dump in change.control.dumps.values() if dump.stop_tick <= (change.present_tick or 0)]
+        ended += [
+            dump
+            for dump in change.control.dumps.values()
+            if dump.stop_tick <= (change.present_tick or 0) or change.is_in_future(dump)
+        ]
         previous, self._trackers = self._trackers, {}
         for record in ended:
             tracker = previous.get(key := (type(record), record.number))
@@ -198,7 +202,7 @@ class RunReconciler:
                 holes += self._table.get_log_state(slot.slot, stream).skipped
                 pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > request.start_tick]
                 logs.append(LogProgress(slot.slot, stream, saved_tick, pending))
-        return LogProgressList(self._clock.get_present_tick(), logs)
+        return LogProgressList(self._clock.get_confirmed_tick(), logs)
 
     def list_conditions(self) -> list[Condition]:
         conditions = [

@@ -14,6 +14,7 @@ from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick
 from runctl.node.context import NodeContext
+from runctl.node.signals import Signal
 from runctl.protocol.clock import ClusterTime, GetClusterTime
 from runctl.protocol.frontend import RingData
 from runctl.transport.errors import RefusedError, TransportError
@@ -37,14 +38,17 @@ class ProcessClock:
         self._context = context
         self._spec = context.spec
         self.state = ClusterClock()
+        # Notified whenever a reference or a vote may have stepped the clock.
+        self.updated = Signal()
 
     def get_present_tick(self) -> Tick | None:
         """Return None until a front-end or a controller has answered."""
         return self.state.get_present_tick(get_monotonic_time())
 
     def get_confirmed_tick(self) -> Tick | None:
-        """Return the present tick, or None while a cold start may have set the clock ahead of the detector time."""
-        return self.get_present_tick() if self.state.is_confirmed else None
+        """Return the present tick, or None while a cold start may have set a wrong clock. Only this may be stored."""
+        may_lag = self.state.get_possible_lag_ticks(get_monotonic_time()) > 0
+        return self.get_present_tick() if self.state.is_confirmed and not may_lag else None
 
     def get_passed_tick(self) -> Tick | None:
         """Return a tick that the detector time has certainly passed, or None while most front-ends dispute it."""
@@ -63,6 +67,7 @@ class ProcessClock:
             with contextlib.suppress(TransportError):
                 reference = await call_controller(GetClusterTime(), POLL_TIMEOUT_S)
                 self.state.add_reference(reference, request_time, get_monotonic_time())
+                self.updated.notify()
 
     def _read_wall_clock(self) -> None:
         self.state.set_wall_tick(self._spec.convert_time_to_tick(self._context.read_wall_clock()), get_monotonic_time())
@@ -111,6 +116,7 @@ class DetectorClock(ProcessClock):
         self._read_wall_clock()
         self.state.update_offset(now := get_monotonic_time())
         self.latest_errors |= {address: (now, ticks) for address, ticks in self.state.list_errors().items()}
+        self.updated.notify()
 
     async def _poll_controllers(self) -> None:
         nodes = (node for node in self._spec.list_nodes(NodeKind.CONTROLLER) if node.name != self._context.node.name)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from runctl.etcd.keys import EVENTS, SPEC, build_event_key
 from runctl.etcd.store import Transaction
-from runctl.model.control import AlertRecord, CaptureRecord, ControlRecord, ProcessTarget, RunRecord
+from runctl.model.control import AlertRecord, CaptureRecord, ControlRecord, DumpRecord, ProcessTarget, RunRecord
 from runctl.model.events import Event
 from runctl.model.schedule import Exclusion
 from runctl.model.spec import ClusterSpec
@@ -40,7 +40,11 @@ class ControlChange:
     def take_tick(self, due_tick: Tick | None = None, min_tick: int = MIN_TICK) -> Tick:
         """Return the tick of a transition: on the grid, and never earlier than the previous one."""
         if self.present_tick is None:
-            raise RefusedError("the detector time is unknown because no front-end answers; restore one", "unavailable")
+            raise RefusedError(
+                "the detector time is unknown because no front-end answers, or is not confirmed yet because the "
+                "front-ends disagree with the wall clock; check them, or retry in 30 s",
+                "unavailable",
+            )
         tick = self.present_tick
         if due_tick is not None and 0 <= tick - due_tick <= to_ticks(MAX_BACKDATING_S):
             tick = due_tick
@@ -48,9 +52,14 @@ class ControlChange:
         self.update_control(last_tick=tick)
         return tick
 
+    def is_in_future(self, dump: DumpRecord) -> bool:
+        """Return whether the clock has stepped back to before `dump`. Nothing may wait for such a dump to end."""
+        return self.present_tick is not None and dump.start_tick > self.present_tick + to_ticks(MAX_BACKDATING_S)
+
     def get_dump_stop_tick(self) -> Tick:
-        """Return the latest `stop_tick` of an unsettled dump that is not a drill, or MIN_TICK."""
-        return max((dump.stop_tick for dump in self.control.dumps.values() if not dump.is_drill), default=MIN_TICK)
+        """Return the latest `stop_tick` of an unsettled dump that has begun and is not a drill, or MIN_TICK."""
+        dumps = [dump for dump in self.control.dumps.values() if not (dump.is_drill or self.is_in_future(dump))]
+        return max((dump.stop_tick for dump in dumps), default=MIN_TICK)
 
     @property
     def must_defer(self) -> bool:

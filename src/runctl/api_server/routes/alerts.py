@@ -23,6 +23,7 @@ from runctl.api.schemas.dumps import (
     UnmuteRequest,
 )
 from runctl.api.schemas.tokens import Principal
+from runctl.api_server.alert_correction import AlertCorrector
 from runctl.api_server.alert_dispatch import Acknowledgement, AlertDispatcher
 from runctl.api_server.alert_log import MAX_REQUEST_ID_LENGTH, RefusalLog, log_ignored_alert
 from runctl.api_server.auth import AlertSource, AnyRole, Expert
@@ -40,7 +41,7 @@ from runctl.runs.change import ControlChange
 from runctl.runs.notices import decode_notice, parse_notice
 
 router = APIRouter()
-SERVICES = [AlertDispatcher, RefusalLog]
+SERVICES = [AlertDispatcher, AlertCorrector, RefusalLog]
 
 # How long the reply waits for the progress of a dump that had begun before the request.
 _PROGRESS_TIMEOUTS_S = {Disposition.ACCEPTED: 0.1, Disposition.DUPLICATE: 1.0}
@@ -83,11 +84,15 @@ async def send_alert(
     if present_tick is None:
         present_tick = context.spec.convert_time_to_tick(datetime.now(UTC))
         warnings.append("no front-end has answered, so the window follows from the API server's wall clock")
+    elif context.clock.get_confirmed_tick() is None:
+        warnings.append("the detector time is not confirmed; if it is corrected, the alert gets a second window")
     issued_tick = submission.issued_tick or present_tick
     trigger_tick = _compute_trigger_tick(context.spec, request, issued_tick)
     accepted_tick = dumps.choose_accepted_tick(issued_tick, present_tick)
     alert = dumps.build_alert(context.spec, request.id, principal.name, trigger_tick, accepted_tick, request.is_drill)
     alert = replace(alert, request_id=submission.request_id)
+    corrector = context.get_service(AlertCorrector)
+    corrector.add_alert(alert, is_trigger_relative=request.trigger_time is None and request.trigger_tick is None)
     acknowledgement = await context.get_service(AlertDispatcher).dispatch_alert(alert)
     first, number, unconfirmed_slots = acknowledgement
     if first.is_clamped:
@@ -96,6 +101,8 @@ async def send_alert(
     if number is None:
         warnings.append("etcd did not answer; the agents hold the alert, and the dump is numbered when etcd returns")
     disposition = Disposition.ACCEPTED if first.request_id == alert.request_id else Disposition.DUPLICATE
+    if disposition is Disposition.DUPLICATE:
+        corrector.discard_alert(alert)
     fields = asdict(first) | {
         "alert_id": first.id,
         "disposition": disposition,

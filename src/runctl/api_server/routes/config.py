@@ -168,7 +168,7 @@ async def _plan_transition(
     if old_spec.slots_by_id.keys() - spec.slots_by_id.keys():
         saved_ticks = {status.slot: status.saved_ticks for status in (await context.controller.call(GetSlots())).slots}
     compares = await check_control_lock(context, principal, list_affected_partitions(old_spec, spec))
-    change = ControlChange(control, spec, context.clock.get_present_tick(), principal.name)
+    change = ControlChange(control, spec, context.clock.get_confirmed_tick(), principal.name)
     apply_spec_change(change, old_spec, saved_ticks)
     transaction = change.build_transaction(control_revision)
     return Transaction({**compares, **transaction.compares, DIRECTIVES.prefix: directives_revision}, transaction.puts)

@@ -75,7 +75,7 @@ class AbsenceObserver:
         self._needs_scan |= member.node.kind is NodeKind.AGENT
 
     def _update_runs(self, change: ControlChange) -> None:
-        if (present_tick := self._clock.get_present_tick()) is None:
+        if (present_tick := self._clock.get_confirmed_tick()) is None:
             return
         self._clock_offset = present_tick - to_ticks(self._loop.time())
         if self._needs_scan:
