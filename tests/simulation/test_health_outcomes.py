@@ -1,6 +1,7 @@
 """Health follows from what happens to requested ticks, whatever the cause."""
 
 import asyncio
+import re
 from unittest.mock import patch
 
 import pytest
@@ -11,7 +12,7 @@ from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.protocol.queries import GetHealth, GetSlots
-from tests.simulation.faults import lose_all_power
+from tests.simulation.faults import lose_all_power, pause_control_plane
 from tests.simulation.health_checks import (
     list_health_changes,
     read_alarms,
@@ -113,6 +114,20 @@ def test_slots_are_degraded_after_a_blackout_until_the_detector_time_is_known():
         world.fabric.cut_counts.update((FRONTEND.host, server.host) for server in world.spec.servers)
         await hold_fault(world, lose_all_power, 4)
         assert list_health_changes(await sample_health(world, operator, 4)) == ["degraded"]
+
+    run_health_script(play_script)
+
+
+@pytest.mark.parametrize("pause_s", [1.5, 4, 25])
+def test_controllers_that_wake_do_not_report_their_own_pause_as_a_stall(pause_s):
+    async def play_script(world, operator):
+        await operator.start_run()
+        await asyncio.sleep(5)
+        await hold_fault(world, pause_control_plane, pause_s)
+        samples = await sample_health(world, operator, 4)
+        causes = {condition.cause for sample in samples for condition in sample.conditions}
+        assert not [cause for cause in causes if re.search("saved none|overrun|losing ring headroom", cause)]
+        assert list_health_changes(samples, after_s=1.5) == ["healthy"]
 
     run_health_script(play_script)
 

@@ -117,8 +117,9 @@ class OutcomeTracker:
             save_time = min(history.report_time, previous_time + timing.progress_interval_s)
             history.progress_time = max(history.progress_time, save_time)
         noise_s = 2.5 * timing.flush_interval_s
-        history.headroom.add_sample(now, observation.ring_headroom_s, noise_s)
-        if now - history.progress_time >= derive_stall_timeout(timing):
+        # A report that has waited, as for a paused controller, is evidence only of the time at which it was sent.
+        history.headroom.add_sample(now, observation.ring_headroom_s + observation.report_age_s, noise_s)
+        if history.report_time - history.progress_time >= derive_stall_timeout(timing):
             self._expiry_times[slot, SlotOutcome.STALLED] = now + CLEAR_DELAY_S
         if history.headroom.predict_headroom(OVERRUN_HORIZON_S) <= 0:
             self._expiry_times[slot, SlotOutcome.OVERRUNNING] = now + CLEAR_DELAY_S
