@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from runctl.controller.slots.capacity import CapacitySnapshot
 from runctl.controller.slots.placement import SlotLoad, place_slots
 from runctl.controller.slots.standbys import StandbyPlan
@@ -41,8 +43,11 @@ def place_owners(pairs: Mapping[SlotId, WriterPair], snapshot: CapacitySnapshot,
                 set_owner(slot, standby.node)
             else:
                 unplaced.append(load)
-    for slot, node in place_slots(unplaced, list(snapshot.candidates.values())).items() if unplaced else ():
-        set_owner(slot, node)
+    # Without an empty process, a slot that has not crashed its owners in isolation too joins ordinary slots.
+    for loads in (unplaced, [replace(load, is_isolated=load.needs_own_process) for load in unplaced]):
+        if loads := [load for load in loads if pairs[load.slot].owner in (None, *pairs[load.slot].evicted_nodes)]:
+            for slot, node in place_slots(loads, list(snapshot.candidates.values())).items():
+                set_owner(slot, node)
 
 
 def place_standbys(pairs: Mapping[SlotId, WriterPair], snapshot: CapacitySnapshot) -> Collection[SlotId]:
