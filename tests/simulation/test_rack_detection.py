@@ -11,6 +11,7 @@ from runctl.model.timing import STALL_TOLERANCE_S, derive_timing
 from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator
 from tests.simulation.faults import pause_nodes
+from tests.simulation.health_checks import run_health_script
 from tests.simulation.world import FRONTEND
 
 RACKS = ("rack0", "rack1", "rack2")
@@ -175,3 +176,18 @@ def test_controller_that_hears_a_minority_replaces_failed_owners(has_stalling_no
 
     # A slot that loses both its writers waits for their eviction.
     scenario.run_script(play_script, max_age_s=4 + scenario.MAX_FAILOVER_AGE_S)
+
+
+def test_controllers_that_reach_only_etcd_stop_replacing_each_other_and_recover_at_once():
+    async def play_script(world, operator):
+        hosts = list_hosts(world, world.list_names(NodeKind.CONTROLLER))
+        for _ in faults.cut_links(world, hosts, list_hosts(world, world.nodes)):
+            await asyncio.sleep(75)
+            term = world.read_table(TERM)[TERM.prefix].term
+            await asyncio.sleep(20)
+            assert world.read_table(TERM)[TERM.prefix].term <= term + 2
+            world.kill_node(name := get_active_controller(world))
+        await asyncio.sleep(4)
+        assert get_active_controller(world) != name
+
+    run_health_script(play_script)

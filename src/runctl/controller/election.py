@@ -10,7 +10,9 @@ from runctl.protocol.membership import ControllerHeartbeat
 WARM_UP_S = 1.0
 # Extra wait of a controller that hears few daemons, or that was itself replaced recently.
 CAMPAIGN_DELAY_S = 1.5
-STEP_DOWN_COOLDOWN_S = 5.0
+# The wait doubles whenever it is replaced again by a controller that it cannot hear, up to 24 s.
+MAX_DUEL_COUNT = 5
+DUEL_WINDOW_S = 120.0
 # The winner of a term has this long to learn of it and become active, provided that it sends heartbeats.
 ACTIVATION_TIMEOUT_S = 1.5
 # Every change of controller adds load, so after consecutive short terms the timeout grows exponentially.
@@ -33,10 +35,15 @@ class Election:
         self._term = 0
         self._term_time = self._confirmed_time = 0.0
         self._deposed_time = float("-inf")
+        # The consecutive depositions by unheard successors, and the peers that were heard at the latest decision.
+        self._duel_count = 0
+        self._peer_count = 0
         self._short_term_count = 0
         self.heard_term = 0
 
     def record_deposition(self, now: float) -> None:
+        is_repeat = now - self._deposed_time < DUEL_WINDOW_S
+        self._duel_count = min(self._duel_count + 1, MAX_DUEL_COUNT) if is_repeat else 1
         self._deposed_time = self._confirmed_time = now
 
     def decide_campaign(
@@ -66,7 +73,7 @@ class Election:
                 self._confirmed_time = max(self._confirmed_time, last_heartbeat_time)
             if heartbeat.active_term >= max(1, stored_term):
                 # Hearing the successor shows that the two are not in a duel.
-                self._deposed_time = float("-inf")
+                self._duel_count = 0
                 if heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count:
                     self.heard_term = heartbeat.active_term
                     self._confirmed_time = max(self._confirmed_time, last_heartbeat_time)
@@ -74,8 +81,12 @@ class Election:
             heartbeat.heard_term >= max(1, stored_term) and now - last_heartbeat_time < timeout_s / 2
             for heartbeat, last_heartbeat_time in peers
         )
-        if is_partly_cut_off or now - self._deposed_time < STEP_DOWN_COOLDOWN_S:
-            timeout_s += CAMPAIGN_DELAY_S
+        # After a partition ends, a successor that is still not heard has failed.
+        if len(peers) > self._peer_count:
+            self._duel_count = min(self._duel_count, 1)
+        self._peer_count = len(peers)
+        if is_partly_cut_off or self._duel_count:
+            timeout_s += CAMPAIGN_DELAY_S * 2 ** max(0, self._duel_count - 1)
         # The backoff protects a controller that is only busy, and the other daemons of its server are then heard.
         if now - self._term_time < size_factor * BACKOFF_WINDOW_S and not is_active_server_down:
             timeout_s += size_factor * BACKOFFS_S[self._short_term_count]
