@@ -61,6 +61,12 @@ def test_a_rollout_replaces_one_working_replica_at_a_time_and_in_place():
     assert list_moves(compute_plan([edited], replicas, is_available=lambda name: name != "worker-2")) == [(2, "c1")]
 
 
+def test_first_server_that_returns_does_not_get_the_replicas_of_all_others():
+    replicas, options = place_replicas(WORKER), {"reachable_servers": {"a1"}, "lost_servers": {"b1", "c1"}}
+    assert list_moves(compute_plan([WORKER], replicas, returning_servers={"a1"}, **options)) == []
+    assert list_moves(compute_plan([WORKER], replicas, **options)) == [(1, "a1"), (2, "a1")]
+
+
 def test_a_dump_defers_everything_except_the_replacement_of_a_lost_replica():
     replicas = place_replicas(WORKER)
     edited = replace(WORKER, command=("new",), replicas=2)

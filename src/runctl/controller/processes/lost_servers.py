@@ -22,6 +22,12 @@ def list_responsive_servers(membership: Membership) -> set[str]:
     return {agent.node.server.name for agent in agents if is_responsive(membership, agent)}
 
 
+def list_returning_servers(membership: Membership) -> set[str]:
+    start_time = membership.clock.time - membership.timing.agent_timeout_s
+    agents = membership.list_members(NodeKind.AGENT)
+    return {agent.node.server.name for agent in agents if agent.return_time > start_time}
+
+
 def list_lost_servers(membership: Membership) -> set[str]:
     timing, now = membership.timing, membership.clock.time
     silent_time = now - (STALL_TOLERANCE_S + 3 * timing.agent_heartbeat_interval_s + JITTER_S)

@@ -25,6 +25,8 @@ class ProcessSnapshot:
     replicas: Mapping[str, ReplicaRecord]
     reachable_servers: Container[str]
     lost_servers: Container[str] = ()
+    # Servers that return together are heard one after another, and the first must not get the others' replicas.
+    returning_servers: Container[str] = ()
     draining_servers: Container[str] = ()
     is_dump_in_progress: bool = False
     # The processes whose declared version has failed, and so replaces no further replica.
@@ -143,8 +145,11 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
         and process.placement.matches_server(server)
     }
     free_servers = loads.iterate_servers(eligible.values(), template)
+    are_all_returning = all(server in snapshot.returning_servers for server in eligible)
     for index, cause in causes.items():
         old = snapshot.replicas.get(format_replica_name(process.name, index))
+        if old and old.server in snapshot.lost_servers and are_all_returning:
+            continue
         version, servers = template, free_servers
         # Only a step of the rollout changes a replica's version, so a lost server does not spread a bad one.
         if old and old.process != template and old.server in snapshot.lost_servers:

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from runctl.controller.processes.lost_servers import list_lost_servers, list_responsive_servers
+from runctl.controller.processes.lost_servers import list_lost_servers, list_responsive_servers, list_returning_servers
 from runctl.controller.processes.placement import (
     ProcessPlan,
     ProcessSnapshot,
@@ -160,6 +160,7 @@ class ReplicaReconciler:
             replicas=self._agents.replicas,
             reachable_servers=list_responsive_servers(self._membership),
             lost_servers=list_lost_servers(self._membership),
+            returning_servers=list_returning_servers(self._membership),
             draining_servers=self._store.directives.draining_servers,
             is_dump_in_progress=self._store.control.is_dump_in_progress,
             halted_processes=self._assessment.failures,
