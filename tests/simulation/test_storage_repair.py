@@ -44,6 +44,13 @@ def list_held_ranges(world, node, extent):
     return clip_ranges(list_extent_ranges(held), extent.start_tick, extent.end_tick)
 
 
+def remove_duplicated_tail(world, extent):
+    """During a move, the new owner may also save the last ticks of `extent`, on other nodes."""
+    other_nodes = world.disks.keys() - list_nodes(extent)
+    start_ticks = [start_tick for node in other_nodes for start_tick, _ in list_held_ranges(world, node, extent)]
+    return replace(extent, end_tick=min([extent.end_tick, *start_ticks]))
+
+
 def restart_with_disk(world, node, files):
     world.kill_node(node)
     world.damaged_nodes.append(node)
@@ -67,6 +74,7 @@ async def get_storage_conditions(operator):
 async def lose_committed_extent(world, operator, extent):
     """With one replica wiped and the other down, only a declaration turns the extent into a gap."""
     wiped_node, down_node = list_nodes(extent)
+    lost_end_tick = remove_duplicated_tail(world, extent).end_tick
     world.kill_node(down_node)
     restart_with_disk(world, wiped_node, {})
     await asyncio.sleep(15)
@@ -77,7 +85,8 @@ async def lose_committed_extent(world, operator, extent):
     update_directives(world, lost_nodes=(down_node,))
     await asyncio.sleep(5)
     loss = read_values(world, LOSSES)[0]
-    assert loss == Gap(extent.start_tick, max(loss.end_tick, extent.end_tick), GapReason.STORAGE_LOST)
+    expected_end_tick = lost_end_tick if lost_end_tick < extent.end_tick else max(loss.end_tick, extent.end_tick)
+    assert loss == Gap(extent.start_tick, expected_end_tick, GapReason.STORAGE_LOST)
     assert not await get_storage_conditions(operator)
 
     world.start_node(down_node)
@@ -101,11 +110,11 @@ async def keep_extent_on_failed_disk(world, operator, extent):
 
 
 async def recover_from_replaced_replica(world, operator, extent):
-    replaced_node = list_nodes(extent)[0]
+    replaced_node, head = list_nodes(extent)[0], remove_duplicated_tail(world, extent)
     world.kill_node(replaced_node)
     await asyncio.sleep(3)
     assert await get_storage_conditions(operator) == {"storage_copy_missing"}
-    assert read_parts(world, extent) == [extent]
+    assert read_parts(world, head) == [head]
     await asyncio.sleep(7)
     listed_nodes = read_listed_nodes(world, extent)
     assert replaced_node not in listed_nodes

@@ -131,7 +131,9 @@ class GroupCommitter:
         """Writers leave a disk after one late commit, which is too few to raise the median."""
         end_time, last_s = self._latencies[-1] if self._latencies else (0.0, 0.0)
         idle_s = self._loop.time() - end_time
-        return SLOW_COMMIT_S < idle_s < LATENCY_WINDOW_S and last_s > 2 * self.get_sync_latency()
+        # The median may be the commit during which the disk became slow, so lateness is judged by the fastest.
+        is_late = any(last_s > 2 * duration_s for _, duration_s in self._latencies)
+        return SLOW_COMMIT_S < idle_s < LATENCY_WINDOW_S and is_late and last_s > 1.1 * self.get_sync_latency()
 
     async def run(self) -> None:
         while True:

@@ -12,15 +12,18 @@ from tests.support.storage_node import build_chunk, start_storage
 FAST_COMMIT_S, LATE_COMMIT_S = 0.002, 0.12
 
 
-@pytest.mark.parametrize(("lasting_commit_s", "sample_count"), [(LATE_COMMIT_S, 2), (FAST_COMMIT_S, 1)])
-def test_idle_node_measures_whether_one_late_commit_was_an_outlier(lasting_commit_s, sample_count):
+@pytest.mark.parametrize(
+    ("first_commit_s", "lasting_commit_s", "sample_count"),
+    [(LATE_COMMIT_S, LATE_COMMIT_S, 2), (LATE_COMMIT_S, FAST_COMMIT_S, 1), (0.07, LATE_COMMIT_S, 3)],
+)
+def test_idle_node_measures_whether_one_late_commit_was_an_outlier(first_commit_s, lasting_commit_s, sample_count):
     async def run_scenario():
         commit_s = FAST_COMMIT_S
         # A commit is one write and one sync.
         node = await start_storage(MemoryDisk(get_latency=lambda: commit_s / 2))
         for tick in range(5):
             await node.append_chunks(build_chunk(tick, tick + 1))
-        commit_s = LATE_COMMIT_S
+        commit_s = first_commit_s
         await node.append_chunks(build_chunk(5, 6))
         commit_s = lasting_commit_s
         for _ in range(20):
