@@ -10,6 +10,7 @@ from runctl.transport.buffers import release_free_buffers
 # The parameters of mallopt(3).
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
 RELEASE_INTERVAL_S = 3.0
 # A busier process is about to reuse its buffers.
 MAX_IDLE_CPU_FRACTION = 0.25
@@ -22,6 +23,8 @@ def retain_freed_memory() -> None:
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(_M_MMAP_THRESHOLD, 32 * 2**20)
         set_option(_M_TRIM_THRESHOLD, 256 * 2**20)
+        # malloc_trim does not shrink the top of a thread's arena, so each thread would keep its peak allocation.
+        set_option(_M_ARENA_MAX, 1)
 
 
 async def release_freed_memory() -> None:
