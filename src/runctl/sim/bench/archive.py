@@ -9,15 +9,17 @@ import dataclasses
 import json
 import math
 import resource
+import subprocess
+import sys
+import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
 import psutil
 
-from runctl.api.schemas.data import DataSelection
 from runctl.model.identifiers import NodeKind
-from runctl.sim.bench.commands import REPEAT_COUNT, RUN_DURATION_S, run_command
+from runctl.sim.bench.commands import REPEAT_COUNT, RUN_DURATION_S
 from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.documents import Document
@@ -29,7 +31,7 @@ RACK_SIZES = (3,) * 4
 SLOTS_PER_READOUT_PROCESS = 100
 SAMPLE_INTERVAL_S = 0.01
 ARCHIVE_TIMEOUT_S = 300.0
-MEASURED_KINDS = ("api", "archiver", "controller")
+MEASURED_KINDS = ("api", "archiver", "controller", "storage")
 
 
 def build_config(case: str, slot_count: int | None, has_all_servers: bool) -> Document:
@@ -66,8 +68,14 @@ def measure_cpu_times(cluster: SimulatedCluster, initial_times_s: dict[str, floa
     return {kind: round(time_s - initial_times_s[kind], 2) for kind, time_s in read_cpu_times(cluster).items()}
 
 
+def is_archiver_busy(directory: Path, label: str) -> bool:
+    """The manifest is written when the data file is synced and verified."""
+    paths = directory.glob(f"files/{label}*.writing")
+    return not all((directory / "manifests" / f"{path.stem}.json").exists() for path in paths)
+
+
 def measure_archiving(cluster: SimulatedCluster, label: str, slot_count: int) -> dict[str, object]:
-    """Wait until each slot is in a file with every copy. An archiver is busy while it has an unpublished file."""
+    """Wait until each slot is in a file with every copy. An archiver is busy until its file has a manifest."""
     nodes = cluster.spec.list_nodes(NodeKind.ARCHIVER)
     directories = [cluster.get_node_directory(node.name) for node in nodes]
     busy_times_s = dict.fromkeys(directories, 0.0)
@@ -80,7 +88,7 @@ def measure_archiving(cluster: SimulatedCluster, label: str, slot_count: int) ->
         now = time.monotonic()
         if now - start_time > ARCHIVE_TIMEOUT_S:
             raise SimulationError(f"{label} was not archived within {ARCHIVE_TIMEOUT_S:g} s")
-        busy_directories = [directory for directory in directories if any(directory.glob(f"files/{label}*.writing"))]
+        busy_directories = [directory for directory in directories if is_archiver_busy(directory, label)]
         for directory in busy_directories:
             busy_times_s[directory] += now - previous_time
         any_busy_s += bool(busy_directories) * (now - previous_time)
@@ -106,12 +114,19 @@ def measure_archiving(cluster: SimulatedCluster, label: str, slot_count: int) ->
 
 def measure_command(cluster: SimulatedCluster, command: str) -> dict[str, object]:
     cpu_times_s = read_cpu_times(cluster)
-    start_time = time.monotonic()
-    run_command(cluster, command)
-    return {"wall_s": round(time.monotonic() - start_time, 2), "cpu_s": measure_cpu_times(cluster, cpu_times_s)}
+    arguments = [sys.executable, "-P", "-m", "runctl", "--json", "--config", str(cluster.client_config_path)]
+    with tempfile.TemporaryDirectory(dir=cluster.layout.directory) as working_directory:
+        start_time = time.monotonic()
+        report = json.loads(subprocess.check_output([*arguments, *command.split()], cwd=working_directory))
+        wall_time_s = time.monotonic() - start_time
+    return {
+        "wall_s": round(wall_time_s, 2),
+        "cpu_s": measure_cpu_times(cluster, cpu_times_s),
+        **{name: report[name] for name in ("payload_bytes", "lost_ticks", "pending_ticks")},
+    }
 
 
-def run_case(experiment: Experiment, case: str) -> None:
+def run_case(experiment: Experiment, case: str, repeat_count: int) -> None:
     def print_metrics(step: str, metrics: dict[str, object]) -> None:
         print(json.dumps({"case": case, "step": step, **metrics}), flush=True)
 
@@ -125,10 +140,8 @@ def run_case(experiment: Experiment, case: str) -> None:
         experiment.stop_run()
     print_metrics("archive", measure_archiving(cluster, f"{case}000001", len(cluster.spec.slots)))
     wait_until(lambda: not any(disk.backlog_bytes for disk in cluster.client.list_storage()), "the logs are trimmed")
-    for command in REPEAT_COUNT * [f"verify --{case} 1", f"export --{case} 1 --output files"]:
+    for command in repeat_count * [f"verify --{case} 1", f"export --{case} 1 --output files"]:
         print_metrics(command.split()[0], measure_command(cluster, command))
-    report = cluster.client.verify_data(DataSelection.model_validate({case: 1}))
-    print_metrics("contents", report.model_dump(mode="json"))
 
 
 def main() -> None:
@@ -137,11 +150,12 @@ def main() -> None:
     parser.add_argument("--slots", type=int, help="replaces the case's slot count, at the same total rate")
     parser.add_argument("--all-servers", action="store_true", help="use every server of `lab` and `large`")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="for the cluster's data")
+    parser.add_argument("--repeats", type=int, default=REPEAT_COUNT, help="the calls of `verify` and of `export`")
     arguments = parser.parse_args()
     for case in [arguments.case] if arguments.case else PROFILES_BY_CASE:
         config = build_config(case, arguments.slots, arguments.all_servers)
         with start_experiment(config, arguments.directory, intercept_disk_calls=False) as experiment:
-            run_case(experiment, case)
+            run_case(experiment, case, arguments.repeats)
 
 
 if __name__ == "__main__":
