@@ -5,20 +5,23 @@ import itertools
 import json
 import os
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.data import DataSelection, VerificationReport
 from runctl.api.targets import parse_slots_argument
-from runctl.cli.options import GLOBAL_OPTIONS, create_client, parse_optional_tick
+from runctl.cli.options import GLOBAL_OPTIONS, parse_optional_tick
 from runctl.cli.output import format_bytes, print_notice, print_result, print_text
 from runctl.cli.progress import show_transfer_progress
 from runctl.model.gaps import Gap
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Stream, StreamName
 from runctl.model.ticks import to_seconds
+
+if TYPE_CHECKING:
+    from runctl.client.data import DataMethods
 
 _TIME_HELP = "A tick, an ISO 8601 time, Unix seconds, or an age such as 5m."
 
@@ -28,6 +31,13 @@ SlotsOption = Annotated[str | None, typer.Option("--slots", metavar="S", help="O
 ModuleOption = Annotated[str | None, typer.Option("--module", metavar="M", help="Only this module.")]
 FromOption = Annotated[str | None, typer.Option("--from", metavar="T", help=_TIME_HELP)]
 ToOption = Annotated[str | None, typer.Option("--to", metavar="T", help=_TIME_HELP)]
+
+
+def _create_data_client() -> "DataMethods":
+    """The whole client would also import the schemas of every other topic."""
+    from runctl.client.data import DataMethods
+
+    return DataMethods.from_file(GLOBAL_OPTIONS.config_path)
 
 
 def _build_selection(
@@ -78,7 +88,7 @@ def verify_data(
     """Read every stored byte of a run, a dump or a time range, and check it."""
     selection = _build_selection(run, dump, slots, module, start, end)
     with show_transfer_progress("Verifying") as on_progress:
-        report = create_client().verify_data(selection, on_progress)
+        report = _create_data_client().verify_data(selection, on_progress)
     print_result(report, "\n".join([_summarize_verification(report), *report.violations]))
     _warn_of_missing_ticks(report.lost_ticks, report.pending_ticks)
     if report.released_ticks:
@@ -101,7 +111,7 @@ def export_data(
     # NumPy would otherwise start a spinning thread per core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     with show_transfer_progress("Exporting") as on_progress:
-        report = create_client().export_data(selection, output, on_progress)
+        report = _create_data_client().export_data(selection, output, on_progress, can_fork=True)
     print_result(report, "\n".join(report.files))
     _warn_of_missing_ticks(report.lost_ticks, report.pending_ticks)
     if report.corrupt_fragment_count:
@@ -123,7 +133,7 @@ def follow_slot(
     """Print a slot's fragments and gap records as they are saved. With --json, one object per line."""
     with contextlib.suppress(KeyboardInterrupt):
         for record in itertools.islice(
-            create_client().follow_slot(slot, Stream(stream), parse_optional_tick(start)), count
+            _create_data_client().follow_slot(slot, Stream(stream), parse_optional_tick(start)), count
         ):
             fields: dict[str, object] = {"start_tick": str(record.start_tick), "end_tick": str(record.end_tick)}
             if isinstance(record, Gap):

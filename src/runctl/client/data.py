@@ -83,12 +83,21 @@ class DataMethods(ClientBase):
         return report
 
     def export_data(
-        self, selection: DataSelection, output_directory: Path | str, on_progress: ProgressCallback | None = None
+        self,
+        selection: DataSelection,
+        output_directory: Path | str,
+        on_progress: ProgressCallback | None = None,
+        *,
+        can_fork: bool = False,
     ) -> ExportReport:
-        """Write one HDF5 file per module in `output_directory`, which is created if needed."""
+        """Write one HDF5 file per module in `output_directory`, which is created if needed.
+
+        `can_fork` saves the start-up of the worker processes (journal/archive-throughput.md). It is off because a fork
+        can deadlock while another thread holds a lock. Set it in a program without other threads.
+        """
         from runctl.client.export import Export
 
-        export = Export(self.plan_export(selection), self.settings, self.read_logs, on_progress)
+        export = Export(self.plan_export(selection), self.settings, self.read_logs, on_progress, can_fork)
         return export.write_files(selection, Path(output_directory))
 
     def follow_slot(

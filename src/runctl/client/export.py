@@ -7,7 +7,6 @@ import contextlib
 import hashlib
 import os
 import secrets
-import threading
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -24,7 +23,7 @@ from runctl.model.identifiers import SlotId
 from runctl.model.ticks import to_ticks
 from runctl.node.files import sync_directory
 
-# Summed over all logs. For a smaller export, worker processes would take longer to start than they save.
+# Summed over all logs. For a smaller export, spawned workers would take longer to start than they save.
 MIN_PARALLEL_TICKS = to_ticks(1000)
 _MAX_SLOT_LABEL_LENGTH = 24
 
@@ -36,12 +35,13 @@ class Export:
         settings: ClientSettings,
         read_logs: LogReader,
         on_progress: Callable[[float, int], None] | None,
+        can_fork: bool = False,
     ) -> None:
         self._plan = plan
         self._settings = settings
         self._read_logs = read_logs
         self._on_progress = on_progress
-        self._lock = threading.Lock()
+        self._can_fork = can_fork
         self._total_ticks = (plan.stop_tick - plan.start_tick) * len(plan.logs)
         self._written_ticks = 0
         self._payload_bytes = 0
@@ -81,8 +81,8 @@ class Export:
         )
 
     def _write_modules(self, paths: dict[str, Path]) -> None:
-        if len(paths) > 1 and self._total_ticks >= MIN_PARALLEL_TICKS:
-            run_workers(self._settings, self._plan, paths, self._record_blocks)
+        if len(paths) > 1 and (self._can_fork or self._total_ticks >= MIN_PARALLEL_TICKS):
+            run_workers(self._settings, self._plan, paths, self._record_blocks, self._can_fork)
         else:
             from runctl.client.export_module import ModuleExport
 
@@ -90,16 +90,15 @@ class Export:
                 ModuleExport(self._plan, self._read_logs, self._record_blocks).write_file(module, path)
 
     def _record_blocks(self, blocks: list[WrittenBlock]) -> None:
-        with self._lock:
-            for block in blocks:
-                self._written_ticks += block.tick_count
-                self._payload_bytes += block.payload_bytes
-                if block.is_loss:
-                    self._lost_ticks += block.tick_count
-                if block.corrupt_fragment_count:
-                    self._corrupt_fragment_counts[block.slot] += block.corrupt_fragment_count
-            if self._on_progress:
-                self._on_progress(self._written_ticks / self._total_ticks, self._payload_bytes)
+        for block in blocks:
+            self._written_ticks += block.tick_count
+            self._payload_bytes += block.payload_bytes
+            if block.is_loss:
+                self._lost_ticks += block.tick_count
+            if block.corrupt_fragment_count:
+                self._corrupt_fragment_counts[block.slot] += block.corrupt_fragment_count
+        if self._on_progress:
+            self._on_progress(self._written_ticks / self._total_ticks, self._payload_bytes)
 
 
 def build_file_name(plan: ReadPlan, selection: DataSelection, module: str) -> str:

@@ -1,19 +1,20 @@
-"""Exports each module in a process of its own, because TLS, HTTP and HDF5 together are limited by one core.
+"""Exports modules in several processes, because TLS, HTTP and HDF5 together are limited by one core.
 
-A worker reads one pickled job from its standard input. It writes pickled lists of WrittenBlock to its standard
-output, and its exception if it fails. Unlike `multiprocessing`, this does not import the caller's main module again,
-and a worker whose parent was killed ends at its next write.
+A worker receives one job, and sends lists of WrittenBlock, and its exception if it fails. It ends at its next message
+if its parent was killed. It has a process group of its own, so only the parent handles an interrupt from the terminal.
 """
 
 import gc
+import importlib
+import multiprocessing
 import os
-import pickle
 import subprocess
 import sys
-import threading
-from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import suppress
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from multiprocessing.connection import Connection, wait
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -26,70 +27,115 @@ from runctl.node.memory import retain_freed_memory
 MAX_WORKER_COUNT = 8
 
 
-def run_workers(settings: ClientSettings, plan: ReadPlan, paths: dict[str, Path], report_blocks: BlockReporter) -> None:
-    """Write each module to its entry in `paths`. Every worker has ended when this returns or raises."""
-    workers: list[subprocess.Popen[bytes]] = []
-    cancelled = threading.Event()
+class _Job(NamedTuple):
+    settings: ClientSettings
+    plan: ReadPlan
+    # By module.
+    paths: dict[str, Path]
 
-    def run_worker(index: int, module: str) -> None:
+
+class _Worker(NamedTuple):
+    kill: Callable[[], None]
+    wait_for_exit_code: Callable[[], int | None]
+
+
+def run_workers(
+    settings: ClientSettings, plan: ReadPlan, paths: dict[str, Path], report_blocks: BlockReporter, can_fork: bool
+) -> None:
+    """Write each module to its entry in `paths`. Every worker has ended when this returns or raises."""
+    running: dict[Connection, tuple[_Job, _Worker]] = {}
+    with ExitStack() as stack:
+        for job in _build_jobs(settings, plan, paths):
+            parent_end, worker_end = multiprocessing.Pipe()
+            stack.enter_context(parent_end)
+            with worker_end:
+                worker = _fork_worker(worker_end, [parent_end, *running]) if can_fork else _spawn_worker(worker_end)
+            stack.callback(worker.wait_for_exit_code)
+            stack.callback(worker.kill)
+            running[parent_end] = job, worker
+        for parent_end, (job, _) in running.items():
+            parent_end.send(job)
+        while running:
+            for parent_end in running.keys() & wait(running):
+                try:
+                    message = parent_end.recv()
+                except EOFError:
+                    job, worker = running.pop(parent_end)
+                    if exit_code := worker.wait_for_exit_code():
+                        modules = ",".join(job.paths)
+                        raise ChildProcessError(
+                            f"the worker for modules={modules} ended with code {exit_code}"
+                        ) from None
+                else:
+                    if isinstance(message, Exception):
+                        raise message
+                    report_blocks(message)
+
+
+def _build_jobs(settings: ClientSettings, plan: ReadPlan, paths: dict[str, Path]) -> list[_Job]:
+    job_count = min(len(paths), MAX_WORKER_COUNT, os.cpu_count() or 1)
+    jobs = []
+    for index in range(job_count):
         # The workers prefer different API servers, each of which is limited by one core too.
         first_index = index % len(settings.endpoints)
         endpoints = settings.endpoints[first_index:] + settings.endpoints[:first_index]
-        with subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            # NumPy would otherwise start a spinning thread per core.
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-            # Only the parent handles an interrupt from the terminal.
-            process_group=0,
-        ) as worker:
-            assert worker.stdin and worker.stdout
-            workers.append(worker)
-            if cancelled.is_set():
-                worker.kill()
-                return
-            module_plan = plan.model_copy(update={"logs": [log for log in plan.logs if log.module == module]})
-            with worker.stdin:
-                pickle.dump((replace(settings, endpoints=endpoints), module_plan, module, paths[module]), worker.stdin)
-            with suppress(EOFError):
-                while isinstance(message := pickle.load(worker.stdout), list):
-                    report_blocks(message)
-                raise message
-        if worker.returncode:
-            raise ChildProcessError(f"the worker for module={module} ended with code {worker.returncode}")
-
-    with ThreadPoolExecutor(min(MAX_WORKER_COUNT, os.cpu_count() or 1)) as executor:
-        try:
-            for future in as_completed([executor.submit(run_worker, *job) for job in enumerate(paths)]):
-                future.result()
-        finally:
-            cancelled.set()
-            for worker in workers:
-                worker.kill()
+        job_paths = dict(list(paths.items())[index::job_count])
+        job_plan = plan.model_copy(update={"logs": [log for log in plan.logs if log.module in job_paths]})
+        jobs.append(_Job(replace(settings, endpoints=endpoints), job_plan, job_paths))
+    return jobs
 
 
-def send_message(message: list[WrittenBlock] | Exception) -> None:
-    try:
-        pickle.dump(message, sys.stdout.buffer)
-        sys.stdout.buffer.flush()
-    except BrokenPipeError:
-        os._exit(1)
+def _fork_worker(worker_end: Connection, parent_ends: Sequence[Connection]) -> _Worker:
+    def run_child() -> None:
+        os.setpgrp()
+        for parent_end in parent_ends:
+            parent_end.close()
+        _run_job(worker_end)
+
+    def wait_for_exit_code() -> int | None:
+        process.join()
+        return process.exitcode
+
+    # The workers inherit NumPy and h5py.
+    importlib.import_module("runctl.client.export_module")
+    process = multiprocessing.get_context("fork").Process(target=run_child)
+    process.start()
+    return _Worker(process.kill, wait_for_exit_code)
 
 
-def run_job() -> None:
+def _spawn_worker(worker_end: Connection) -> _Worker:
+    """Unlike the `spawn` method of `multiprocessing`, this does not import the caller's main module again."""
+    process = subprocess.Popen(
+        [sys.executable, "-P", "-m", __name__],
+        stdin=worker_end.fileno(),
+        # NumPy would otherwise start a spinning thread per core.
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        process_group=0,
+    )
+    return _Worker(process.kill, process.wait)
+
+
+def _run_job(worker_end: Connection) -> None:
     from runctl.client.export_module import ModuleExport
+
+    def send_message(message: list[WrittenBlock] | Exception) -> None:
+        try:
+            worker_end.send(message)
+        except ConnectionError:
+            os._exit(1)
 
     # Collections, including those at exit, then skip the imported objects.
     gc.freeze()
     retain_freed_memory()
-    settings, plan, module, path = pickle.load(sys.stdin.buffer)
     try:
-        ModuleExport(plan, DataMethods(settings).read_logs, send_message).write_file(module, path)
+        job: _Job = worker_end.recv()
+        read_logs = DataMethods(job.settings).read_logs
+        for module, path in job.paths.items():
+            ModuleExport(job.plan, read_logs, send_message).write_file(module, path)
     except Exception as error:
         send_message(error)
         sys.exit(1)
 
 
 if __name__ == "__main__":
-    run_job()
+    _run_job(Connection(os.dup(sys.stdin.fileno())))
