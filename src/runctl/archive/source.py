@@ -4,6 +4,7 @@ A range is trimmed only after it is catalogued, so a read that loses the race wi
 """
 
 from collections.abc import Mapping, Sequence
+from itertools import islice
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -26,6 +27,11 @@ QUERY_TIMEOUT_S = 5.0
 # The limits of one read from an archiver.
 ARCHIVE_READ_BYTES = 4 * 2**20
 MAX_LOGS_PER_READ = 128
+# A longer search of the known files would cost more than a query.
+_MAX_SEARCHED_FILE_COUNT = 128
+
+# By file name, the files whose first copy answered the latest read.
+FileLocations = dict[str, FileLocation]
 
 
 class ReleasedRangeError(UnreadableRangeError):
@@ -73,13 +79,17 @@ class DataSource:
 class ReadAhead:
     """The state of one sequential reader of `ranges`, with which one request to an archiver serves many short logs."""
 
-    def __init__(self, logs: Mapping[LogId, "SavedLog"], ranges: Sequence[LogRange]) -> None:
+    def __init__(self, logs: Mapping[LogId, "SavedLog"], ranges: Sequence[LogRange], locations: FileLocations) -> None:
         self._ranges = [item for item in ranges if item.start_tick < logs[item.slot, item.stream].layout.trimmed_tick]
         self._indexes = {(item.slot, item.stream, item.end_tick): index for index, item in enumerate(self._ranges)}
-        # The file of the previous read.
-        self.location: FileLocation | None = None
+        # Other readers may share it.
+        self.locations = locations
         # A prefix of each range that the previous read reached.
         self.blocks: dict[LogRange, list[Block]] = {}
+
+    def find_location(self, log_range: LogRange) -> FileLocation | None:
+        newest = islice(reversed(self.locations.values()), _MAX_SEARCHED_FILE_COUNT)
+        return next((location for location in newest if _clip_to_file(log_range, location.file)), None)
 
     def list_next_ranges(self, log_range: LogRange, file: ArchiveFile) -> list[LogRange]:
         """Return the ranges that directly follow `log_range`, as far as `file` holds all of them."""
@@ -115,6 +125,11 @@ class SavedLog:
         self._layouts = layouts
         self.layout = layout
 
+    def is_trimmed(self, start_tick: Tick, end_tick: Tick) -> bool:
+        """Return whether the layout was requested for the range, and shows it as held by the archive alone."""
+        is_covered = self._request.start_tick <= start_tick < end_tick <= self._request.end_tick
+        return is_covered and end_tick <= self.layout.trimmed_tick
+
     def has_available_replica(self, tick: Tick) -> bool:
         """Return False only if the controller reported every replica of the extent at `tick` as unavailable."""
         if any(gap.start_tick <= tick < gap.end_tick for gap in self.layout.losses):
@@ -126,7 +141,7 @@ class SavedLog:
     async def read_blocks(self, start_tick: Tick, end_tick: Tick, read_ahead: ReadAhead | None = None) -> list[Block]:
         """Return a non-empty prefix of the saved range [start_tick, end_tick), or raise UnreadableRangeError."""
         log_range = LogRange(self.layout.slot, self.layout.stream, start_tick, end_tick)
-        read_ahead = read_ahead or ReadAhead({}, [])
+        read_ahead = read_ahead or ReadAhead({}, [], {})
         blocks = read_ahead.blocks.pop(log_range, None) or await self._read_current_copy(log_range, read_ahead)
         return [part for block in blocks for part in mark_overruns(block, self.layout.losses)]
 
@@ -175,9 +190,7 @@ class SavedLog:
         return Gap(start_tick, end_tick, GapReason.STORAGE_LOST)
 
     async def _read_archive(self, log_range: LogRange, read_ahead: ReadAhead) -> list[Block]:
-        location, read_ahead.location = read_ahead.location, None
-        if location is None or _clip_to_file(log_range, location.file) is None:
-            location = await self._locate_file(log_range)
+        location = read_ahead.find_location(log_range) or await self._locate_file(log_range)
         name, first_range = location.file.name, _clip_to_file(log_range, location.file)
         assert first_range
         next_ranges = read_ahead.list_next_ranges(log_range, location.file)
@@ -189,11 +202,13 @@ class SavedLog:
                 reply = await connection.call(request, READ_TIMEOUT_S)
             except TransportError as error:
                 failures.append(f"{copy.server}: {error}")
-                continue
-            if compute_blocks_checksum(reply.blocks) == reply.checksum:
-                read_ahead.location = None if failures else location
-                read_ahead.store_blocks([log_range, *next_ranges], reply.blocks)
-                return read_ahead.blocks.pop(log_range)
-            failures.append(f"{copy.server}: the reply is corrupt")
+            else:
+                if compute_blocks_checksum(reply.blocks) == reply.checksum:
+                    if not failures:
+                        read_ahead.locations[name] = location
+                    read_ahead.store_blocks([log_range, *next_ranges], reply.blocks)
+                    return read_ahead.blocks.pop(log_range)
+                failures.append(f"{copy.server}: the reply is corrupt")
+            read_ahead.locations.pop(name, None)
         causes = "; ".join(failures) or "no archiver has reported an intact copy"
         raise UnreadableRangeError(f"no copy of archive file {name} returned {log_range} ({causes})")

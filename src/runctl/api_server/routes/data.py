@@ -26,7 +26,16 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.read_plans import build_read_plan
 from runctl.api_server.read_queues import ReadQueues
 from runctl.archive.following import SavedTickWatcher
-from runctl.archive.source import MAX_LOGS_PER_READ, DataSource, LostRangeError, ReadAhead, ReleasedRangeError, SavedLog
+from runctl.archive.read_cache import ReadCache
+from runctl.archive.source import (
+    MAX_LOGS_PER_READ,
+    DataSource,
+    FileLocations,
+    LostRangeError,
+    ReadAhead,
+    ReleasedRangeError,
+    SavedLog,
+)
 from runctl.archive.verification import LogVerification, verify_log
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, encode_blocks
@@ -47,6 +56,7 @@ _TICK_QUERY = Query(ge=0, le=MAX_TICK)
 class DataService(SavedTickWatcher):
     def __init__(self, context: ApiContext) -> None:
         super().__init__(DataSource(context.controller, context.peers))
+        self.read_cache = ReadCache()
 
 
 SERVICES = [DataService]
@@ -55,7 +65,9 @@ SERVICES = [DataService]
 @router.get("/export")
 async def plan_export(context: Context, _: Viewer, selection: SelectionQuery) -> ReadPlan:
     """List the logs and ranges of a run or dump. Read them with `GET /slots/{slot}/log`."""
-    plan, _logs = await build_read_plan(context, context.get_service(DataService).source, selection)
+    service = context.get_service(DataService)
+    service.read_cache.clear()
+    plan, _logs = await build_read_plan(context, service.source, selection)
     return plan
 
 
@@ -107,7 +119,7 @@ async def read_log(
     blocks = []
     if log:
         async with context.get_service(ReadQueues).log_reads.admit_read():
-            blocks = await _read_page({(slot, log_range.stream): log}, [log_range])
+            blocks = await _read_page({(slot, log_range.stream): log}, [log_range], {})
     if log and include_pending and not blocks:
         pending = clip_ranges(log.layout.pending, start_tick, end_tick)[:1]
         blocks = [build_gap_block(slot, log_range.stream, Gap(*ticks, GapReason.PENDING)) for ticks in pending]
@@ -134,7 +146,7 @@ async def read_logs(
     if resume_tick is not None:
         ranges[0] = ranges[0]._replace(start_tick=resume_tick)
     async with context.get_service(ReadQueues).log_reads.admit_read():
-        blocks = await _read_page(await _open_logs(context, ranges), ranges)
+        blocks = await _read_page_through_cache(context, ranges)
     return Response(b"".join(encode_blocks(blocks)), media_type=BINARY_MEDIA_TYPE)
 
 
@@ -145,10 +157,12 @@ def _check_end_tick(context: ApiContext, end_tick: Tick) -> None:
 
 async def _verify_selection(context: ApiContext, selection: DataSelection) -> VerificationReport:
     plan, logs = await build_read_plan(context, context.get_service(DataService).source, selection)
+    locations: FileLocations = {}
 
     async def verify_logs(planned_logs: list[PlannedLog]) -> list[LogVerification]:
         saved_ranges = {(planned.slot, planned.stream): plan.list_saved_ranges(planned) for planned in planned_logs}
-        read_ahead = ReadAhead(logs, [LogRange(*log, *ticks) for log in saved_ranges for ticks in saved_ranges[log]])
+        log_ranges = [LogRange(*log, *ticks) for log in saved_ranges for ticks in saved_ranges[log]]
+        read_ahead = ReadAhead(logs, log_ranges, locations)
         results = []
         for log, ranges in saved_ranges.items():
             if ranges:
@@ -186,11 +200,26 @@ async def _open_logs(context: ApiContext, ranges: Sequence[LogRange]) -> dict[Lo
     return logs
 
 
-async def _read_page(logs: Mapping[LogId, SavedLog], ranges: Sequence[LogRange]) -> list[Block]:
+async def _read_page_through_cache(context: ApiContext, ranges: Sequence[LogRange]) -> list[Block]:
+    cache = context.get_service(DataService).read_cache
+    if cached_ranges := cache.list_archived_prefix(ranges):
+        logs = {(slot, stream): cache.logs[slot, stream] for slot, stream, _, _ in cached_ranges}
+        blocks = await _read_page(logs, cached_ranges, cache.locations)
+        # The reason of a gap depends on the loss index, which can change after a trim.
+        if all(block.gap_reason is None for block in blocks):
+            return blocks
+    logs = await _open_logs(context, ranges)
+    cache.add_logs(logs)
+    return await _read_page(logs, ranges, cache.locations)
+
+
+async def _read_page(
+    logs: Mapping[LogId, SavedLog], ranges: Sequence[LogRange], locations: FileLocations
+) -> list[Block]:
     """Return a saved prefix of the concatenation of `ranges`."""
     blocks: list[Block] = []
     byte_count = 0
-    read_ahead = ReadAhead(logs, ranges)
+    read_ahead = ReadAhead(logs, ranges, locations)
     try:
         for slot, stream, start_tick, end_tick in ranges:
             log = logs[slot, stream]
