@@ -7,6 +7,7 @@ import ssl
 import threading
 
 import httpx
+import uvloop
 import yaml
 
 from runctl.api_server.context import ApiContext
@@ -95,7 +96,7 @@ class ApiHarness:
         self._network = _ScriptedNetwork([bytes(32)])
         self._server_tasks = {}
         self._resources = contextlib.ExitStack()
-        self._loop = asyncio.new_event_loop()
+        self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
         self.start_controller()
