@@ -4,10 +4,12 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Schedule, compute_requested_ranges, list_timely_ranges
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import Tick, TickRange, clip_ranges, intersect_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, intersect_ranges, subtract_ranges
+from runctl.protocol.leases import CaptureState
 from runctl.protocol.storage import Priority
 
 
@@ -33,6 +35,15 @@ class LogRequest:
         if min_priority is Priority.RUN:
             return self.ranges
         return self._dump_ranges if min_priority is Priority.DUMP else []
+
+    def list_unsavable_ranges(self, state: CaptureState, min_priority: Priority) -> list[Gap]:
+        """Return what a writer in `state` cannot save, with the reason. The loss of any other tick is an overrun."""
+        if state is CaptureState.FRONTEND_UNREACHABLE:
+            return [Gap(MIN_TICK, MAX_TICK, GapReason.FRONTEND_DOWN)]
+        if state is CaptureState.STORAGE_FULL:
+            refused = subtract_ranges(self.ranges, self.list_admitted_ranges(max(min_priority, Priority.DUMP)))
+            return [Gap(*tick_range, GapReason.STORAGE_FULL) for tick_range in refused]
+        return []
 
     def get_priority(self, start_tick: Tick, end_tick: Tick) -> Priority:
         return Priority.DUMP if clip_ranges(self._dump_ranges, start_tick, end_tick) else Priority.RUN

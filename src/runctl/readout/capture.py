@@ -12,7 +12,7 @@ from runctl.log.requests import LogRequest
 from runctl.log.writer import Batch, LogWriter
 from runctl.model.chunks import Chunk
 from runctl.model.frontend_faults import FrontendFault
-from runctl.model.gaps import Gap, GapReason
+from runctl.model.gaps import Gap, GapReason, intersect_gaps, subtract_gaps
 from runctl.model.identifiers import Stream
 from runctl.model.leases import Lease, Role
 from runctl.model.schedule import Schedule
@@ -31,7 +31,6 @@ from runctl.model.ticks import (
 )
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import (
-    LOSS_REASONS,
     WORKING_STATES,
     AssignedSlot,
     CaptureState,
@@ -188,8 +187,9 @@ class SlotCapture:
             expired = writer.list_unsaved_ranges(clip_ranges(self._requests[stream].ranges, MIN_TICK, oldest_tick))
             if expired and not self.is_preceded:
                 lost = subtract_ranges(expired, writer.list_queued_ranges())
-                reason = LOSS_REASONS.get(self.state, GapReason.RING_OVERRUN)
-                writer.add_losses(Gap(*tick_range, reason) for tick_range in lost)
+                unsavable = self._requests[stream].list_unsavable_ranges(self.state, self.min_priority)
+                overruns = subtract_gaps([Gap(*tick_range, GapReason.RING_OVERRUN) for tick_range in lost], unsavable)
+                writer.add_losses(intersect_gaps(unsavable, lost) + overruns)
 
     def record_save(self, batch: Batch, present_tick: Tick) -> bool:
         """Return whether `batch` has the first or last tick of a requested range, for which a command may wait."""

@@ -103,6 +103,17 @@ def test_dump_on_the_reserve_displaces_the_run_and_is_read_only_by_the_owner():
     assert plan_reads(standby, 125) == []
 
 
+@pytest.mark.parametrize(
+    ("min_priority", "expected_reason"),
+    [(Priority.DUMP, GapReason.RING_OVERRUN), (Priority.ESSENTIAL, GapReason.STORAGE_FULL)],
+)
+def test_dump_loss_is_storage_full_only_if_storage_refuses_dumps(min_priority, expected_reason):
+    owner, _ = create_captures(build_window(95, 100, is_dump=True))
+    owner.state, owner.min_priority = CaptureState.STORAGE_FULL, min_priority
+    owner.record_overruns(to_ticks(96))
+    assert owner.writers[STREAM].losses == [Gap(to_ticks(95), to_ticks(96), expected_reason)]
+
+
 def test_queued_ticks_are_not_lost_when_they_leave_the_ring():
     owner, _ = create_captures()
     read_ring(owner, 100, 101)
