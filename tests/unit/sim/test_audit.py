@@ -258,6 +258,24 @@ def test_overrun_must_end_exactly_at_the_oldest_readable_tick(scenario, gap_end_
     assert report.lost_ticks_by_reason == {"ring_overrun": to_ticks(gap_end_s - 3)}
 
 
+@pytest.mark.parametrize(
+    ("connection", "read_end_s", "expected_kinds"),
+    [("other", 20.1, set()), ("other", 20.08, {"hidden"}), (None, 20.1, {"hidden"})],
+    ids=["concurrent read", "fragment that no read asked for", "sequential read"],
+)
+def test_rest_of_a_truncated_read_may_expire_only_behind_a_concurrent_read(
+    scenario, connection, read_end_s, expected_kinds
+):
+    scenario.append_gap(20, GapReason.RING_OVERRUN)
+    reply = scenario.rings.read_rings([RingRead(*LOG, to_tick(20), to_tick(read_end_s), 2)], to_tick(30), connection)
+    scenario.append_chunks([replace(chunk, epoch=1) for chunk in reply.results[0]])
+    scenario.append_gap(20.1, GapReason.RING_OVERRUN)
+    scenario.capture_until(30)
+    assert scenario.list_violation_kinds() == {"hidden"}, "the ring still holds the lost ticks"
+    scenario.capture_until(39)
+    assert scenario.list_violation_kinds() == expected_kinds
+
+
 def test_loss_across_a_frontend_restart_passes(scenario):
     scenario.rings.read_rings([], to_tick(4))
     scenario.start_frontend(6)

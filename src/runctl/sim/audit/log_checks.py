@@ -39,6 +39,8 @@ class SourceHistory(NamedTuple):
     current_readable_tick: Tick
     # The grid cells in which a link fault dropped fragments.
     dropped: Sequence[TickRange] = ()
+    # The ranges that were asked for while another connection was reading too.
+    concurrent_reads: Sequence[TickRange] = ()
 
 
 def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, SourceHistory]:
@@ -49,7 +51,10 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
         if produced and present_tick - produced[-1][1] < STOPPED_LAG_TICKS:
             readable_tick = max(produced[-1][0], Tick(present_tick - ledger.plan.ring_depth_ticks))
         seeks: dict[tuple[int, int], dict[Tick, Tick]] = defaultdict(dict)
+        concurrent_reads: dict[tuple[int, int], list[TickRange]] = defaultdict(list)
         for session in ledger.sessions:
+            for read in session.concurrent_reads:
+                concurrent_reads[read.slot, read.stream_code].append((read.start_tick, read.end_tick))
             for seek in session.seeks:
                 seeks[seek.slot, seek.stream_code][seek.start_tick] = seek.readable_tick
         for traffic in ledger.plan.streams:
@@ -57,8 +62,9 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
                 (floor_to_grid(start_tick, traffic.grid_ticks), ceil_to_grid(end_tick, traffic.grid_ticks))
                 for start_tick, end_tick in list_dropped_ranges(ledger.fault_periods, traffic.slot)
             ]
+            key = traffic.slot, traffic.stream.code
             histories[traffic.slot, traffic.stream] = SourceHistory(
-                produced, seeks[traffic.slot, traffic.stream.code], readable_tick, dropped
+                produced, seeks[key], readable_tick, dropped, concurrent_reads[key]
             )
     return histories
 
@@ -71,14 +77,17 @@ def check_production(log: AssembledLog, source: SourceHistory) -> None:
 def check_loss_records(
     log: AssembledLog, source: SourceHistory, state: ClusterState, capture_starts: set[Tick]
 ) -> None:
-    """No writer may skip a tick that is in the ring, unless it was not requested yet or another writer is saving it."""
+    """No writer may skip a tick that is in the ring, unless it was not requested yet or another read has taken it."""
     held = subtract_ranges(source.produced, source.dropped)
+    # Concurrent reads are served in any order, and the rest of a truncated one can expire before it is read again.
+    overtaken = clip_ranges(merge_ranges(source.concurrent_reads), MIN_TICK, source.current_readable_tick)
     # An operator's `declare-lost` does not wait for the ring.
     forced_reason = GapReason.STORAGE_LOST if state.lost_nodes else None
     losses = [loss for loss in log.list_recorded_losses() if loss.gap_reason is not forced_reason]
     for lost_range in list_content_ranges(losses):
         readable_tick = _find_readable_tick(log, source, lost_range, capture_starts)
-        for loss in intersect_content(losses, clip_ranges(held, max(lost_range[0], readable_tick), lost_range[1])):
+        skipped = subtract_ranges(clip_ranges(held, max(lost_range[0], readable_tick), lost_range[1]), overtaken)
+        for loss in intersect_content(losses, skipped):
             cause = f"they are recorded as {loss.gap_reason}, but the ring still held them"
             log.add_violation(ViolationKind.HIDDEN, loss[:2], cause)
 

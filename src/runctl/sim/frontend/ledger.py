@@ -1,12 +1,15 @@
 """A front-end's own account of what it produced and served. The system under test never reads it.
 
 The plan determines the bytes. Each start of the process adds a session file with the produced tick range and one
-record per seek. Sequential reads need no record, so the ledger grows with failovers and not with time.
+record per seek. Sequential reads need no record, so the ledger grows with failovers and not with time. A second file
+lists the reads at which a stream changed connection.
 """
 
 import mmap
 import struct
 import threading
+from collections.abc import Iterator
+from itertools import starmap
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,7 +25,8 @@ from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, read_plan
 FORMAT_VERSION = 1
 # format_version, start_tick, produced_tick
 HEADER = struct.Struct("=QQQ")
-SEEK_RECORD = struct.Struct("=IIQQ")
+READ_RECORD = struct.Struct("=IIQQ")
+CONCURRENT_SUFFIX = ".concurrent"
 
 
 class Seek(NamedTuple):
@@ -35,10 +39,20 @@ class Seek(NamedTuple):
     readable_tick: Tick
 
 
+class ConcurrentRead(NamedTuple):
+    """The range that a read asked for, when the stream's previous or next read came on another connection."""
+
+    slot: SlotId
+    stream_code: int
+    start_tick: Tick
+    end_tick: Tick
+
+
 class Session(Struct, frozen=True):
     start_tick: Tick
     produced_tick: Tick
     seeks: list[Seek]
+    concurrent_reads: list[ConcurrentRead] = []
 
 
 class Ledger(Struct, frozen=True):
@@ -55,6 +69,7 @@ class SessionWriter:
         path = frontend_directory / f"{start_tick:020d}.session"
         write_file_atomically(path, HEADER.pack(FORMAT_VERSION, start_tick, start_tick))
         self._file = path.open("a+b", buffering=0)
+        self._concurrent_file = path.with_suffix(CONCURRENT_SUFFIX).open("wb", buffering=0)
         self._header = memoryview(mmap.mmap(self._file.fileno(), HEADER.size)).cast("Q")
         self._header_lock = threading.Lock()
 
@@ -63,7 +78,10 @@ class SessionWriter:
             self._header[2] = max(self._header[2], produced_tick)
 
     def record_seek(self, seek: Seek) -> None:
-        self._file.write(SEEK_RECORD.pack(*seek))
+        self._file.write(READ_RECORD.pack(*seek))
+
+    def record_concurrent_read(self, read: ConcurrentRead) -> None:
+        self._concurrent_file.write(READ_RECORD.pack(*read))
 
 
 def list_session_files(frontend_directory: Path) -> list[Path]:
@@ -74,8 +92,14 @@ def read_session(path: Path) -> Session:
     content = path.read_bytes()
     version, start_tick, produced_tick = HEADER.unpack_from(content)
     check_format_version(version, FORMAT_VERSION, path)
-    records = content[HEADER.size : len(content) - (len(content) - HEADER.size) % SEEK_RECORD.size]
-    return Session(start_tick, produced_tick, [Seek(*fields) for fields in SEEK_RECORD.iter_unpack(records)])
+    seeks = list(starmap(Seek, _unpack_records(content[HEADER.size :])))
+    concurrent_path = path.with_suffix(CONCURRENT_SUFFIX)
+    concurrent_reads = _unpack_records(concurrent_path.read_bytes() if concurrent_path.exists() else b"")
+    return Session(start_tick, produced_tick, seeks, list(starmap(ConcurrentRead, concurrent_reads)))
+
+
+def _unpack_records(content: bytes) -> Iterator[tuple[int, ...]]:
+    return READ_RECORD.iter_unpack(content[: len(content) - len(content) % READ_RECORD.size])
 
 
 def read_ledgers(directory: Path) -> list[Ledger]:

@@ -10,7 +10,7 @@ import uvloop
 
 from runctl.model.chunks import Chunk, build_gap_chunk
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.ticks import Tick, floor_to_grid, to_seconds
+from runctl.model.ticks import MIN_TICK, Tick, clip_ranges, floor_to_grid, to_seconds
 from runctl.node.credentials import FRONTEND_KEY_FILE, read_keys
 from runctl.node.files import raise_descriptor_limit
 from runctl.node.memory import retain_freed_memory
@@ -18,7 +18,7 @@ from runctl.protocol.frontend import PROBE_BYTES, ReadRings, RingData, RingRead
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.faults import FAULTS_FILE, FaultPeriod, build_faulty_reply, read_fault_periods
 from runctl.sim.frontend.generator import StreamGenerator
-from runctl.sim.frontend.ledger import Seek, SessionWriter, list_session_files
+from runctl.sim.frontend.ledger import ConcurrentRead, Seek, SessionWriter, list_session_files
 from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, StreamTraffic, index_traffic, read_plan
 from runctl.transport.buffers import BULK_BYTES, acquire_buffer
 from runctl.transport.connection import Connection, HandlerResult, Router
@@ -41,6 +41,7 @@ class Rings:
         self._generators: dict[StreamKey, StreamGenerator] = {}
         self._traffic: dict[StreamKey, StreamTraffic] = {}
         self._served_ticks: dict[StreamKey, Tick] = {}
+        self._last_reads: dict[StreamKey, tuple[Connection | None, ConcurrentRead]] = {}
         self.add_streams(plan)
 
     def add_streams(self, plan: FrontendPlan) -> None:
@@ -58,7 +59,7 @@ class Rings:
                     return True
         return False
 
-    def read_rings(self, reads: list[RingRead], present_tick: Tick) -> RingData:
+    def read_rings(self, reads: list[RingRead], present_tick: Tick, connection: Connection | None = None) -> RingData:
         newest_tick = floor_to_grid(present_tick - self._plan.latency_ticks, self._plan.grid_ticks)
         oldest_tick = Tick(newest_tick - self._plan.ring_depth_ticks)
         self._session.record_production(newest_tick)
@@ -67,9 +68,20 @@ class Rings:
         for read in reads:
             chunks = self._read_ring(read, oldest_tick, newest_tick, free_bytes)
             results.append(chunks)
+            if chunks is not None and read.max_bytes > PROBE_BYTES:
+                self._record_concurrency(read, newest_tick, connection)
             for chunk in chunks or ():
                 free_bytes -= len(chunk.data.view)
         return RingData(present_tick, oldest_tick, newest_tick, results, self._plan.latency_ticks)
+
+    def _record_concurrency(self, read: RingRead, newest_tick: Tick, connection: Connection | None) -> None:
+        for tick_range in clip_ranges([(read.start_tick, read.end_tick)], MIN_TICK, newest_tick):
+            key, record = (read.slot, read.stream), ConcurrentRead(read.slot, read.stream.code, *tick_range)
+            last_connection, last_record = self._last_reads.get(key, (connection, record))
+            self._last_reads[key] = connection, record
+            if connection is not last_connection:
+                self._session.record_concurrent_read(last_record)
+                self._session.record_concurrent_read(record)
 
     def _read_ring(self, read: RingRead, oldest_tick: Tick, newest_tick: Tick, free_bytes: int) -> list[Chunk] | None:
         key = read.slot, read.stream
@@ -112,13 +124,14 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     def load_plan(*_file_version: int) -> None:
         rings.add_streams(read_plan(frontend_directory))
 
-    def serve_request(_: Connection, request: ReadRings) -> HandlerResult:
+    def serve_request(connection: Connection, request: ReadRings) -> HandlerResult:
         # The clock is read first, so that no tick is served from a plan that was replaced before that tick.
         present_tick, plan_status = clock.get_present_tick(), os.stat(plan_path)
         load_plan(plan_status.st_ino, plan_status.st_mtime_ns)
         status = os.stat(faults_path) if os.access(faults_path, os.F_OK) else None
         periods = read_periods(status.st_ino, status.st_mtime_ns) if status else []
-        build_reply = partial(build_faulty_reply, rings.read_rings, request.reads, periods, present_tick)
+        read_rings = partial(rings.read_rings, connection=connection)
+        build_reply = partial(build_faulty_reply, read_rings, request.reads, periods, present_tick)
         return threads.submit_call(build_reply) if rings.has_bulk_read(request.reads, present_tick) else build_reply()
 
     router.add(ReadRings, serve_request)
