@@ -48,6 +48,15 @@ def run_bench(
         float | None,
         typer.Option("--load", min=0.001, max=10, help="The dump rate as a fraction of this machine's roofline."),
     ] = None,
+    roofline_bytes_per_s: Annotated[
+        int | None,
+        typer.Option(
+            "--roofline",
+            min=10**6,
+            max=10**11,
+            help="Limit the disks so that they can save this many bytes per second, and use that as the roofline.",
+        ),
+    ] = None,
     overrides: OverridesOption = None,
     directory: Annotated[
         Path,
@@ -75,6 +84,7 @@ def run_bench(
         fault_count=fault_count or DEFAULT_FAULT_COUNT,
         controller_cpu_percent=controller_cpu_percent,
         load_fraction=load_fraction,
+        roofline_bytes_per_s=roofline_bytes_per_s,
         parent_directory=directory,
         report_progress=print_notice,
     )

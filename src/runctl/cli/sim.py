@@ -118,7 +118,10 @@ def inject_fault(
         float | None,
         typer.Option(help="clock-step, frontend-clock: seconds, of either sign. Default: 3600, or 0 with --rate."),
     ] = None,
-    delay_s: Annotated[float | None, typer.Option(help="slow-disk: seconds added to each sync. Default: 1.")] = None,
+    delay_s: Annotated[
+        float | None, typer.Option(help="slow-disk: seconds added to each sync. Default: 1, or 0 with --bytes-per-s.")
+    ] = None,
+    bytes_per_s: Annotated[float | None, typer.Option(help="slow-disk: the write rate. Default: unlimited.")] = None,
     free_bytes: Annotated[int | None, typer.Option(help="full-disk: the space left. Default: 0.")] = None,
     rate: Annotated[float | None, typer.Option(help="frontend-clock: seconds counted per second; 0 stops it.")] = None,
     slots: Annotated[
@@ -141,6 +144,7 @@ def inject_fault(
         "loss_percent": loss_percent,
         "offset_s": offset_s,
         "delay_s": delay_s,
+        "bytes_per_s": bytes_per_s,
         "free_bytes": free_bytes,
         "rate": rate,
         "slots": None if slots is None else parse_slots_argument(slots),

@@ -69,6 +69,7 @@ _KINDS_BY_OPTION = {
     "corruption": (FaultKind.FRONTEND_CORRUPT,),
     "cpu_percent": (FaultKind.SLOW_CPU,),
     "delay_s": (FaultKind.SLOW_DISK,),
+    "bytes_per_s": (FaultKind.SLOW_DISK,),
     "free_bytes": (FaultKind.FULL_DISK,),
     "duration_s": tuple(kind for kind in FaultKind if kind not in DISK_CONTENT_KINDS),
 }
@@ -87,6 +88,8 @@ class Fault(msgspec.Struct, frozen=True, kw_only=True):
     offset_s: float = 3600.0
     # Added to every sync.
     delay_s: float = 1.0
+    # The rate at which a slow disk syncs appended bytes. None is unlimited.
+    bytes_per_s: float | None = None
     # The space that is left on a full disk.
     free_bytes: int = 0
     # The seconds that a front-end's clock counts in one second.
@@ -106,6 +109,7 @@ class FaultOptions(TypedDict, total=False):
     loss_percent: float
     offset_s: float
     delay_s: float
+    bytes_per_s: float
     free_bytes: int
     rate: float
     slots: Sequence[int]
@@ -123,12 +127,14 @@ def build_fault(kind: str, targets: Sequence[str], options: FaultOptions) -> Fau
             raise BadInputError(f"the fault {kind} has no option {option}")
     # A clock that drifts or stops does not also jump by default.
     defaults = {"offset_s": 0.0} if "rate" in options else {}
+    defaults |= {"delay_s": 0.0} if "bytes_per_s" in options else {}
     fault = msgspec.convert({"kind": kind, "targets": targets, **defaults, **options}, Fault)
     ranges = {
         "duration_s": (0, MAX_DURATION_S),
         "loss_percent": (0, 100),
         "offset_s": (-MAX_CLOCK_STEP_S, MAX_CLOCK_STEP_S),
         "delay_s": (0, MAX_DURATION_S),
+        "bytes_per_s": (1000, 1e12),
         "free_bytes": (0, 2**60),
         "rate": (0, 100),
         "cpu_percent": (1, 100),

@@ -152,6 +152,12 @@ def test_slow_disk_delays_syncs(hardware):
     assert time.monotonic() - fault_time >= 0.5
 
 
+def test_slow_disk_limits_the_rate_of_synced_bytes(hardware):
+    fault_time = hardware.inject_fault("slow-disk", "server/r1-s1", bytes_per_s=1000)
+    assert append_bytes(hardware, bytes(300)) == 0
+    assert time.monotonic() - fault_time >= 0.3
+
+
 def test_failed_sync_makes_nothing_durable(hardware):
     append_bytes(hardware, b"synced")
     hardware.inject_fault("failing-disk", "server/r1-s1")

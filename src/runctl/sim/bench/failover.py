@@ -16,7 +16,7 @@ from runctl.model.identifiers import NodeKind, SlotId
 from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes, compute_resume_time
-from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
+from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial, limit_disk_rates
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import FaultKind, list_process_targets, select_servers
@@ -196,6 +196,7 @@ def run_failover_trial(
         controllers = {process.server: process.pid for process in processes if process.kind == NodeKind.CONTROLLER}
         with StatusPollers(experiment.client.settings) as pollers:
             experiment.start_run()
+            limit_disk_rates(experiment, settings)
             slots, leaders = experiment.get_slots(), wait_for_leaders(experiment.cluster)
             if settings.controller_cpu_percent:
                 throttle_controllers(experiment.cluster, settings.controller_cpu_percent)

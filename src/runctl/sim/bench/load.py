@@ -1,4 +1,4 @@
-"""Trials whose dump rate is a fraction of the roofline that is measured just before them."""
+"""Trials whose dump rate is a fraction of the roofline that is measured just before them, or imposed on their disks."""
 
 import copy
 import time
@@ -13,7 +13,7 @@ from runctl.sim.bench.failover import plan_group_loss, run_failover_trial
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.roofline import measure_roofline
 from runctl.sim.bench.saves import Extremes
-from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
+from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial, limit_disk_rates
 from runctl.sim.documents import Document
 from runctl.sim.faults import FaultKind
 from runctl.sim.validation import validate_document
@@ -32,7 +32,7 @@ def scale_dump_rate(config: Document, bytes_per_s: float) -> Document:
 
 
 def apply_load(settings: TrialSettings) -> tuple[TrialSettings, Figures]:
-    roofline = measure_roofline(settings.parent_directory).bytes_per_s
+    roofline = settings.roofline_bytes_per_s or measure_roofline(settings.parent_directory).bytes_per_s
     rates = {"offered_bytes_per_s": settings.load_fraction * roofline, "roofline_bytes_per_s": roofline}
     return replace(settings, config=scale_dump_rate(settings.config, rates["offered_bytes_per_s"])), rates
 
@@ -52,6 +52,7 @@ def run_overload_trial(settings: TrialSettings) -> Figures:
         degraded_time = None
         with StatusPollers(client.settings) as pollers:
             experiment.start_run()
+            limit_disk_rates(experiment, settings)
             slots, dump = experiment.get_slots(), experiment.start_dump()
             while time.monotonic() < clock.to_monotonic_time(dump.stop_tick) + ring_depth_s:
                 if degraded_time is None and client.get_status().health == "degraded":

@@ -131,6 +131,7 @@ def run_benchmark(
     fault_count: int,
     controller_cpu_percent: float | None,
     load_fraction: float | None = None,
+    roofline_bytes_per_s: float | None = None,
     parent_directory: Path,
     report_progress: Callable[[str], None],
 ) -> Figures:
@@ -139,6 +140,8 @@ def run_benchmark(
     benchmark = BENCHMARKS[name]
     if controller_cpu_percent and not benchmark.is_failover:
         raise BadInputError(f"--controller-cpu-percent applies only to the failover benchmarks, not to {name}")
+    if roofline_bytes_per_s and not benchmark.load_fraction:
+        raise BadInputError(f"--roofline applies only to loaded-rack-loss and overload, not to {name}")
     trial_count = trial_count or benchmark.trial_count
     load_fraction = load_fraction or benchmark.load_fraction
     build_config = partial(_build_config, benchmark, profile or benchmark.profile, overrides)
@@ -147,6 +150,7 @@ def run_benchmark(
         "trial_count": trial_count,
         "overrides": overrides,
         **({"load_fraction": load_fraction} if load_fraction else {}),
+        **({"imposed_roofline_bytes_per_s": roofline_bytes_per_s} if roofline_bytes_per_s else {}),
         **({"duration_s": duration_s} if name == "noise" else {}),
         **({"controller_cpu_percent": controller_cpu_percent} if controller_cpu_percent else {}),
         "status_client_count": pollers.CLIENT_COUNT,
@@ -168,6 +172,7 @@ def run_benchmark(
             controller_cpu_percent=controller_cpu_percent,
             report_progress=report_progress,
             load_fraction=load_fraction,
+            roofline_bytes_per_s=roofline_bytes_per_s,
         )
         settings, rates = load.apply_load(settings) if load_fraction else (settings, {})
         report_progress(f"Trial {number} of {trial_count}: booting {conditions['server_count']} servers.")

@@ -9,12 +9,14 @@ from pathlib import Path
 from typing import Any
 
 from runctl.api.schemas.slots import SlotInfo
+from runctl.model.identifiers import NodeKind
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.audit.report import AuditReport
 from runctl.sim.bench.experiment import Experiment
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.documents import Document
+from runctl.sim.faults import FaultKind, list_process_targets
 from runctl.sim.properties.headroom import check_ring_headroom
 
 # One JSON object.
@@ -35,6 +37,15 @@ class TrialSettings:
     report_progress: Callable[[str], None]
     # The dump rate as a fraction of the roofline, or 0 for the profile's own rate.
     load_fraction: float = 0.0
+    # The payload rate to which the storage nodes' disks are limited together, in place of the measured roofline.
+    roofline_bytes_per_s: float | None = None
+
+
+def limit_disk_rates(experiment: Experiment, settings: TrialSettings) -> None:
+    if settings.roofline_bytes_per_s:
+        targets = list_process_targets(experiment.spec, NodeKind.STORAGE)
+        bytes_per_s = settings.roofline_bytes_per_s * experiment.spec.replica_count / len(targets)
+        experiment.cluster.inject_fault(FaultKind.SLOW_DISK, *targets, bytes_per_s=bytes_per_s)
 
 
 def compute_p99(samples: Sequence[float]) -> float:

@@ -6,6 +6,7 @@ import os
 import stat
 import struct
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -24,6 +25,7 @@ class DiskFault(NamedTuple):
     delay_s: float = 0.0
     is_failing: bool = False
     capacity_bytes: int | None = None
+    bytes_per_s: float | None = None
 
 
 class SimulatedDisk:
@@ -36,6 +38,8 @@ class SimulatedDisk:
         # The files whose growth is refused when it is written. That of others is refused when it is synced.
         self._intercepted_inodes: set[int] = set()
         self._delayed_calls: list[tuple[DiskCall, float]] = []
+        # By the directory of a fault: when that disk of limited rate has written the data of all the syncs so far.
+        self._idle_times: defaultdict[Path, float] = defaultdict(float)
 
     def mark_all_synced(self, directory: Path) -> None:
         self._synced_lengths |= {status.st_ino: status.st_size for _, status in iterate_data_files(directory)}
@@ -52,7 +56,7 @@ class SimulatedDisk:
 
     def serve_call(self) -> None:
         if call := self.listener.receive_call():
-            self._answer_call(call, time.monotonic())
+            self._answer_call(call, None)
 
     def retry_delayed_calls(self) -> float | None:
         """Answer the delayed calls that are due, and return the time until the next one may be."""
@@ -66,7 +70,7 @@ class SimulatedDisk:
         due_times = (arrival_time + fault.delay_s for _, arrival_time in self._delayed_calls for fault in self.faults)
         return min((due_time - now for due_time in due_times if due_time > now), default=0.0)
 
-    def _answer_call(self, call: DiskCall, arrival_time: float) -> None:
+    def _answer_call(self, call: DiskCall, arrival_time: float | None) -> None:
         try:
             if call.operation is DiskOperation.SYNC:
                 self._answer_sync(call, arrival_time)
@@ -78,7 +82,8 @@ class SimulatedDisk:
             # The caller has exited, or has passed an invalid argument, which the kernel will report.
             self.listener.allow_call(call)
 
-    def _answer_sync(self, call: DiskCall, arrival_time: float) -> None:
+    def _answer_sync(self, call: DiskCall, arrival_time: float | None) -> None:
+        """`arrival_time` is when the data reaches the disk, or None for a new call."""
         link = f"/proc/{call.thread_id}/fd/{call.arguments[0]}"
         path, status = os.readlink(link), os.stat(link)
         length = status.st_size
@@ -86,6 +91,8 @@ class SimulatedDisk:
             # etcd preallocates its write-ahead log, so the file offset marks the end of the data.
             with open(f"/proc/{call.thread_id}/fdinfo/{call.arguments[0]}", "rb", buffering=0) as information:
                 length = int(information.read(64).split()[1])
+        if arrival_time is None:
+            arrival_time = self._schedule_transfer(path, max(0, length - self._synced_lengths.get(status.st_ino, 0)))
         for fault in self._select_faults(path):
             if time.monotonic() < arrival_time + fault.delay_s:
                 self._delayed_calls.append((call, arrival_time))
@@ -100,6 +107,14 @@ class SimulatedDisk:
         self._synced_lengths[status.st_ino] = length
         self._intercepted_inodes.discard(status.st_ino)
         self.listener.allow_call(call)
+
+    def _schedule_transfer(self, path: str, byte_count: int) -> float:
+        end_time = time.monotonic()
+        for fault in self._select_faults(path):
+            if fault.bytes_per_s:
+                end_time = max(self._idle_times[fault.directory], end_time) + byte_count / fault.bytes_per_s
+                self._idle_times[fault.directory] = end_time
+        return end_time
 
     def _answer_write(self, call: DiskCall) -> None:
         link = f"/proc/{call.thread_id}/fd/{call.arguments[0]}"

@@ -313,7 +313,7 @@ def _check_slots(fault: Fault, selections: Iterable[Selection]) -> None:
 
 def _build_disk_fault(fault: Fault, selection: Selection) -> DiskFault:
     if fault.kind is FaultKind.SLOW_DISK:
-        return DiskFault(selection.directory, delay_s=fault.delay_s)
+        return DiskFault(selection.directory, delay_s=fault.delay_s, bytes_per_s=fault.bytes_per_s)
     if fault.kind is FaultKind.FAILING_DISK:
         return DiskFault(selection.directory, is_failing=True)
     used_bytes = disk_contents.measure_used_bytes(selection.directory)
