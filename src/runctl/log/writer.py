@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from runctl.model.chunks import Chunk, clip_chunk
 from runctl.model.extents import Extent, Replica, clip_extents, extend_extents
-from runctl.model.gaps import Gap, GapReason, clip_gaps, list_gap_ranges, remove_overlaps
+from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, merge_observed_losses
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import Lease
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges, subtract_ranges
@@ -83,14 +83,7 @@ class LogWriter:
             self.add_losses(losses)
 
     def add_losses(self, losses: Iterable[Gap]) -> None:
-        merged: list[Gap] = []
-        for loss in remove_overlaps([*self.losses, *clip_gaps(losses, self.first_tick, MAX_TICK)]):
-            # Ticks that expire while a writer recovers from a fault are lost to that fault too.
-            if merged and merged[-1].end_tick == loss.start_tick and loss.reason is GapReason.RING_OVERRUN:
-                merged[-1] = replace(merged[-1], end_tick=loss.end_tick)
-            else:
-                merged.append(loss)
-        self.losses = merged
+        self.losses = merge_observed_losses([*self.losses, *clip_gaps(losses, self.first_tick, MAX_TICK)])
 
     def queue_chunks(self, chunks: list[Chunk], priority: Priority) -> None:
         """Queue the unsaved parts of the consecutive data `chunks`."""

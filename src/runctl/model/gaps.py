@@ -96,3 +96,16 @@ def remove_overlaps(gaps: Sequence[Gap]) -> list[Gap]:
     for gap in sorted(subtract_overruns(gaps, gaps)):
         disjoint += clip_gaps([gap], disjoint[-1].end_tick, gap.end_tick) if disjoint else [gap]
     return merge_gaps(disjoint)
+
+
+def merge_observed_losses(losses: Sequence[Gap]) -> list[Gap]:
+    """Make `losses` disjoint. A writer reports `ring_overrun` if it knows no cause, so other reasons replace it."""
+    explained = [loss for loss in losses if loss.reason is not GapReason.RING_OVERRUN]
+    merged: list[Gap] = []
+    for loss in remove_overlaps([*explained, *subtract_gaps(set(losses).difference(explained), explained)]):
+        # Ticks that expire while a writer recovers from a fault are lost to that fault too.
+        if merged and merged[-1].end_tick == loss.start_tick and loss.reason is GapReason.RING_OVERRUN:
+            merged[-1] = Gap(merged[-1].start_tick, loss.end_tick, merged[-1].reason)
+        else:
+            merged.append(loss)
+    return merged

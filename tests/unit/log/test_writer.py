@@ -2,6 +2,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from runctl.log.writer import LogWriter
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.ticks import subtract_ranges
 from runctl.protocol.storage import Priority
 from tests.support.leases import SLOT, STREAM, build_extent, build_lease, build_replicas
@@ -77,3 +78,10 @@ def test_read_ticks_stay_queued_until_they_are_saved_or_refused(events):
         batches += [batch for batch in writer.queue if batch not in batches]
         assert not subtract_ranges(read, finished + writer.list_queued_ranges())
         assert all(batch.lease == writer.lease and batch.tick_range[0] >= writer.first_tick for batch in writer.queue)
+
+
+def test_overrun_from_a_writer_that_missed_the_cause_does_not_replace_it():
+    writer = create_writer()
+    writer.add_losses([Gap(4, 8, GapReason.FRONTEND_DOWN)])
+    writer.add_peer_progress([], [Gap(4, 6, GapReason.RING_OVERRUN)])
+    assert writer.losses == [Gap(4, 8, GapReason.FRONTEND_DOWN)]
