@@ -2,8 +2,10 @@ import os
 import socket
 import subprocess
 from contextlib import ExitStack
+from types import SimpleNamespace
 
-from runctl.sim.bench.chaos.descriptors import count_unpooled_files
+from runctl.sim.bench.chaos.descriptors import list_unpooled_files
+from runctl.sim.bench.chaos.resources import ResourceSampler
 from runctl.sim.processes import SimulatedProcess
 
 STANDARD_STREAM_COUNT = 3
@@ -31,8 +33,21 @@ def test_only_the_first_connection_to_a_live_process_is_exempt():
         redialled_peer = start_holder(stack, "redialled", accepted[1:4])
         accepted[4].close()
 
-        counts = count_unpooled_files([client, pooled_peer, redialled_peer])
+        files = list_unpooled_files([client, pooled_peer, redialled_peer])
 
-    extra_counts = {process.name: count - STANDARD_STREAM_COUNT for process, count in counts.items()}
+    extra_counts = {process.name: links.total() - STANDARD_STREAM_COUNT for process, links in files.items()}
     # The client has two duplicate connections, one whose peer is gone, and a file.
     assert extra_counts == {"client": 4, "pooled": 0, "redialled": 2}
+
+
+def test_connection_counts_only_if_it_has_no_peer_in_two_scans():
+    with ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        client = start_holder(stack, "client", [stack.enter_context(socket.create_connection(listener.getsockname()))])
+        processes = [client, start_holder(stack, "peer", [stack.enter_context(listener.accept()[0])])]
+        sampler = ResourceSampler(SimpleNamespace(list_processes=lambda: processes))
+        for _ in range(3):
+            sampler.sample_processes()
+            del processes[1:]
+
+    assert [usage.open_file_count - STANDARD_STREAM_COUNT for usage in sampler.samples[client]] == [0, 1]

@@ -65,18 +65,22 @@ def wait_for_leaders(cluster: SimulatedCluster) -> dict[NodeKind, str | None]:
 def start_cpu_meter(pids: Collection[int]) -> Callable[[], float]:
     """Return a function that gives the mean number of cores that the surviving `pids` have used since this call."""
 
-    def read_cpu_times() -> dict[int, float]:
+    def read_cpu_times() -> dict[int, tuple[float, float]]:
+        """A scan can take seconds, so each CPU time comes with the time of its reading."""
         cpu_times_s = {}
         for pid in pids:
             with contextlib.suppress(psutil.NoSuchProcess):
-                cpu_times_s[pid] = sum(psutil.Process(pid).cpu_times()[:2])
+                cpu_times_s[pid] = sum(psutil.Process(pid).cpu_times()[:2]), time.monotonic()
         return cpu_times_s
 
     def measure_cores() -> float:
-        elapsed_s = time.monotonic() - start_time
-        return sum(time_s - initial_times_s.get(pid, time_s) for pid, time_s in read_cpu_times().items()) / elapsed_s
+        return sum(
+            (cpu_time_s - initial_times_s[pid][0]) / (read_time - initial_times_s[pid][1])
+            for pid, (cpu_time_s, read_time) in read_cpu_times().items()
+            if pid in initial_times_s
+        )
 
-    start_time, initial_times_s = time.monotonic(), read_cpu_times()
+    initial_times_s = read_cpu_times()
     return measure_cores
 
 
@@ -219,11 +223,13 @@ def run_failover_trial(
             experiment.stop_run()
         saves = experiment.read_remaining_saves()
         after_fault = Extremes().add_saves(save for save in saves if save.time >= fault_time)
+        peak_save = max((save for save in saves if save.time >= fault_time), key=lambda save: save.unsaved_age_s)
         lookback = Extremes().add_saves(save for save in saves if save.is_lookback)
         affected: Mapping[int, int] = {slot: info.epoch for slot, info in slots.items() if failure.is_affected(info)}
         return conclude_trial(experiment, after_fault, pollers, slots, orphaned) | {
             "violations": check_ring_headroom(Extremes().add_saves(saves).min_ring_headroom_s),
             "resume_s": compute_resume_time(saves, fault_time, affected, experiment.spec.grid_ticks),
+            "peak_delay_s": peak_save.time - fault_time,
             "readable_s": readable_s,
             "controller_cores": controller_cores,
             "cluster_cores": cluster_cores.result(),

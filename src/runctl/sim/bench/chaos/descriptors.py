@@ -6,6 +6,7 @@ alert. One connection in each direction between two live processes cannot be a l
 
 import contextlib
 import os
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -13,10 +14,10 @@ from runctl.node.tcp_table import ESTABLISHED_STATE, LISTEN_STATE, TcpSocket, pa
 from runctl.sim.processes import SimulatedProcess
 
 
-def count_unpooled_files(processes: Iterable[SimulatedProcess]) -> dict[SimulatedProcess, int]:
-    """The result omits a process that has exited."""
+def list_unpooled_files(processes: Iterable[SimulatedProcess]) -> dict[SimulatedProcess, Counter[str]]:
+    """Return the link targets of each process's descriptors. The result omits a process that has exited."""
     sockets_by_server: dict[str, dict[str, TcpSocket]] = {}
-    file_counts: dict[SimulatedProcess, int] = {}
+    files: dict[SimulatedProcess, Counter[str]] = {}
     sockets: dict[SimulatedProcess, list[TcpSocket]] = {}
     for process in processes:
         with contextlib.suppress(OSError):
@@ -25,7 +26,7 @@ def count_unpooled_files(processes: Iterable[SimulatedProcess]) -> dict[Simulate
             if (server := process.server or process.name) not in sockets_by_server:
                 table = parse_tcp_table(Path(f"/proc/{process.pid}/net/tcp").read_text())
                 sockets_by_server[server] = {f"socket:[{entry.inode}]": entry for entry in table}
-            file_counts[process] = len(links)
+            files[process] = Counter(links)
             sockets[process] = list(filter(None, map(sockets_by_server[server].get, links)))
     owners = {
         (entry.local_address, entry.remote_address): process
@@ -36,12 +37,12 @@ def count_unpooled_files(processes: Iterable[SimulatedProcess]) -> dict[Simulate
     for process, entries in sockets.items():
         listening_ports = {entry.local_port for entry in entries if entry.state == LISTEN_STATE}
         pooled_connections = {
-            (peer, entry.local_port in listening_ports)
+            (peer, entry.local_port in listening_ports): f"socket:[{entry.inode}]"
             for entry in entries
             if (peer := owners.get((entry.remote_address, entry.local_address)))
         }
-        file_counts[process] -= len(pooled_connections)
-    return file_counts
+        files[process] -= Counter(pooled_connections.values())
+    return files
 
 
 def _read_descriptor_links(pid: int) -> list[str]:

@@ -1,14 +1,14 @@
 """Samples the daemons' memory and open files, and finds those that grow."""
 
 import contextlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import psutil
 
 from runctl.model.identifiers import NodeKind
-from runctl.sim.bench.chaos.descriptors import count_unpooled_files
+from runctl.sim.bench.chaos.descriptors import list_unpooled_files
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.processes import SimulatedProcess
 
@@ -50,9 +50,13 @@ class ResourceSampler:
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster = cluster
         self.samples: defaultdict[SimulatedProcess, list[Usage]] = defaultdict(list)
+        self._files: dict[SimulatedProcess, Counter[str]] = {}
 
     def sample_processes(self) -> None:
-        for entry, file_count in count_unpooled_files(self._cluster.list_processes()).items():
+        """A connection that is redialled during a scan seems to have no peer, so a file counts from its second scan."""
+        previous_files, self._files = self._files, list_unpooled_files(self._cluster.list_processes())
+        for entry in self._files.keys() & previous_files.keys():
+            file_count = (self._files[entry] & previous_files[entry]).total()
             if entry.kind in list(NodeKind):
                 with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
                     usage = Usage(psutil.Process(entry.pid).memory_info().rss, file_count)
