@@ -16,7 +16,7 @@ from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import Role
 from runctl.model.ticks import to_ticks
 from runctl.runs.dumps import build_alert, record_alert
-from runctl.runs.tables import DUMPS, RUNS
+from runctl.runs.tables import DUMPS, REBUILD, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
 from tests.simulation.health_checks import run_health_script
@@ -162,9 +162,14 @@ async def play_rollback_after_late_alert(world, oracle, _faults, _is_tolerated):
     for name in world.list_names(NodeKind.CONTROLLER):
         world.kill_node(name)
         world.start_node(name)
+    while not (dumps := world.read_table(DUMPS).values()):
+        await asyncio.sleep(0.001)
+    assert world.read_table(REBUILD)[REBUILD.prefix] <= min(dump.start_tick for dump in dumps)
     await scenario.wait_until_capturing(world, operator)
     await asyncio.sleep(0.5)
     assert world.read_table(LOSSES) == expected_losses
+    await asyncio.sleep(3)
+    assert not world.read_table(REBUILD)
 
 
 def test_settled_dump_keeps_its_late_ticks_when_the_controllers_forget_them(monkeypatch):

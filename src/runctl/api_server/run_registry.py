@@ -17,9 +17,10 @@ from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRe
 from runctl.model.gaps import Gap, merge_gaps
 from runctl.model.identifiers import Stream
 from runctl.model.run_state_cache import RecordT
+from runctl.model.ticks import MAX_TICK
 from runctl.protocol.runs import GetLogProgress
 from runctl.runs.accounting import CaptureSnapshot, LogGap
-from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 from runctl.transport.errors import TransportError
 
 PROGRESS_TIMEOUT_S = 1.5
@@ -83,8 +84,10 @@ async def read_numbered_record(context: ApiContext, table: Table[RecordT], numbe
 
 
 async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -> CaptureSnapshot:
-    progress = None
-    if start_ticks := [record.start_tick for record in records if not record.is_settled]:
+    progress, (rebuild_tick, _) = None, await context.read_record(REBUILD)
+    rebuild_tick = MAX_TICK if rebuild_tick is None else rebuild_tick
+    undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]
+    if start_ticks := [record.start_tick for record in undecided]:
         with contextlib.suppress(TransportError):
             progress = (await context.controller.call(GetLogProgress(min(start_ticks)), PROGRESS_TIMEOUT_S)).logs
     present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
@@ -95,7 +98,8 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
     losses = [LogGap(*parse_log_key(LOSSES, key), LOSSES.decode(value)) for key, value, _ in entries if value]
     # These come last, so that ticks which were lost before they were archived keep their reason.
     losses += expand_archive_losses(ARCHIVE_LOSSES.decode(value) for _, value, _ in archive_entries if value)
-    return CaptureSnapshot(losses, progress, present_tick, await _read_unsettled_again(context.store, records))
+    latest_records = await _read_unsettled_again(context.store, records)
+    return CaptureSnapshot(losses, progress, present_tick, latest_records, rebuild_tick)
 
 
 async def _read_unsettled_again(store: Store, records: Sequence[CaptureRecord]) -> list[CaptureRecord]:

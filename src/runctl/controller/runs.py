@@ -19,6 +19,7 @@ from runctl.controller.term_store import TermStore
 from runctl.controller.throttling import QueryThrottle
 from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import SPEC
+from runctl.etcd.store import Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState
 from runctl.model.gaps import Gap, GapReason
@@ -33,7 +34,7 @@ from runctl.runs.change import ControlChange
 from runctl.runs.coverage import derive_schedule
 from runctl.runs.dumps import close_dump
 from runctl.runs.exclusions import apply_deferred_exclusions
-from runctl.runs.tables import CONTROL
+from runctl.runs.tables import CONTROL, REBUILD
 from runctl.transport.connection import Router
 
 # Timeouts are noticed within this interval. Everything else wakes the reconciler at once.
@@ -77,6 +78,15 @@ class RunReconciler:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._alerts.run())
             group.create_task(self._reconcile_control())
+            group.create_task(self._finish_rebuild())
+
+    async def _finish_rebuild(self) -> None:
+        """Delete the REBUILD key once no slot has the writerless lease that stands for its forgotten ones."""
+        view, records = self._store.mirror.get_view(REBUILD), self._table.records.values()
+        while view.get() is not None:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if all(lease.writer for record in records for lease in record.leases):
+                await self._store.commit(Transaction({REBUILD.prefix: view.get_revision()}, deletes=[REBUILD.prefix]))
 
     async def _reconcile_control(self) -> None:
         while True:

@@ -35,9 +35,11 @@ class CaptureSnapshot:
         progress: Iterable[LogProgress] | None,
         present_tick: Tick,
         latest_records: Iterable[CaptureRecord] = (),
+        rebuild_tick: Tick = MAX_TICK,
     ) -> None:
         """`progress=None` means unknown, so that every tick of an unsettled record is pending unless it is lost."""
         self.present_tick = present_tick
+        self._rebuild_tick = rebuild_tick
         self._latest_records = {(type(record), record.number): record for record in latest_records}
         self._progress = None if progress is None else {(log.slot, log.stream): log for log in progress}
         # Losses that overlap in time form one outage, so that a lookup is a binary search.
@@ -70,7 +72,7 @@ class CaptureSnapshot:
         """Yield the lost and pending ranges of `record`. Ticks in the future are neither."""
         record = self.refresh_record(record)
         losses = self.find_losses(record.start_tick, record.stop_tick)
-        if record.is_settled:
+        if record.is_settled and record.stop_tick <= self._rebuild_tick:
             for (slot, stream), gaps in losses.items():
                 if coverage := compute_coverage(record, slot).get(stream):
                     for gap in compute_gaps(coverage, gaps, (), MAX_TICK, MAX_TICK):

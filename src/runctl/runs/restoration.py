@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from runctl.model.control import DumpRecord, RunState
+from runctl.model.control import ControlRecord, DumpRecord, RunState
 from runctl.model.run_state_cache import RecordT
 from runctl.model.ticks import MAX_TICK, Tick, clip_ranges
 from runctl.protocol.membership import HighWaterMarks
@@ -19,6 +19,12 @@ def skip_used_numbers(change: ControlChange, marks: HighWaterMarks) -> None:
         max(marks.dump_number, change.control.last_dump_number) + SKIPPED_NUMBER_COUNT,
         max(marks.schedule_version, change.control.schedule_version) + SKIPPED_NUMBER_COUNT,
     )
+
+
+def compute_rebuild_tick(stored: ControlRecord, previous_tick: Tick | None) -> Tick:
+    """Return the value of REBUILD for an older store. `previous_tick` is that of an unfinished rebuild."""
+    ticks = [stored.last_tick, *(record.start_tick for record in stored.list_records())]
+    return min(ticks if previous_tick is None else [*ticks, previous_tick])
 
 
 def settle_record(record: RecordT, end_tick: Tick) -> RecordT:

@@ -4,8 +4,11 @@ import hashlib
 
 from runctl.etcd.keys import HISTORY_PREFIX, STATE_PREFIX, Table
 from runctl.model.control import AlertRecord, ControlRecord, DumpRecord, RunRecord
+from runctl.model.ticks import Tick
 
 CONTROL = Table(STATE_PREFIX + "control", ControlRecord)
+# While the logs of an older store are rebuilt: the tick from which even settled records may lack their losses.
+REBUILD = Table(STATE_PREFIX + "rebuild", Tick)
 # Keyed by number. They are written with every change, so they hold open runs and dumps too.
 RUNS = Table(HISTORY_PREFIX + "runs/", RunRecord)
 DUMPS = Table(HISTORY_PREFIX + "dumps/", DumpRecord)

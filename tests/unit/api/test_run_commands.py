@@ -8,7 +8,7 @@ from runctl.etcd.store import Entry, Transaction
 from runctl.model.control import ControlRecord, PartitionRecord, PartitionState, RunState
 from runctl.model.health import Condition, Health
 from runctl.model.ticks import to_ticks
-from runctl.runs.tables import CONTROL, RUNS
+from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 
 
 def store_configured_partition(api, last_run_number=0):
@@ -42,6 +42,15 @@ def test_control_lock_refuses_run_commands_but_not_alerts(api):
     with pytest.raises(CommandRefusedError, match="day-shift has held the control lock"):
         api.client.start_run(wait=False)
     assert api.client.send_alert().number == 1
+
+
+def test_settled_dump_is_pending_while_its_logs_are_rebuilt(api):
+    dump = replace(api.client.get_dump_record(api.client.send_alert().number), is_closed=True, is_settled=True)
+    api.store.apply_transaction(Transaction({}, {DUMPS.build_key(1): DUMPS.encode(dump)}))
+    assert api.client.get_dump(1).state == "complete"
+    api.run_coroutine(api.store.commit(Transaction({REBUILD.prefix: 0}, {REBUILD.prefix: REBUILD.encode(0)})))
+    info = api.client.get_dump(1)
+    assert info.state == "capturing" and info.pending_ticks > 0
 
 
 def test_registry_of_10_000_runs_is_listed_and_gap_queries_are_bounded(api):

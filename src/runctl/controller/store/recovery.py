@@ -44,8 +44,8 @@ from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.protocol.membership import GetRunStateCache
 from runctl.protocol.storage import GetInventory
 from runctl.runs.change import ControlChange
-from runctl.runs.restoration import settle_record, skip_used_numbers
-from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from runctl.runs.restoration import compute_rebuild_tick, settle_record, skip_used_numbers
+from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
 
@@ -177,6 +177,7 @@ class StoreRecovery:
             puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(self._store.directives, lost_nodes=()))
         puts |= self._build_spec_puts()
         puts[RECOVERY.prefix] = RECOVERY.encode(evidence)
+        puts[REBUILD.prefix] = REBUILD.encode(compute_rebuild_tick(stored, mirror.get_view(REBUILD).get()))
         # Declared processes are placed again, with epochs that derive from this term.
         deletes = [RESTART.prefix, *self._store.mirror.get_view(REPLICAS).values]
         transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])
