@@ -102,7 +102,9 @@ def test_standby_that_detects_a_link_failure_after_the_owner_does_not_clear_degr
         await operator.stop_run()
         await asyncio.sleep(0.9)
         await cut_fibre(world, operator)
-        assert list_health_changes(await sample_health(world, operator, 5)) == ["healthy", "degraded"]
+        changes = list_health_changes(await sample_health(world, operator, 5))
+        # If the standby detects the failure first, the slot is unprotected until the owner does.
+        assert changes in (["healthy", "degraded"], ["healthy", "at_risk", "degraded"])
 
     run_health_script(play_script)
 

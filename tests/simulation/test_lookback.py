@@ -24,7 +24,7 @@ from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator
 from tests.simulation.scenario import hold_fault, run_script, settle_runs, wait_until_capturing
 from tests.simulation.store import STORE_HOST
-from tests.simulation.world import PARTITION, build_spec
+from tests.simulation.world import PARTITION, build_spec, use_two_replicas
 
 SLOT = 1
 
@@ -107,7 +107,8 @@ def test_late_lookback_survives_a_fault(fault, alert_delay_s):
         await hold_fault(world, fault, 4.6)
         await sending
 
-    assert run_script(play_script)["late_extents"] > 0
+    # With three replicas, the loss of a copyset would leave too few racks to save anything.
+    assert run_script(play_script, edit_spec=use_two_replicas)["late_extents"] > 0
 
 
 def test_earlier_alert_loses_nothing_while_a_raw_run_has_no_space(monkeypatch):

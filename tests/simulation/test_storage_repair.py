@@ -110,11 +110,11 @@ async def keep_extent_on_failed_disk(world, operator, extent):
 
 
 async def recover_from_replaced_replica(world, operator, extent):
-    replaced_node, head = list_nodes(extent)[0], remove_duplicated_tail(world, extent)
+    replaced_node, extent = list_nodes(extent)[0], remove_duplicated_tail(world, extent)
     world.kill_node(replaced_node)
     await asyncio.sleep(3)
     assert await get_storage_conditions(operator) == {"storage_copy_missing"}
-    assert read_parts(world, head) == [head]
+    assert read_parts(world, extent) == [extent]
     await asyncio.sleep(7)
     listed_nodes = read_listed_nodes(world, extent)
     assert replaced_node not in listed_nodes
