@@ -6,7 +6,6 @@ import gc
 import importlib
 import logging
 import os
-import resource
 import secrets
 import signal
 from pathlib import Path
@@ -19,6 +18,7 @@ from runctl.model.spec import DEFAULT_DISK_PATH, ClusterSpec, NodeSpec
 from runctl.node.context import NodeContext
 from runctl.node.credentials import CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
 from runctl.node.directories import ROOT_DIRECTORY, resolve_node_directory
+from runctl.node.files import raise_descriptor_limit
 from runctl.node.memory import release_freed_memory
 from runctl.transport.tcp import TcpNetwork
 
@@ -60,7 +60,9 @@ def build_context(
         incarnation=Incarnation(secrets.randbits(63)),
         pid=os.getpid(),
         network=TcpNetwork(read_keys(credentials_directory / CLUSTER_KEY_FILE)),
-        frontend_network=TcpNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE)),
+        frontend_network=TcpNetwork(
+            read_keys(credentials_directory / FRONTEND_KEY_FILE), is_relay=node.kind is NodeKind.READOUT
+        ),
     )
 
 
@@ -70,8 +72,7 @@ def run_node(
     """Run the daemon of `node` in this process until it fails or receives SIGTERM."""
     set_process_title(node.kind, node.name)
     logging.basicConfig(level=logging.INFO, format=LOG_FORMAT, force=True)
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     # No daemon does linear algebra, and NumPy would otherwise start a thread per core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Imports create little garbage, and collections would add a sixth to their time.
