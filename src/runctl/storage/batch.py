@@ -1,7 +1,7 @@
 """Decides what goes into one commit.
 
-Only one batch exists at a time, and the index changes only when that batch is synced. So a batch that cannot be written
-leaves nothing to undo.
+The index changes only when a batch is synced, so one that cannot be written leaves nothing to undo. Concurrent batches
+do not rely on each other, and may store the same ticks.
 """
 
 from collections.abc import Mapping, Sequence
@@ -41,7 +41,11 @@ def count_payload_bytes(chunks: Sequence[Chunk]) -> int:
 class Batch:
     """A result of SYNCED holds once the result of `list_records` is synced."""
 
-    def __init__(self, index: NodeIndex, space: SpaceAccount, refusal: AppendResult | None) -> None:
+    def __init__(
+        self, index: NodeIndex, space: SpaceAccount, refusal: AppendResult | None, reserved_bytes: int = 0
+    ) -> None:
+        """`reserved_bytes` is the space that concurrent batches may take."""
+        self._reserved_bytes = reserved_bytes
         self._index = index
         self._space = space
         # If set, nothing can be written.
@@ -53,7 +57,7 @@ class Batch:
         self._payload_bytes = 0
         checkpoint_record_count = len(index.epochs) + len(index.trims)
         # An upper bound on the space for this commit and one checkpoint.
-        self._required_bytes = 2 * COMMIT_OVERHEAD_BYTES + checkpoint_record_count * RECORD_OVERHEAD_BYTES
+        self.required_bytes = 2 * COMMIT_OVERHEAD_BYTES + checkpoint_record_count * RECORD_OVERHEAD_BYTES
 
     def list_records(self) -> list[Record]:
         epoch_records = [EpochRecord(slot, epoch) for slot, epoch in self._epochs.items()]
@@ -100,8 +104,11 @@ class Batch:
 
     def _reserve_space(self, payload_bytes: int, overhead_bytes: int, priority: Priority) -> bool:
         commit_bytes = self._payload_bytes + payload_bytes
-        required_bytes = self._required_bytes + payload_bytes + overhead_bytes
-        if not (self._space.can_admit(priority, commit_bytes) and self._space.is_within_capacity(required_bytes)):
+        required_bytes = self.required_bytes + payload_bytes + overhead_bytes
+        if not (
+            self._space.can_admit(priority, self._reserved_bytes + commit_bytes)
+            and self._space.is_within_capacity(self._reserved_bytes + required_bytes)
+        ):
             return False
-        self._payload_bytes, self._required_bytes = commit_bytes, required_bytes
+        self._payload_bytes, self.required_bytes = commit_bytes, required_bytes
         return True

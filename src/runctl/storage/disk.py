@@ -9,6 +9,8 @@ from runctl.transport.buffers import get_address
 BLOCK_SIZE = 4096
 # A smaller buffer is not worth aligning, and is copied.
 MIN_ALIGNED_BYTES = 2**18
+# A file system serializes the writes that extend one file, so each concurrent commit has its own.
+MAX_CONCURRENT_COMMITS = 4
 
 Buffer = bytes | memoryview
 
@@ -43,7 +45,7 @@ class Disk(Protocol):
         """A span that passes the end of the file is returned short."""
 
     async def append_durably(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
-        """Write whole blocks and sync them, creating the file if `offset` is 0. Calls must not overlap."""
+        """Write and sync whole blocks, to a new file if `offset` is 0. One file's calls must not overlap."""
 
     async def sync_file(self, name: str) -> None: ...
 

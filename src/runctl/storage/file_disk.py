@@ -5,6 +5,7 @@ Log writes use O_DIRECT and fdatasync; journal/storage-write-path.md has the mea
 
 import errno
 import os
+import threading
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
@@ -15,6 +16,7 @@ from pathlib import Path
 from runctl.node.files import sync_directory
 from runctl.storage.disk import (
     BLOCK_SIZE,
+    MAX_CONCURRENT_COMMITS,
     Buffer,
     DiskFailedError,
     FileSystemSpace,
@@ -88,21 +90,27 @@ def read_cached(path: Path, spans: Sequence[Span]) -> list[memoryview]:
         return [memoryview(os.pread(file.fileno(), size, offset)) for offset, size in spans]
 
 
+class Staging(threading.local):
+    def __init__(self) -> None:
+        self.buffer = allocate_aligned(STAGING_BYTES)
+
+
 class FileDisk:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
-        # Commits have their own thread, so they never queue behind reads or deletions.
-        self._commit_threads = ThreadPool(1, "commit")
+        # Commits have their own threads, so they never queue behind reads or deletions.
+        self._commit_threads = ThreadPool(MAX_CONCURRENT_COMMITS, "commit")
         self._threads = ThreadPool(4, "disk")
-        self._staging = allocate_aligned(STAGING_BYTES)
-        self._log_file: FileIO | None = None
+        self._staging = Staging()
+        # The log files that are open and are not being written, by name.
+        self._idle_files: dict[str, FileIO] = {}
+        self._are_parents_synced = False
 
     def close(self) -> None:
         self._commit_threads.close()
         self._threads.close()
-        if self._log_file:
-            self._log_file.close()
+        self._close_idle_files()
 
     async def list_files(self) -> dict[str, int]:
         return await self._threads.submit_call(
@@ -134,7 +142,11 @@ class FileDisk:
         await self._run_change(rename, self._commit_threads)
 
     async def delete_file(self, name: str) -> None:
-        await self._run_change(partial((self._directory / name).unlink, missing_ok=True), self._threads)
+        def close_and_unlink() -> None:
+            self._close_idle_files()
+            (self._directory / name).unlink(missing_ok=True)
+
+        await self._run_change(close_and_unlink, self._threads)
 
     async def _change_file(self, name: str, mode: str, change: Callable[[FileIO], object]) -> None:
         def change_and_sync() -> None:
@@ -151,37 +163,43 @@ class FileDisk:
             error_type = NoSpaceError if error.errno in (errno.ENOSPC, errno.EDQUOT) else DiskFailedError
             raise error_type(f"a write in directory={self._directory} failed: {error}") from error
 
+    def _close_idle_files(self) -> None:
+        for name in list(self._idle_files):
+            if file := self._idle_files.pop(name, None):
+                file.close()
+
     def _append_buffers(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
-        if offset == 0:
-            if self._log_file:
-                self._log_file.close()
-            else:
+        flags = os.O_WRONLY if offset else os.O_WRONLY | os.O_CREAT
+        file = self._idle_files.pop(name, None) or open_direct(self._directory / name, flags)
+        try:
+            if offset == 0:
+                self._close_idle_files()
                 # This start may have created the log directory and the node's directory.
-                for directory in self._directory.parents[:2]:
+                for directory in (self._directory, *self._directory.parents[: 0 if self._are_parents_synced else 2]):
                     sync_directory(directory)
-            self._log_file = open_direct(self._directory / name, os.O_WRONLY | os.O_CREAT)
-            sync_directory(self._directory)
-        assert self._log_file
-        self._write_staged(self._log_file, offset, buffers)
-        sync_data(self._log_file)
-        if os.fstat(self._log_file.fileno()).st_nlink == 0:
-            raise DiskFailedError(f"log file={self._directory / name} was deleted while it was being written")
+                self._are_parents_synced = True
+            self._write_staged(file, offset, buffers)
+            sync_data(file)
+            if os.fstat(file.fileno()).st_nlink == 0:
+                raise DiskFailedError(f"log file={self._directory / name} was deleted while it was being written")
+        finally:
+            self._idle_files[name] = file
 
     def _write_staged(self, file: FileIO, offset: int, buffers: Sequence[Buffer]) -> None:
         """Write the aligned blocks of `buffers` in place, and the rest through aligned memory, as O_DIRECT requires."""
         parts: list[memoryview] = []
-        listed_size = filled_size = 0
+        staging, listed_size, filled_size = self._staging.buffer, 0, 0
         for piece, is_aligned in split_aligned_blocks(buffers, offset):
             if is_aligned:
-                parts += self._staging[listed_size:filled_size], piece
+                parts += staging[listed_size:filled_size], piece
                 listed_size = filled_size
                 continue
             while piece:
                 size = min(len(piece), STAGING_BYTES - filled_size)
-                self._staging[filled_size : filled_size + size] = piece[:size]
+                staging[filled_size : filled_size + size] = piece[:size]
                 filled_size += size
                 piece = piece[size:]
                 if filled_size == STAGING_BYTES:
-                    offset = write_fully(file, [*parts, self._staging[listed_size:]], offset)
+                    offset = write_fully(file, [*parts, staging[listed_size:]], offset)
                     parts, listed_size, filled_size = [], 0, 0
-        write_fully(file, [*parts, self._staging[listed_size:filled_size]], offset)
+        write_fully(file, [*parts, staging[listed_size:filled_size]], offset)

@@ -1,9 +1,10 @@
-"""The single writer of the log: it turns all waiting requests into one commit with one sync."""
+"""Turns all waiting requests into one commit with one sync, or a large backlog into several concurrent commits."""
 
 import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from operator import attrgetter
 from statistics import median_low
 from typing import Any, NamedTuple, TypeVar
@@ -12,7 +13,7 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.storage import AppendResult
 from runctl.storage.batch import Batch
-from runctl.storage.disk import DiskFailedError, NoSpaceError
+from runctl.storage.disk import MAX_CONCURRENT_COMMITS, DiskFailedError, NoSpaceError
 from runctl.storage.log_files import LogFiles
 from runctl.transport.errors import RefusedError
 
@@ -21,7 +22,9 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 # Bounds the time for which the first append of a backlog waits for the later ones.
-MAX_COMMIT_BYTES = 32 * 2**20
+MAX_COMMIT_BYTES = 12 * 2**20
+# Concurrent commits together hold what the disk writes in half of SLOW_COMMIT_S, and at least this.
+MIN_WRITE_LIMIT_BYTES = 4 * 2**20
 MAX_QUEUED_BYTES = 512 * 2**20
 # A small commit costs the same CPU time for one append as for several, so it waits for `commit_interval_s`.
 MAX_DEFERRED_BYTES = 2**20
@@ -51,6 +54,14 @@ class PendingWrite(NamedTuple):
     future: asyncio.Future[Any]
 
 
+@dataclass(eq=False, slots=True)
+class RunningCommit:
+    start_time: float
+    writes: list[PendingWrite] = field(default_factory=list)
+    payload_bytes: int = 0
+    reserved_bytes: int = 0
+
+
 class GroupCommitter:
     """Call `run` in a task."""
 
@@ -58,16 +69,17 @@ class GroupCommitter:
         self._log = log
         self._loop = asyncio.get_running_loop()
         self._queue: list[PendingWrite] = []
-        self._committing: list[PendingWrite] = []
+        self._commits: list[RunningCommit] = []
         self._commit_finished = Broadcast()
-        self._queued_bytes = 0
-        self._has_work = asyncio.Event()
-        self._write_start_time: float | None = None
+        # The first includes the second.
+        self._queued_bytes = self._writing_bytes = 0
+        self._write_limit_bytes: float = MIN_WRITE_LIMIT_BYTES
+        self._changed = Signal()
+        self._retry_lock = asyncio.Lock()
         # The end time and the duration of the latest commits.
         self._latencies: deque[tuple[float, float]] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         self.commit_interval_s = 0.0
         self._next_commit_time = 0.0
-        self._deferral_interrupted = Signal()
         self.is_disk_failed = False
         # Called after each commit, before its requests are answered.
         self.on_commit: Callable[[], None] = lambda: None
@@ -81,21 +93,22 @@ class GroupCommitter:
         self._queued_bytes += payload_bytes
         future: asyncio.Future[ResultT] = self._loop.create_future()
         self._queue.append(PendingWrite(rank, add_records, payload_bytes, future))
-        self._has_work.set()
-        if self._queued_bytes >= MAX_DEFERRED_BYTES:
-            self._deferral_interrupted.notify()
+        if len(self._queue) == 1 or self._queued_bytes >= MAX_DEFERRED_BYTES:
+            self._changed.notify()
         return future
 
     async def flush_writes(self) -> None:
         """Wait until every write that has been submitted is synced or has failed."""
-        if writes := [*self._committing, *self._queue]:
+        if pending := self._list_unfinished():
             self._queue.sort(key=attrgetter("rank"))
             self._queue = [write._replace(rank=FIRST_RANK) for write in self._queue]
-            pending = {write.future for write in writes}
             self.expedite_commit()
-            await self._commit_finished.wait_until(
-                lambda: not any(write.future in pending for write in (*self._committing, *self._queue))
-            )
+            await self._commit_finished.wait_until(lambda: pending.isdisjoint(self._list_unfinished()))
+
+    def _list_unfinished(self) -> set[asyncio.Future[Any]]:
+        return {
+            write.future for writes in (self._queue, *(commit.writes for commit in self._commits)) for write in writes
+        }
 
     @property
     def is_busy(self) -> bool:
@@ -103,13 +116,16 @@ class GroupCommitter:
 
     async def yield_to_backlog(self) -> None:
         """Delay a read while more than one commit is waiting, but never enough to time it out."""
-        if self._queued_bytes > MAX_COMMIT_BYTES:
-            await self._commit_finished.wait_until(lambda: self._queued_bytes <= MAX_COMMIT_BYTES, SLOW_COMMIT_S)
+        if self._has_backlog():
+            await self._commit_finished.wait_until(lambda: not self._has_backlog(), SLOW_COMMIT_S)
+
+    def _has_backlog(self) -> bool:
+        return self._queued_bytes - self._writing_bytes > MAX_COMMIT_BYTES
 
     def expedite_commit(self) -> None:
         """Start the next commit without waiting for `commit_interval_s`."""
         self._next_commit_time = 0.0
-        self._deferral_interrupted.notify()
+        self._changed.notify()
 
     def mark_disk_failed(self, error: Exception) -> None:
         logger.error("the disk is out of service until this node restarts: %s", error)
@@ -122,7 +138,7 @@ class GroupCommitter:
         """
         now = self._loop.time()
         durations = [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
-        pending_s = 0.0 if self._write_start_time is None else now - self._write_start_time
+        pending_s = now - self._commits[0].start_time if self._commits else 0.0
         end_time, last_s = self._latencies[-1] if self._latencies else (now, 0.0)
         peak_s = max(pending_s, last_s if now - end_time < last_s else 0.0)
         return max(median_low(durations or [0.0]), peak_s if peak_s > SLOW_COMMIT_S else 0.0)
@@ -136,55 +152,79 @@ class GroupCommitter:
         return SLOW_COMMIT_S < idle_s < LATENCY_WINDOW_S and is_late and last_s > 1.1 * self.get_sync_latency()
 
     async def run(self) -> None:
-        while True:
-            await self._has_work.wait()
-            self._has_work.clear()
-            while self._queue:
+        async with asyncio.TaskGroup() as group:
+            while True:
                 delay_s = self._next_commit_time - self._loop.time()
-                if self._queued_bytes < MAX_DEFERRED_BYTES and delay_s > MIN_DEFERRAL_S:
-                    await self._deferral_interrupted.wait(delay_s)
+                if not self._queue or (self._commits and not self._can_overlap_commit()):
+                    await self._changed.wait()
+                elif self._queued_bytes < MAX_DEFERRED_BYTES and delay_s > MIN_DEFERRAL_S:
+                    await self._changed.wait(delay_s)
                 else:
                     self._next_commit_time = self._loop.time() + self.commit_interval_s
-                    await self._commit_next_batch()
+                    group.create_task(self._run_commit(self._start_commit()))
 
-    async def _commit_next_batch(self) -> None:
-        writes, payload_bytes = self._committing, 0
-        if self._queued_bytes > MAX_COMMIT_BYTES:
+    def _can_overlap_commit(self) -> bool:
+        return (
+            len(self._commits) < MAX_CONCURRENT_COMMITS
+            and min(self._queued_bytes, self._write_limit_bytes) - self._writing_bytes >= MIN_WRITE_LIMIT_BYTES
+            and not self._log.space.is_exhausted
+        )
+
+    def _start_commit(self) -> RunningCommit:
+        commit = RunningCommit(self._loop.time())
+        max_bytes = min(MAX_COMMIT_BYTES, self._write_limit_bytes - self._writing_bytes)
+        if self._queued_bytes - self._writing_bytes > max_bytes:
             self._queue.sort(key=attrgetter("rank"))
-        while self._queue and payload_bytes < MAX_COMMIT_BYTES:
-            writes.append(self._queue.pop(0))
-            payload_bytes += writes[-1].payload_bytes
-        results = await self._commit_writes(writes)
-        self._queued_bytes -= payload_bytes
-        self._committing = []
+        while self._queue and commit.payload_bytes < max_bytes:
+            commit.writes.append(self._queue.pop(0))
+            commit.payload_bytes += commit.writes[-1].payload_bytes
+        self._writing_bytes += commit.payload_bytes
+        self._commits.append(commit)
+        return commit
+
+    async def _run_commit(self, commit: RunningCommit) -> None:
+        results = await self._commit_writes(commit)
+        if results is None:
+            # What is essential is added again and goes to a reserve file. The lock lets commits share one.
+            async with self._retry_lock:
+                results = await self._commit_writes(commit) or await self._commit_writes(commit, AppendResult.NO_SPACE)
+        assert results is not None
+        self._queued_bytes -= commit.payload_bytes
+        self._writing_bytes -= commit.payload_bytes
+        self._commits.remove(commit)
         self.on_commit()
-        for write, result in zip(writes, results, strict=True):
+        for write, result in zip(commit.writes, results, strict=True):
             if not write.future.done():
                 write.future.set_result(result)
         self._commit_finished.notify()
+        if self._queue:
+            self._changed.notify()
 
-    async def _commit_writes(self, writes: list[PendingWrite]) -> list[Any]:
-        no_space_count = 0
-        while True:
-            # After the first ENOSPC, what is essential is added again and goes to a reserve file.
-            refusal = AppendResult.NO_SPACE if no_space_count > 1 else None
-            batch = Batch(
-                self._log.index, self._log.space, AppendResult.DISK_FAILED if self.is_disk_failed else refusal
-            )
-            results = [write.add_records(batch) for write in writes]
-            records = batch.list_records()
-            if not records:
-                return results
-            start_time = self._write_start_time = self._loop.time()
-            try:
-                await self._log.write_commit(records)
-            except NoSpaceError as error:
-                logger.warning("%s", error)
-                no_space_count += 1
-            except DiskFailedError as error:
-                self.mark_disk_failed(error)
-            else:
-                self._latencies.append((self._loop.time(), self._loop.time() - start_time))
-                return results
-            finally:
-                self._write_start_time = None
+    async def _commit_writes(self, commit: RunningCommit, refusal: AppendResult | None = None) -> list[Any] | None:
+        """Return the result of each write, or None after ENOSPC."""
+        refusal = AppendResult.DISK_FAILED if self.is_disk_failed else refusal
+        reserved_bytes = sum([other.reserved_bytes for other in self._commits if other is not commit])
+        batch = Batch(self._log.index, self._log.space, refusal, reserved_bytes)
+        results = [write.add_records(batch) for write in commit.writes]
+        records = batch.list_records()
+        if not records:
+            return results
+        commit.reserved_bytes, start_time = batch.required_bytes, self._loop.time()
+        try:
+            await self._log.write_commit(records)
+        except NoSpaceError as error:
+            logger.warning("%s", error)
+            commit.reserved_bytes = 0
+            return None
+        except DiskFailedError as error:
+            self.mark_disk_failed(error)
+            return await self._commit_writes(commit)
+        self._record_latency(self._loop.time() - start_time)
+        return results
+
+    def _record_latency(self, duration_s: float) -> None:
+        self._latencies.append((self._loop.time(), duration_s))
+        # A quick commit gives only a lower bound on the disk's rate.
+        min_bytes = MIN_WRITE_LIMIT_BYTES if duration_s > SLOW_COMMIT_S / 2 else self._write_limit_bytes
+        bytes_per_s = self._writing_bytes / max(duration_s, MIN_DEFERRAL_S)
+        self._write_limit_bytes = max(min_bytes, bytes_per_s * SLOW_COMMIT_S / 2)

@@ -1,7 +1,7 @@
 """The files of a node's log: loading, appending, indexing and deleting them.
 
 No file is truncated or appended to after a restart or a failed write: the next commit starts a new file. So a torn
-write is always the last in its file.
+write is always the last in its file. Concurrent commits go to different files.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ from runctl.storage.log_format import (
     parse_log,
 )
 from runctl.storage.node_index import NodeIndex
-from runctl.storage.records import EpochRecord, Record, TrimRecord
+from runctl.storage.records import DataRecord, EpochRecord, Record, TrimRecord
 from runctl.storage.space import RESERVE_FILE_COUNT, SpaceAccount
 from runctl.storage.version_1 import DumpStreams
 
@@ -49,9 +49,9 @@ class LogFiles:
         self._pending_index_sizes: dict[int, int] = {}
         self._reserve_names: list[str] = []
         self._next_file_number = 1
-        self._active_file: FileIndex | None = None
-        self._active_since = 0.0
-        self._is_writing = False
+        # The creation time of each file that takes further commits, by number. They are always the newest files.
+        self._open_times: dict[int, float] = {}
+        self._writing_numbers: set[int] = set()
         self._rebuild_lock = asyncio.Lock()
 
     async def load_files(self) -> None:
@@ -111,31 +111,43 @@ class LogFiles:
         return file
 
     async def write_commit(self, records: Sequence[Record]) -> None:
-        """Append and sync `records`, then index them. Calls must not overlap."""
-        self._is_writing = True
+        """Append and sync `records` to the newest open file that is not being written, then index them."""
+        # A restart serves a tick from the file with the highest number, so a repair must not go to an older one.
+        if len(self._open_times) > 1 and any(
+            isinstance(record, DataRecord) and record.log_id in self.index.damaged_ranges for record in records
+        ):
+            self._open_times.clear()
+        file_number = max(self._open_times.keys() - self._writing_numbers, default=self._next_file_number)
+        self._writing_numbers.add(file_number)
         try:
-            file = self._active_file or await self._start_file()
+            file = self.files.get(file_number) or await self._start_file()
             name = build_file_name(file.file_number)
             commit, buffers = encode_commit(file.file_number, file.log_size, records)
             await self.disk.append_durably(name, commit.offset, buffers)
         except NoSpaceError:
-            self._active_file = None
+            self._open_times.clear()
             self.space.is_exhausted = True
             self.space.update_min_priority()
             raise
         finally:
-            self._is_writing = False
+            self._writing_numbers.remove(file_number)
         index_commit(commit, file, self.index)
         self.written_bytes += commit.size
         self._set_size(name, max(file.log_size, self._sizes.get(name, 0)))
         self._set_pending_index_size(file.file_number, file.estimate_index_size())
         if file.log_size >= self.space.max_file_bytes or file.chunk_count >= MAX_FILE_CHUNK_COUNT:
-            self._active_file = None
+            self._close_files(file_number)
+
+    def _close_files(self, last_number: int) -> None:
+        self._open_times = {number: time for number, time in self._open_times.items() if number > last_number}
+
+    def _is_closed(self, file_number: int) -> bool:
+        return file_number not in self._open_times and file_number not in self._writing_numbers
 
     async def _start_file(self) -> FileIndex:
-        file = self._active_file = self.files[self._next_file_number] = FileIndex(self._next_file_number)
+        file = self.files[self._next_file_number] = FileIndex(self._next_file_number)
         self._next_file_number += 1
-        self._active_since = asyncio.get_running_loop().time()
+        self._open_times[file.file_number] = asyncio.get_running_loop().time()
         if self.space.is_exhausted and self._reserve_names:
             reserve_name, name = self._reserve_names[-1], build_file_name(file.file_number)
             await self.disk.rename_file(reserve_name, name)
@@ -164,8 +176,10 @@ class LogFiles:
         return bytes(file.tables[sequence.index])
 
     async def write_index_files(self) -> None:
+        if len(self._open_times) > 1 and not self._writing_numbers:
+            self._close_files(max(self._open_times) - 1)
         for file in list(self.files.values()):
-            if file.tables is not None and file is not self._active_file and not self.space.is_exhausted:
+            if file.tables is not None and self._is_closed(file.file_number) and not self.space.is_exhausted:
                 name, data = build_file_name(file.file_number, INDEX_SUFFIX), file.encode_index()
                 try:
                     await self.disk.write_file(name, data)
@@ -176,11 +190,11 @@ class LogFiles:
                 file.release_tables(parse_tables_offset(data))
 
     def close_trimmed_file(self) -> None:
-        file = self._active_file
-        if file and not self._is_writing and not self.space.is_exhausted and self.index.is_any_trimmed(file.sequences):
-            is_old = asyncio.get_running_loop().time() - self._active_since > MAX_TRIMMED_FILE_AGE_S
-            if is_old or not self.index.location_counts[file.file_number]:
-                self._active_file = None
+        for number, open_time in self._open_times.items():
+            if not self.space.is_exhausted and self.index.is_any_trimmed(self.files[number].sequences):
+                is_old = asyncio.get_running_loop().time() - open_time > MAX_TRIMMED_FILE_AGE_S
+                if is_old or not (self.index.location_counts[number] or number in self._writing_numbers):
+                    self._close_files(number)
 
     def compute_backlog_bytes(self) -> int:
         return sum(self.files[number].log_size for number, count in self.index.location_counts.items() if count)
@@ -189,7 +203,7 @@ class LogFiles:
         return [
             file
             for file_number, file in self.files.items()
-            if file is not self._active_file and not self.index.location_counts[file_number]
+            if self._is_closed(file_number) and not self.index.location_counts[file_number]
         ]
 
     async def delete_log_file(self, file_number: int) -> None:
