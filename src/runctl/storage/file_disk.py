@@ -29,6 +29,8 @@ from runctl.transport.buffers import BULK_BYTES, MAX_BUFFERS_PER_CALL, allocate_
 from runctl.transport.threads import ThreadPool
 
 STAGING_BYTES = 8 * 2**20
+# Threads that read short spans concurrently would exchange the GIL at each one.
+_read_lock = threading.Lock()
 
 
 def open_direct(path: Path, flags: int) -> FileIO:
@@ -86,7 +88,10 @@ def read_direct(path: Path, spans: Sequence[Span]) -> list[memoryview]:
 
 
 def read_cached(path: Path, spans: Sequence[Span]) -> list[memoryview]:
-    with FileIO(path) as file:
+    with _read_lock, FileIO(path) as file:
+        # The disk then fetches the spans concurrently.
+        for offset, size in spans[1:]:
+            os.posix_fadvise(file.fileno(), offset, max(1, size), os.POSIX_FADV_WILLNEED)
         return [memoryview(os.pread(file.fileno(), size, offset)) for offset, size in spans]
 
 

@@ -10,6 +10,7 @@ from statistics import median_low
 from typing import Any, NamedTuple, TypeVar
 
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.model.timing import JITTER_S
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.storage import AppendResult
 from runctl.storage.batch import Batch
@@ -23,7 +24,7 @@ ResultT = TypeVar("ResultT")
 
 # Bounds the time for which the first append of a backlog waits for the later ones.
 MAX_COMMIT_BYTES = 12 * 2**20
-# Concurrent commits together hold what the disk writes in half of SLOW_COMMIT_S, and at least this.
+# No urgent append can overtake a running commit, so together they hold what the disk writes in JITTER_S, or this.
 MIN_WRITE_LIMIT_BYTES = 4 * 2**20
 MAX_QUEUED_BYTES = 512 * 2**20
 # A small commit costs the same CPU time for one append as for several, so it waits for `commit_interval_s`.
@@ -225,6 +226,6 @@ class GroupCommitter:
     def _record_latency(self, duration_s: float) -> None:
         self._latencies.append((self._loop.time(), duration_s))
         # A quick commit gives only a lower bound on the disk's rate.
-        min_bytes = MIN_WRITE_LIMIT_BYTES if duration_s > SLOW_COMMIT_S / 2 else self._write_limit_bytes
+        min_bytes = MIN_WRITE_LIMIT_BYTES if duration_s > JITTER_S else self._write_limit_bytes
         bytes_per_s = self._writing_bytes / max(duration_s, MIN_DEFERRAL_S)
-        self._write_limit_bytes = max(min_bytes, bytes_per_s * SLOW_COMMIT_S / 2)
+        self._write_limit_bytes = max(min_bytes, bytes_per_s * JITTER_S)
