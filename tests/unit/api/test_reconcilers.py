@@ -23,7 +23,7 @@ CONDITION = Condition(key="rack_down/r1", health=Health.AT_RISK, cause="rack r1 
 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
-    monkeypatch.setattr(alarms, "POLL_INTERVAL_S", 0.02)
+    monkeypatch.setattr(alarms, "SCAN_INTERVAL_S", 0.02)
     monkeypatch.setattr(alarms, "WEBHOOK_RETRY_INTERVAL_S", 0.02)
     monkeypatch.setattr(outage_alarm, "POLL_INTERVAL_S", 0.1)
     monkeypatch.setattr(history_retention, "PAGE_SIZE", 3)
