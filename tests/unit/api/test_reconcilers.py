@@ -109,7 +109,7 @@ def test_etcd_member_of_a_lost_rack_raises_an_alarm_only_if_it_does_not_rejoin(a
         (rack_alarm,) = wait_until(api.client.list_alarm_history)
         wait_until(lambda: list_states(api) == ["cleared", "active"])
         delay = api.client.list_alarms()[1].raised_time - rack_alarm.cleared_time
-        assert delay.total_seconds() > 100 * alarms.POLL_INTERVAL_S
+        assert delay.total_seconds() > 100 * alarms.SCAN_INTERVAL_S
 
 
 def test_next_controller_delivers_what_the_webhook_rejected(api, webhook, caplog):
