@@ -24,7 +24,7 @@ class SharedLink:
         self.bytes_per_s, self.latency_s = bytes_per_s, latency_s
         self.idle_time, self.is_closed = 0.0, False
 
-    async def connect(self, address):
+    async def connect(self, address, router):
         return self
 
     async def wait_closed(self):
@@ -94,7 +94,7 @@ class DelayedNode(SharedLink):
 def test_large_append_goes_to_the_spare_node_unless_its_node_is_busy(is_busy, expected_spare_append_count):
     nodes = {"a": DelayedNode(0.01, False), "b": DelayedNode(3.0, is_busy), "c": DelayedNode(0.01, False)}
 
-    async def connect(address):
+    async def connect(address, router):
         return nodes[address.host]
 
     async def save_batch():

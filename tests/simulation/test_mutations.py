@@ -251,7 +251,7 @@ MUTATIONS = {
         ]
     },
     "run_settles_before_its_end_is_committed": (
-        [(CommitTracker._is_log_committed, "*self._table.list_uncommitted_ranges(slot, stream)", "")],
+        [(CommitTracker._is_log_decided, ", *list_open_ranges(slot, stream)", "")],
         [faults.kill_owner],
         "P1:",
     ),

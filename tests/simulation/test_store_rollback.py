@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from runctl.controller.daemon import Controller
 from runctl.controller.slots.fences import FenceSender
@@ -130,7 +131,7 @@ async def play_blackout_after_stop(world, oracle, _faults, _is_tolerated):
         await scenario.wait_until_capturing(world, operator)
     # Capture resumes before the logs are rebuilt.
     await asyncio.sleep(0.5)
-    assert list(world.read_table(RUNS).values()) == [run]
+    assert list(world.read_table(RUNS).values()) == [replace(run, is_settled=True)]
 
 
 @pytest.mark.parametrize("seed", range(6))

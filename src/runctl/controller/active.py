@@ -263,9 +263,7 @@ class ActiveTerm:
     def _create_slot_reconcilers(self, detector: RollbackDetector) -> list[Reconciler]:
         table, progress, requests, membership = self.slots, self._progress, self._requests, self.membership
         clock, specs = self._clock, self.store.mirror.get_view(SPEC)
-        assignments = AssignmentPublisher(
-            table, progress, membership, lambda: self.store.directives, self._record_message
-        )
+        assignments = AssignmentPublisher(table, progress, membership, lambda: self.store.directives)
         leases = LeaseReconciler(
             table,
             progress,

@@ -6,8 +6,11 @@ also measured here, from the saved ticks, the published schedule and the cluster
 
 import asyncio
 import math
+from bisect import bisect_right
 from dataclasses import dataclass
-from typing import NamedTuple
+from operator import itemgetter
+
+from msgspec import Struct
 
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
@@ -15,7 +18,7 @@ from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.frontend.clock import DetectorClock
-from runctl.model.gaps import Gap, intersect_gaps, list_gap_ranges
+from runctl.model.gaps import Gap, GapReason, list_gap_ranges
 from runctl.model.identifiers import SlotId
 from runctl.model.outcomes import STALL_TIMEOUT_S, OutcomeTracker, SlotObservation
 from runctl.model.spec import SlotSpec
@@ -26,10 +29,12 @@ from runctl.model.ticks import (
     subtract_ranges,
     to_seconds,
 )
-from runctl.protocol.leases import CaptureState, SlotProgress
+from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
+
+_get_end_tick = itemgetter(1)
 
 
-class LogPosition(NamedTuple):
+class LogPosition(Struct, gc=False):
     """A slot's logs at one report."""
 
     # The oldest requested tick that is not saved, and the monotonic time since which the slot has owed data.
@@ -60,24 +65,24 @@ class SlotObserver:
         if loss:
             self._tracker.record_loss(parse_log_key(LOSSES, key)[0], loss)
 
-    def _observe_reports(self, reports: list[SlotProgress]) -> None:
+    def _observe_reports(self, message: ReportProgress) -> None:
         now, present_tick = asyncio.get_running_loop().time(), self._clock.get_present_tick()
         # Without the detector time, a slot that saves nothing looks like one that has nothing to save.
         if present_tick is None:
             return
-        for report in reports:
-            if slot := self._membership.spec.slots_by_id.get(report.slot):
+        for report in message.slots:
+            slot = self._membership.spec.slots_by_id.get(report.slot)
+            if slot and self._progress.reports.get(report.slot) is report:
                 observation = self._build_observation(slot, report, now, present_tick)
                 self._tracker.record_observation(observation, now, self._membership.timing)
 
     def _build_observation(
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
     ) -> SlotObservation:
-        saved_ticks = [self._progress.get_saved_tick(slot.slot, stream) for stream in slot.streams]
+        saved_ticks, unsaved_tick, due_tick = self._inspect_logs(slot, present_tick)
         (self.leading_slots.add if max(saved_ticks) > present_tick else self.leading_slots.discard)(slot.slot)
         # A saved tick has passed, even if the clock has gone back since.
         present_tick = max(present_tick, *saved_ticks)
-        unsaved_tick, due_tick = self._find_oldest_unsaved_tick(slot)
         due_time = now - to_seconds(present_tick - due_tick) if due_tick <= present_tick else math.inf
         previous = self._positions.get(slot.slot) or LogPosition(MAX_TICK, math.inf, math.inf)
         # A tick keeps ageing even if every detector clock stops.
@@ -105,20 +110,25 @@ class SlotObserver:
             report_age_s=max(0.0, measured_age_s - report.unsaved_age_s),
         )
 
-    def _find_oldest_unsaved_tick(self, slot: SlotSpec) -> tuple[Tick, Tick]:
-        """Return the oldest requested tick that is not saved, and the earliest due tick. Both may be MAX_TICK."""
-        unsaved_tick, due_tick = MAX_TICK, MAX_TICK
+    def _inspect_logs(self, slot: SlotSpec, present_tick: Tick) -> tuple[list[Tick], Tick, Tick]:
+        """Return each log's saved tick, the oldest requested tick that is not saved, and the earliest due tick.
+
+        The last two may be MAX_TICK. Data that a wrong clock has placed beyond a hole at `present_tick` is ignored.
+        """
+        saved_ticks, unsaved_tick, due_tick = [], MAX_TICK, MAX_TICK
         for stream in slot.streams:
+            unsaved = self._progress.list_unsaved_ranges(slot.slot, stream)
+            saved_ticks.append(unsaved[bisect_right(unsaved, present_tick, hi=len(unsaved) - 1, key=_get_end_tick)][0])
             request = self._requests.get_request(slot, stream)
             if not request.timely_ranges:
                 continue
-            unsaved = intersect_ranges(self._progress.list_unsaved_ranges(slot.slot, stream), request.timely_ranges)
+            unsaved = intersect_ranges(unsaved, request.timely_ranges)
             # A loss counts from when a writer observes it, which can be a ring's depth before its commit.
             if losses := self._progress.losses[slot.slot, stream]:
-                for loss in intersect_gaps(losses, unsaved):
-                    self._tracker.record_loss(slot.slot, loss)
-                unsaved = subtract_ranges(unsaved, list_gap_ranges(losses))
+                for tick_range in intersect_ranges(unsaved, lost := list_gap_ranges(losses)):
+                    self._tracker.record_loss(slot.slot, Gap(*tick_range, GapReason.RING_OVERRUN))
+                unsaved = subtract_ranges(unsaved, lost)
             if unsaved:
                 unsaved_tick = min(unsaved_tick, unsaved[0][0])
                 due_tick = min(due_tick, max(unsaved[0][0], request.find_accepted_tick(unsaved[0][0])))
-        return unsaved_tick, due_tick
+        return saved_ticks, unsaved_tick, due_tick

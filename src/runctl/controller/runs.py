@@ -109,9 +109,9 @@ class RunReconciler:
 
     def _observe_progress(self, _: object) -> None:
         for tracker in self._trackers.values():
-            if not tracker.is_committed:
+            if not tracker.is_saved:
                 tracker.check_logs()
-                if tracker.is_committed:
+                if tracker.is_saved:
                     self._changed.notify()
 
     def _compute_timeout(self, change: ControlChange) -> float:
@@ -175,7 +175,8 @@ class RunReconciler:
             tracker.check_logs()
             if len(change.events) >= MAX_EVENTS_PER_CHANGE:
                 return
-            if not tracker.is_committed and elapsed_s < transitions.SAVE_TIMEOUT_S:
+            is_finished = tracker.is_saved if isinstance(record, RunRecord) else tracker.is_committed
+            if not is_finished and elapsed_s < transitions.SAVE_TIMEOUT_S:
                 continue
             if not isinstance(record, RunRecord):
                 close_dump(change, record.number, tracker.is_committed)
@@ -186,7 +187,9 @@ class RunReconciler:
                 change.spec, record.partition
             )
             if record.state is RunState.STOPPED or partition.finished_sequence == partition.sequence or is_overdue:
-                transitions.close_run(change, record.number, tracker.is_committed)
+                transitions.close_run(
+                    change, record.number, tracker.is_committed, has_pending_ticks=not tracker.is_saved
+                )
 
     def _update_trackers(self, change: ControlChange, now: float) -> None:
         ended: list[CaptureRecord] = [run for run in change.control.runs.values() if run.stop_tick != MAX_TICK]

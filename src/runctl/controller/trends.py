@@ -16,9 +16,10 @@ from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId
 from runctl.model.leases import SlotRecord
 from runctl.model.ticks import to_seconds
-from runctl.protocol.leases import ReportProgress, SlotProgress
+from runctl.protocol.leases import ReportProgress
 
 SAMPLE_INTERVAL_S = 5.0
+_NO_MINIMUM = float("inf"), 0.0
 
 
 @dataclass(eq=False)
@@ -33,10 +34,9 @@ class TrendRecorder:
     def __post_init__(self) -> None:
         self._min_headroom_s = float("inf")
         self._failover: Failover | None = None
-        # By slot and writer, the lowest recent headroom and its time. A standby passes it before its promotion.
-        self._recent_minima: dict[tuple[SlotId, str], tuple[float, float]] = {}
+        # Each slot's lowest recent headroom, and when that expires. A standby passes it before its promotion.
+        self._recent_minima: dict[SlotId, tuple[float, float]] = {}
         self._table.lease_listeners.append(self._observe_owner)
-        self._progress.writer_listeners.append(self._record_minima)
         self._progress.listeners.append(self._observe_reports)
 
     async def run(self) -> None:
@@ -54,28 +54,22 @@ class TrendRecorder:
             self._failover = self._failover or Failover(self._membership.clock.time, spec.ring_depth_s)
             nodes = filter(None, map(spec.nodes_by_name.get, (old.owner.node, new.owner.node)))
             self._failover.record_move(new.slot, new.epoch, [node.server.name for node in nodes])
-            for writer in (old.owner, new.owner):
-                if (headroom_s := self._find_recent_minimum(new.slot, writer.node)) is not None:
-                    self._failover.min_ring_headroom_s = min(self._failover.min_ring_headroom_s, headroom_s)
-                    self._min_headroom_s = min(self._min_headroom_s, headroom_s)
+            headroom_s, expiry_time = self._recent_minima.get(new.slot, _NO_MINIMUM)
+            if self._membership.clock.time <= expiry_time:
+                self._failover.min_ring_headroom_s = min(self._failover.min_ring_headroom_s, headroom_s)
+                self._min_headroom_s = min(self._min_headroom_s, headroom_s)
 
-    def _find_recent_minimum(self, slot: SlotId, node: str) -> float | None:
-        minimum, membership = self._recent_minima.get((slot, node)), self._membership
-        is_recent = minimum and membership.clock.time - minimum[1] <= 2 * membership.timing.eviction_timeout_s
-        return minimum[0] if minimum and is_recent else None
-
-    def _record_minima(self, message: ReportProgress) -> None:
-        node, now = message.writer.node, self._membership.clock.time
+    def _observe_reports(self, message: ReportProgress) -> None:
+        now = self._membership.clock.time
         for report in message.slots:
-            minimum_s = self._find_recent_minimum(report.slot, node)
-            if minimum_s is None or report.ring_headroom_s <= minimum_s:
-                self._recent_minima[report.slot, node] = report.ring_headroom_s, now
-
-    def _observe_reports(self, reports: list[SlotProgress]) -> None:
-        for report in reports:
-            self._min_headroom_s = min(self._min_headroom_s, report.ring_headroom_s)
-            if self._failover:
-                self._failover.record_report(report)
+            headroom_s, expiry_time = self._recent_minima.get(report.slot, _NO_MINIMUM)
+            if report.ring_headroom_s <= headroom_s or now > expiry_time:
+                expiry_time = now + 2 * self._membership.timing.eviction_timeout_s
+                self._recent_minima[report.slot] = report.ring_headroom_s, expiry_time
+            if self._progress.reports.get(report.slot) is report:
+                self._min_headroom_s = min(self._min_headroom_s, report.ring_headroom_s)
+                if self._failover:
+                    self._failover.record_report(report)
         if self._failover and not self._failover.unfinished_epochs:
             self._record_failover(self._failover)
 

@@ -11,6 +11,7 @@ from runctl.log.copysets import NodeStatus, select_targets
 from runctl.log.writer import Batch, LogWriter
 from runctl.model.extents import Extent, Replica
 from runctl.model.identifiers import Address
+from runctl.model.jitter import JitterEstimator
 from runctl.model.ticks import MIN_TICK, count_ticks, to_seconds
 from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.protocol.storage import Append, AppendEntry, AppendReply, AppendResult, Priority
@@ -64,6 +65,7 @@ class Replicator:
         self._on_stale_epoch = on_stale_epoch
         self._on_node_change = on_node_change
         self._is_flush_scheduled = False
+        self.jitter = JitterEstimator()
         # Earlier ticks have little headroom.
         self.urgent_tick = MIN_TICK
         # Those with a batch that waits for the window.
@@ -79,9 +81,13 @@ class Replicator:
     def set_writers(self, writers: list[LogWriter], addresses: Mapping[str, Address]) -> None:
         """Every node of every nodeset is kept connected, so that no failover has to dial."""
         self.writers = writers
-        names = [replica.node for writer in writers for replica in writer.lease.nodeset]
-        names += [name for name, pending in self._pending_by_node.items() if pending]
+        replicas = dict.fromkeys(replica for writer in writers for replica in writer.lease.nodeset)
+        names = [replica.node for replica in replicas] + [name for name, sent in self._pending_by_node.items() if sent]
         self._connections.set_addresses({name: addresses[name] for name in names if name in addresses})
+        # An idle connection to a node's earlier boot may still seem open.
+        for replica in replicas:
+            if self.nodes[replica.node].boot_id != replica.boot_id:
+                self._probe_node(replica.node)
         self.schedule_flush()
 
     def refresh_nodes(self) -> None:
@@ -200,6 +206,8 @@ class Replicator:
             return
         self._update_node(replica.node, call)
         self._reply_times[replica.node], node.is_stalled = now, False
+        if pending.is_late:
+            self.jitter.record_false_alarm(now)
         if self.throttled_writers or pending.is_late:
             self.schedule_flush()
         reply = call.result()
@@ -224,7 +232,7 @@ class Replicator:
             deadline = other.send_time + LATENCY_FACTOR * latency_s
             if other.byte_count >= MIN_PROBED_BYTES:
                 deadline = min(deadline, now + unanswered_bytes / MIN_LINK_BYTES_PER_S)
-            deadline = max(deadline, now + JITTER_S)
+            deadline = max(deadline, now + self.jitter.get_allowance(now))
             if deadline < other.deadline:
                 other.timer.cancel()
                 other.deadline, other.timer = deadline, self._loop.call_at(deadline, self._handle_deadline, other)

@@ -58,12 +58,19 @@ def merge_extents(extents: Iterable[Extent]) -> list[Extent]:
 
 
 def extend_extents(extents: list[Extent], added: list[Extent]) -> list[Extent]:
-    """Return `merge_extents` of both, quickly in the usual case that the last of the merged `extents` has grown."""
-    if extents and added and added[:-1] == extents[-len(added) : -1]:
-        last, new = extents[-1], added[-1]
-        is_continuation = last.start_tick <= new.start_tick <= last.end_tick <= new.end_tick
-        if is_continuation and last.epoch == new.epoch and last.replicas == new.replicas:
-            return [*extents[:-1], Extent(last.start_tick, new.end_tick, last.epoch, last.replicas)]
+    """Return `merge_extents` of both, quickly in the usual case that one of the merged `extents` has grown."""
+    added = list({*added}.difference(extents)) if len(added) > 1 else added
+    if not added:
+        return extents
+    new = added[0]
+    for index in range(len(extents) - 1, -1, -1) if len(added) == 1 else ():
+        old = extents[index]
+        if old.epoch == new.epoch and old.replicas == new.replicas:
+            if not old.start_tick <= new.start_tick <= old.end_tick <= new.end_tick:
+                break
+            grown = extents.copy()
+            grown[index] = Extent(old.start_tick, new.end_tick, old.epoch, old.replicas)
+            return grown
     return merge_extents(extents + added)
 
 

@@ -121,6 +121,9 @@ class OutcomeTracker:
         history.headroom.add_sample(now, observation.ring_headroom_s + observation.report_age_s, noise_s)
         if history.report_time - history.progress_time >= derive_stall_timeout(timing):
             self._expiry_times[slot, SlotOutcome.STALLED] = now + CLEAR_DELAY_S
+        # A slot that has saved all but its latest ticks is not losing headroom.
+        if observation.unsaved_age_s <= noise_s and observation.ring_headroom_s > 2 * OVERRUN_HORIZON_S:
+            return
         if history.headroom.predict_headroom(OVERRUN_HORIZON_S) <= 0:
             self._expiry_times[slot, SlotOutcome.OVERRUNNING] = now + CLEAR_DELAY_S
         elif history.headroom.is_falling(noise_s):

@@ -65,25 +65,27 @@ def clip_ranges(ranges: Iterable[TickRange], start_tick: Tick, end_tick: Tick) -
 
 def subtract_ranges(ranges: Iterable[TickRange], removed: Iterable[TickRange]) -> list[TickRange]:
     """Return the ticks of `ranges` that are not in `removed`."""
-    holes = sorted(removed)
+    holes = sorted(removed, reverse=True)
     remaining: list[TickRange] = []
     for position, end in merge_ranges(ranges):
-        for hole_start, hole_end in holes:
-            if hole_start >= end:
-                break
+        while holes and holes[-1][0] < end:
+            hole_start, hole_end = holes[-1]
             if hole_end > position and hole_end > hole_start:
                 if hole_start > position:
                     remaining.append((position, hole_start))
                 position = hole_end
+            if hole_end > end:
+                break
+            del holes[-1]
         if position < end:
             remaining.append((position, end))
     return remaining
 
 
 def intersect_ranges(ranges: Sequence[TickRange], others: Iterable[TickRange]) -> list[TickRange]:
-    parts = []
-    for start_tick, end_tick in others:
-        parts += clip_ranges(ranges, start_tick, end_tick)
+    if len(ranges) != 1:
+        return subtract_ranges(ranges, subtract_ranges(ranges, others))
+    parts = clip_ranges(others, *ranges[0])
     return merge_ranges(parts) if len(parts) > 1 else parts
 
 

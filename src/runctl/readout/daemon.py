@@ -47,11 +47,11 @@ class Readout:
         add_probe_handlers(router, context)
 
     async def run(self) -> None:
-        router = Router()
+        router = Router(tolerates_idle_peers=True)
         router.add(SetAlertWindows, self._set_alert_windows)
         router.add(GetPeerReport, self.slots.peers.build_report)
         router.add(PeerReport, self.slots.peers.handle_report)
-        router.add(ReportProgress, lambda _, report: self._link.send(report))
+        router.add(ReportProgress, lambda _, report: self._link.send(report) if self._is_report_acknowledged else None)
         router.add(PollFrontend, lambda _, poll: self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S))
         listener = await self._context.network.listen(self._context.node.address, router)
         try:
@@ -105,23 +105,27 @@ class Readout:
 
     async def _report_progress(self) -> None:
         loop, link = asyncio.get_running_loop(), self._link
-        report_time = loop.time()
+        report_time, call = loop.time(), None
         for sequence in itertools.count():
             await self.slots.changed.wait(link.get_phase_delay(link.timing.progress_interval_s))
             elapsed_s, report_time = loop.time() - report_time, loop.time()
             if self._schedule:
                 progress = self.slots.collect_progress(elapsed_s)
                 report = ReportProgress(self.slots.writer, sequence, self._schedule.version, *progress)
-                self._group.create_task(self._send_report(report))
+                # With one report in flight, a slow controller gets fewer reports instead of a backlog.
+                if call is None or call.done():
+                    call = self._group.create_task(self._send_report(report))
+                    await asyncio.wait([call], timeout=link.timing.progress_interval_s)
+                self._is_report_acknowledged = call.done() and call.result()
+                if not self._is_report_acknowledged:
+                    self.slots.peers.relay_report(report)
 
-    async def _send_report(self, report: ReportProgress) -> None:
+    async def _send_report(self, report: ReportProgress) -> bool:
         if self._link.is_connected:
             with contextlib.suppress(TransportError):
-                await self._link.call(report, self._link.timing.progress_interval_s)
-                self._is_report_acknowledged = True
-                return
-        self._is_report_acknowledged = False
-        self.slots.peers.relay_report(report)
+                await self._link.call(report, self._link.timing.eviction_timeout_s)
+                return True
+        return False
 
 
 async def run_daemon(context: NodeContext) -> None:

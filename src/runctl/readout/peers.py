@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
 from runctl.model.identifiers import Address
+from runctl.model.jitter import JitterEstimator
 from runctl.model.timing import JITTER_S, Timing
 from runctl.protocol.leases import GetPeerReport, PeerReport, ReportProgress, SlotProgress
 from runctl.transport.connection import Connection
@@ -20,6 +21,7 @@ class PeerExchange:
         node: str,
         network: Network,
         get_timing: Callable[[], Timing],
+        jitter: JitterEstimator,
         list_progress: Callable[[], Iterable[tuple[Iterable[str], SlotProgress]]],
         on_report: Callable[[PeerReport], None],
     ) -> None:
@@ -30,12 +32,14 @@ class PeerExchange:
         self._node = node
         self._network = network
         self._get_timing = get_timing
+        self._jitter = jitter
         self._list_progress = list_progress
         self._on_report = on_report
         self._loop = asyncio.get_running_loop()
         self._connections = StandingConnections(network, lambda _: self.request_report())
         self._addresses: Mapping[str, Address] = {}
         self._report_timer: asyncio.Handle | None = None
+        self._report_time = 0.0
         self._silence_timers: dict[str, asyncio.TimerHandle] = {}
         # For each peer, the connection of its latest report and the task that waits for it to close.
         self._incoming: dict[str, tuple[Connection, asyncio.Task[None]]] = {}
@@ -50,7 +54,10 @@ class PeerExchange:
         if connections := list(filter(None, map(self._connections.get_connection, self._addresses))):
             connections[report.sequence % len(connections)].send(report)
 
-    def request_report(self) -> None:
+    def request_report(self, min_interval_s: float = 0.0) -> None:
+        """Report now, unless the latest report is less than `min_interval_s` old."""
+        if self._loop.time() - self._report_time < min_interval_s:
+            return
         if self._report_timer:
             self._report_timer.cancel()
         self._report_timer = self._loop.call_soon(self._send_reports) if self._addresses else None
@@ -61,7 +68,9 @@ class PeerExchange:
             if previous:
                 previous[1].cancel()
             self._incoming[report.node] = connection, asyncio.create_task(self._watch_exit(report.node, connection))
-        self.expect_report(report.node, self._get_timing().standby_delay_s)
+        elif not self.is_expected(report.node):
+            self._jitter.record_false_alarm(self._loop.time())
+        self.expect_report(report.node, self._get_standby_delay())
         self._on_report(report)
 
     def build_report(self, _: Connection, request: GetPeerReport) -> PeerReport:
@@ -73,7 +82,7 @@ class PeerExchange:
         This uses new connections, because after a partition TCP takes as long again to retransmit on the old ones.
         """
         timing = self._get_timing()
-        if read_duration_s > 2 * timing.standby_delay_s:
+        if read_duration_s > 2 * self._get_standby_delay():
             await asyncio.gather(
                 *(self._fetch_report(item, timing.flush_interval_s) for item in self._addresses.values())
             )
@@ -86,6 +95,9 @@ class PeerExchange:
             timer.cancel()
         self._silence_timers[node] = self._loop.call_later(timeout_s, self._handle_silence, node)
 
+    def _get_standby_delay(self) -> float:
+        return self._get_timing().flush_interval_s + self._jitter.get_allowance(self._loop.time())
+
     def _send_reports(self) -> None:
         reports: defaultdict[str, list[SlotProgress]] = defaultdict(list)
         for names, progress in self._list_progress():
@@ -96,14 +108,14 @@ class PeerExchange:
                 connection.send(PeerReport(self._node, slots))
         # A process whose flush is not saved by then reports anyway, so that only silence starts a standby.
         delay_s = self._get_timing().flush_interval_s + JITTER_S / 5
-        self._report_timer = self._loop.call_later(delay_s, self._send_reports)
+        self._report_time, self._report_timer = self._loop.time(), self._loop.call_later(delay_s, self._send_reports)
 
     async def _fetch_report(self, address: Address, timeout_s: float) -> None:
         with contextlib.suppress(TransportError, TimeoutError):
             async with asyncio.timeout(timeout_s):
                 with contextlib.closing(await self._network.connect(address)) as connection:
                     report = await connection.call(GetPeerReport(self._node), timeout_s)
-            self.expect_report(report.node, self._get_timing().standby_delay_s)
+            self.expect_report(report.node, self._get_standby_delay())
             self._on_report(report)
 
     async def _watch_exit(self, node: str, connection: Connection) -> None:

@@ -20,8 +20,9 @@ MAX_REPLY_BYTES = 16 * 2**20
 # A backlog that fills replies is striped over this many connections, each with one request in flight.
 CONNECTION_COUNT = 3
 MIN_DELAY_S = 0.002
-# An idle standby checks this often that its front-end answers and that its owner misses nothing.
+# An idle standby checks this often that its owner misses nothing, and that its front-end answers.
 STANDBY_POLL_INTERVAL_S = 0.5
+STANDBY_PROBE_INTERVAL_S = 1.25
 
 
 class FrontendPoller:
@@ -109,6 +110,9 @@ class FrontendPoller:
         ]
         if not planned and not is_poll:
             return math.inf
+        is_standby = not planned and all(capture.is_preceded for capture in self.captures)
+        if is_standby and now - frontend.reply_time < STANDBY_PROBE_INTERVAL_S:
+            return self._get_delay(STANDBY_POLL_INTERVAL_S)
         max_bytes = MAX_REPLY_BYTES // (len(planned) or 1)
         for capture, stream, tick_range in planned:
             self.reads.setdefault(capture.spec.slot, []).append((stream, tick_range))

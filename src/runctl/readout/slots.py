@@ -53,7 +53,12 @@ class CaptureSet:
         self.captures: dict[SlotId, SlotCapture] = {}
         self.pollers: dict[Address, FrontendPoller] = {}
         self.peers = PeerExchange(
-            context.node.name, context.network, lambda: link.timing, self._list_peer_progress, self._apply_peer_report
+            context.node.name,
+            context.network,
+            lambda: link.timing,
+            self._replicator.jitter,
+            self._list_peer_progress,
+            self._apply_peer_report,
         )
         # Notified when the controller should hear of a change at once.
         self.changed = Signal()
@@ -92,13 +97,17 @@ class CaptureSet:
         return slots, idle_epochs
 
     def refresh_states(self) -> None:
-        nodes = self._replicator.nodes
+        nodes, leases = self._replicator.nodes, {other.lease.nodeset: other.lease for other in self.captures.values()}
+        storage_states = {
+            nodeset: (find_min_priority(lease, nodes), has_working_copyset(lease, nodes))
+            for nodeset, lease in leases.items()
+        }
         for capture in self.captures.values():
-            capture.min_priority = find_min_priority(capture.lease, nodes)
+            capture.min_priority, has_copyset = storage_states[capture.lease.nodeset]
             capture.frontend_fault = self.pollers[capture.spec.frontend].frontend.get_slot_fault(capture.spec)
             if capture.frontend_fault and capture.frontend_fault.blocks_reading:
                 state = CaptureState.FRONTEND_UNREACHABLE
-            elif not has_working_copyset(capture.lease, nodes):
+            elif not has_copyset:
                 state = CaptureState.STORAGE_UNREACHABLE
             else:
                 state = CaptureState.CAPTURING if capture.min_priority is Priority.RUN else CaptureState.STORAGE_FULL
@@ -191,7 +200,7 @@ class CaptureSet:
             if capture.record_save(batch, poller.frontend.get_present_tick()):
                 self.changed.notify()
             if not any(writer.queue for writer in self._replicator.writers):
-                self.peers.request_report()
+                self.peers.request_report(min_interval_s=self._link.timing.flush_interval_s / 2)
 
     def _handle_stale_epoch(self, batch: Batch) -> None:
         slot, epoch = batch.writer.slot, batch.lease.epoch

@@ -227,14 +227,14 @@ def apply_due_transitions(change: ControlChange, name: str, list_conditions: Cal
         _roll_over_run(change, run, _pop_queue(change, name) or run.settings, "duration", due_tick)
 
 
-def close_run(change: ControlChange, number: RunNumber, is_settled: bool) -> None:
+def close_run(change: ControlChange, number: RunNumber, is_settled: bool, has_pending_ticks: bool = False) -> None:
     """Finish the stop of run `number`. Unless `is_settled`, its windows stay in the schedule."""
     run = change.control.runs[number]
     change.put_record(replace(run, state=RunState.STOPPED, is_settled=is_settled))
     if change.control.get_partition(run.partition).run_number == number:
         change.update_partition(run.partition, state=PartitionState.CONFIGURED, run_number=None)
     if run.state is not RunState.STOPPED:
-        suffix = "" if is_settled else f" with pending ticks; `runctl get gaps --run {number}` lists them"
+        suffix = f" with pending ticks; `runctl get gaps --run {number}` lists them" if has_pending_ticks else ""
         change.add_event("run_stopped", f"run {number} stopped{suffix}", run_number=number)
     elif is_settled:
         change.add_event("run_settled", f"run {number} is settled", run_number=number)

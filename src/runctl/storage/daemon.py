@@ -78,7 +78,7 @@ class StorageDaemon:
                 group.create_task(run_scrub(service.log, service.pacer, derive_scrub_read_interval(context.spec)))
 
     def _build_router(self, copier: RangeCopier) -> Router:
-        router, service = Router(), self.service
+        router, service = Router(tolerates_idle_peers=True), self.service
         router.add(Append, lambda _, request: service.append_entries(request))
         router.add(Fence, lambda _, request: service.fence_slots(request))
         router.add(ReadLog, lambda _, request: service.read_log(request))

@@ -21,12 +21,16 @@ UNSUPPORTED = "unsupported"
 INTERNAL_ERROR = "internal_error"
 KEEPALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVALS = 3
+# An interval in which a connection of an idle-tolerant Router was not used counts as this fraction of one.
+IDLE_INTERVAL_WEIGHT = 0.25
 
 
 class Router:
     """Maps message types to handlers, which are called synchronously in arrival order."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, tolerates_idle_peers: bool = False) -> None:
+        """With `tolerates_idle_peers`, an unused connection pings less often, and so notices a dead peer later."""
+        self.tolerates_idle_peers = tolerates_idle_peers
         self._handlers: dict[type[Message], Callable[[Connection, Any], HandlerResult]] = {}
 
     def add(self, message_type: type[MessageT], handler: Callable[["Connection", MessageT], HandlerResult]) -> None:
@@ -49,7 +53,9 @@ class Connection(ABC):
         self._last_call_id = 0
         self._running_handlers: set[asyncio.Future[Message | None]] = set()
         self._closed = asyncio.Event()
-        self._silent_intervals = 0
+        self._silent_intervals = 0.0
+        # Nothing was sent since the peer was last heard.
+        self._is_idle = False
         self._keepalive = self._loop.call_later(KEEPALIVE_INTERVAL_S, self._check_silence)
         self.keepalive_interval_s = KEEPALIVE_INTERVAL_S
         self.close_reason = ""
@@ -69,6 +75,7 @@ class Connection(ABC):
 
     def send(self, message: Message) -> None:
         """Send a notification. It is dropped if the connection is closed."""
+        self._is_idle = False
         if not self.is_closed:
             self._transmit(FrameKind.NOTIFICATION, 0, message)
 
@@ -76,7 +83,7 @@ class Connection(ABC):
         """Send `request` at once. The future fails with UnreachableError or RefusedError."""
         future: asyncio.Future[ReplyT] = self._loop.create_future()
         self._last_call_id += 1
-        call_id = self._last_call_id
+        call_id, self._is_idle = self._last_call_id, False
         if not self.is_closed:
             self._transmit(FrameKind.REQUEST, call_id, request)
         if self.is_closed:
@@ -98,7 +105,7 @@ class Connection(ABC):
 
     def _receive(self, kind: int, call_id: int, message: Message | None) -> None:
         """Handle one frame. `message` is None for keepalives and for types that this process does not know."""
-        self._silent_intervals = 0
+        self._silent_intervals, self._is_idle = 0, self._router.tolerates_idle_peers
         if kind == FrameKind.REPLY:
             if isinstance(message, Refusal):
                 self._finish_call(call_id, RefusedError(message.reason, message.code))
@@ -155,12 +162,13 @@ class Connection(ABC):
 
     def _check_silence(self) -> None:
         # Counting intervals, not seconds, discounts a stall of this process.
-        self._silent_intervals += 1
-        if self._silent_intervals > MAX_SILENT_INTERVALS:
+        self._silent_intervals += IDLE_INTERVAL_WEIGHT if self._is_idle and not self._calls else 1
+        if self._silent_intervals >= MAX_SILENT_INTERVALS + 1:
             self.close(f"the peer was silent for {MAX_SILENT_INTERVALS * self.keepalive_interval_s:g} s")
             return
         self._keepalive = self._loop.call_later(self._get_keepalive_delay(), self._check_silence)
-        if self._silent_intervals > 1:
+        if self._silent_intervals >= 2:
+            self._is_idle = False
             self._transmit(FrameKind.PING, 0, None)
 
     def _get_keepalive_delay(self) -> float:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Mapping
 
 from runctl.model.identifiers import Address
-from runctl.transport.connection import Connection
+from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import UnreachableError
 from runctl.transport.network import Network
 
@@ -16,6 +16,7 @@ class StandingConnections:
         """`on_change` is called with the name of a peer whose connection has opened or closed."""
         self._network = network
         self._on_change = on_change
+        self._router = Router(tolerates_idle_peers=True)
         self._dialers: dict[tuple[str, Address], asyncio.Task[None]] = {}
         self._connections: dict[str, Connection] = {}
 
@@ -33,7 +34,7 @@ class StandingConnections:
     async def _maintain_connection(self, name: str, address: Address) -> None:
         while True:
             try:
-                connection = self._connections[name] = await self._network.connect(address)
+                connection = self._connections[name] = await self._network.connect(address, self._router)
             except UnreachableError:
                 pass
             else:

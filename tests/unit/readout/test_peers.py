@@ -1,6 +1,7 @@
 from types import SimpleNamespace
 
 from runctl.model.identifiers import Address
+from runctl.model.jitter import JitterEstimator
 from runctl.protocol.leases import CaptureState, GetPeerReport, PeerReport, SlotProgress
 from runctl.readout.peers import PeerExchange
 from runctl.transport.connection import Router
@@ -15,9 +16,12 @@ async def test_writer_fetches_the_progress_of_its_own_slots_only_after_a_slow_re
     network, router, reports = TcpNetwork([b"a" * 32]), Router(), []
     shared, unrelated = (SlotProgress(slot, 2, CaptureState.CAPTURING, 0, 0, []) for slot in (0, 1))
     progress = [(["owner"], shared), (["other"], unrelated)]
-    router.add(GetPeerReport, PeerExchange("standby", network, lambda: TIMING, lambda: progress, None).build_report)
+    router.add(
+        GetPeerReport,
+        PeerExchange("standby", network, lambda: TIMING, JitterEstimator(), lambda: progress, None).build_report,
+    )
     listener = await network.listen(Address("127.0.0.1", 0), router)
-    owner = PeerExchange("owner", network, lambda: TIMING, list, reports.append)
+    owner = PeerExchange("owner", network, lambda: TIMING, JitterEstimator(), list, reports.append)
     owner.set_addresses({"standby": listener.address})
 
     await owner.fetch_missed_reports(TIMING.standby_delay_s)

@@ -1,5 +1,7 @@
 """Tells each readout process its leases."""
 
+import asyncio
+import itertools
 from collections.abc import Callable
 
 from runctl.controller.servers.membership import Member, Membership
@@ -12,10 +14,12 @@ from runctl.model.leases import SlotRecord
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges, to_ticks
 from runctl.node.signals import Signal
-from runctl.protocol.leases import AssignedSlot, Assignment
+from runctl.protocol.leases import AssignedSlot, Assignment, ReportProgress
 
-# A new final tick only lets a writer forget extents, so it is sent this much later at most.
-REFRESH_INTERVAL_S = 5.0
+# A new final tick only lets a writer forget extents, so it is sent up to this many progress intervals later.
+REFRESH_INTERVAL_COUNT = 20
+# The assignments that are built in one iteration of the event loop.
+SLICE_SIZE = 16
 
 
 class AssignmentPublisher:
@@ -25,21 +29,23 @@ class AssignmentPublisher:
         progress: ProgressTable,
         membership: Membership,
         get_directives: Callable[[], Directives],
-        record_message: Callable[[], None],
     ) -> None:
         self._table = table
         self._progress = progress
         self._membership = membership
         self._get_directives = get_directives
-        self._record_message = record_message
         self._changed = Signal()
         # When each readout node must get a new assignment.
         self._deadlines: dict[str, float] = {}
+        # What the latest assignment of each slot had, if it had any.
+        self._unavailable_ranges: dict[SlotId, dict[Stream, list[TickRange]]] = {}
         table.record_listeners.append(self._mark_writers)
+        progress.listeners.append(self._check_report)
 
     async def run(self) -> None:
+        sent_counts = itertools.count(1)
         while True:
-            await self._changed.wait(REFRESH_INTERVAL_S / 10)
+            await self._changed.wait(2 * self._membership.timing.progress_interval_s)
             for name, deadline in list(self._deadlines.items()):
                 member = self._membership.members.get(name)
                 # A process without a connection is marked again when it registers. A silent one gets nothing until
@@ -48,7 +54,8 @@ class AssignmentPublisher:
                     del self._deadlines[name]
                     if member and member.connection:
                         member.connection.send(self._build_assignment(member))
-                        self._record_message()
+                        if next(sent_counts) % SLICE_SIZE == 0:
+                            await asyncio.sleep(0)
 
     def mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
@@ -56,12 +63,22 @@ class AssignmentPublisher:
             self._changed.notify()
 
     def _mark_writers(self, old: SlotRecord, new: SlotRecord) -> None:
-        old_leases, new_leases = old.list_valid_leases(), new.list_valid_leases()
-        for writer in filter(None, (lease.writer for lease in (*new_leases, *old_leases))):
-            self._deadlines.setdefault(writer.node, self._membership.clock.time + REFRESH_INTERVAL_S)
+        old_leases, new_leases = (
+            {lease.writer: lease for lease in record.list_valid_leases()} for record in (old, new)
+        )
+        delay_s = REFRESH_INTERVAL_COUNT * self._membership.timing.progress_interval_s
+        for writer in filter(None, new_leases | old_leases):
+            self._deadlines.setdefault(writer.node, self._membership.clock.time + delay_s)
             if old_leases != new_leases:
                 self._deadlines[writer.node] = 0.0
                 self._changed.notify()
+
+    def _check_report(self, report: ReportProgress) -> None:
+        """A standby can report its dead owner's last extents after their nodes are known to be down."""
+        for progress in report.slots if self._unavailable_ranges else ():
+            for stream, ranges in self._unavailable_ranges.get(progress.slot, {}).items():
+                if subtract_ranges(self._list_unavailable_ranges(progress.slot, stream), ranges):
+                    self.mark_member(self._membership.members[report.writer.node])
 
     def _build_assignment(self, member: Member) -> Assignment:
         spec = self._membership.spec
@@ -85,6 +102,9 @@ class AssignmentPublisher:
             for stream in spec.streams
         }
         unavailable_ranges = {stream: self._list_unavailable_ranges(slot, stream) for stream in spec.streams}
+        self._unavailable_ranges.pop(slot, None)
+        if any(unavailable_ranges.values()):
+            self._unavailable_ranges[slot] = unavailable_ranges
         return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges)
 
     def _list_unavailable_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:

@@ -43,6 +43,8 @@ class WriterStatus(Struct, frozen=True, kw_only=True):
     has_only_copy: bool = False
     # It cannot have been failing for its own fault since before this time.
     earliest_failure_time: float = 0.0
+    # Its last heartbeat, if it is down. Every controller knows that, so a new term does not start counting again.
+    silence_time: float = float("inf")
 
 
 class SlotHistory:
@@ -60,10 +62,13 @@ class SlotHistory:
         self._failure_times = {writer: times for writer, times in self._failure_times.items() if writer in statuses}
         for writer in failing:
             start_time = self._failure_times[writer][0] if writer in self._failing_writers else now
-            self._failure_times[writer] = max(start_time, statuses[writer].earliest_failure_time), now
+            status = statuses[writer]
+            self._failure_times[writer] = max(min(start_time, status.silence_time), status.earliest_failure_time), now
         self._failing_writers = failing
         self._fault_times = {
-            writer: max(self._fault_times.get(writer, now), self._failure_times[writer][0])
+            writer: max(
+                self._fault_times.get(writer, min(now, statuses[writer].silence_time)), self._failure_times[writer][0]
+            )
             for writer in failing
             if statuses[writer].is_at_fault
         }

@@ -115,5 +115,10 @@ class FenceSender:
                     {log.stream: log for log in inventories},
                 )
                 fence.answers[node] = FenceAnswer(replica, fence.entry, fence.last_epoch, logs)
-            self._on_answer(fence.entry.slot for fence in fences if fence.entry.slot in self._fences)
+            # If another node is slow to answer, the log reconciler's next scan uses this answer.
+            slots = [fence.entry.slot for fence in fences if fence.entry.slot in self._fences]
+            alive_nodes = self._membership.alive_nodes.keys()
+            self._on_answer(
+                slot for slot in slots if alive_nodes.isdisjoint(self._fences[slot].list_unanswered_nodes())
+            )
         self._busy_nodes.remove(node)

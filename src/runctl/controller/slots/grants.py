@@ -14,6 +14,9 @@ def assign_writers(
 ) -> SlotRecord:
     """A writer keeps its epoch if its nodeset is unchanged, and the standby's epoch stays above the owner's."""
     current = [lease for lease in record.leases if lease.role in (Role.OWNER, Role.STANDBY)]
+    expected = [(writer, nodeset, replica_count) for writer in (owner, standby) if writer]
+    if [(lease.writer, lease.nodeset, lease.replica_count) for lease in current] == expected:
+        return record
     leases = {lease.epoch: replace(lease, role=Role.OUTGOING) if lease in current else lease for lease in record.leases}
     last_epoch, min_epoch = record.last_epoch, 0
     for role, writer in ((Role.OWNER, owner), (Role.STANDBY, standby)):

@@ -125,6 +125,8 @@ class LeaseReconciler:
             self._place_writers(records, causes, moves, resets_nodesets)
         old_records = {slot: old for slot, record in records.items() if record != (old := self._table.get_record(slot))}
         slots = [slot for slot in old_records if not self._table.is_busy(slot)]
+        # The grant that is submitted last is committed first.
+        slots.sort(key=lambda slot: records[slot].owner != old_records[slot].owner)
         self._table.reserve_slots(old_records.keys() - slots)
         outcomes = await asyncio.gather(*(self._table.commit_change(records[slot]) for slot in slots))
         applied = [slot for slot, outcome in zip(slots, outcomes, strict=True) if outcome is Outcome.APPLIED]
@@ -237,9 +239,8 @@ class LeaseReconciler:
                     membership.members[node].writer or known_writers[node] if node else None
                     for node in (pair.owner, pair.standby)
                 )
-                records[slot] = self._complete_record(
-                    assign_writers(record, owner, standby, nodeset, spec.replica_count)
-                )
+                record = assign_writers(record, owner, standby, nodeset, spec.replica_count)
+                records[slot] = self._complete_record(record)
 
     def _build_pair(self, record: SlotRecord, causes: Mapping[Writer, Cause]) -> WriterPair:
         """An evicted writer that is down gives up its role even if no other process can take it."""

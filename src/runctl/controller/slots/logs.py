@@ -31,8 +31,8 @@ logger = logging.getLogger(__name__)
 # Reported extents are committed at least this often, which bounds what writers and controllers hold in memory.
 MAX_COMMIT_INTERVAL_S = 60.0
 COPY_TIMEOUT_S = 30.0
-# The slots that are examined in one iteration of the event loop.
-SLICE_SIZE = 100
+# The slots that are decided in one iteration of the event loop. An etcd request takes about ten iterations.
+SLICE_SIZE = 16
 # A cluster with few slots is scanned more often, so that its holes close sooner.
 SCANNED_SLOTS_PER_S = 200
 
@@ -80,9 +80,10 @@ class LogReconciler:
                 if self._clock.time - scan_time >= min(2 * interval_s, len(table.records) / SCANNED_SLOTS_PER_S):
                     scan_time, slots = self._clock.time, set(table.records)
                 ring_tick = self._find_ring_tick(0.0)
-                for index, slot in enumerate(sorted(slots), 1):
-                    if not table.is_busy(slot) and slot not in table.reserved_slots:
-                        self._reconcile_slot(table.get_record(slot), ring_tick)
+                for index, slot in enumerate(
+                    (slot for slot in sorted(slots) if self._needs_decision(slot, ring_tick)), 1
+                ):
+                    self._reconcile_slot(table.get_record(slot))
                     if index % SLICE_SIZE == 0:
                         await asyncio.sleep(0)
                 self._fences.send_fences()
@@ -100,11 +101,11 @@ class LogReconciler:
                 slots=slots,
             )
 
-    def _reconcile_slot(self, record: SlotRecord, ring_tick: Tick) -> None:
-        table, slot, now = self._table, record.slot, self._clock.time
-        is_due = slot in table.due_slots or now - self._commit_times[slot] > MAX_COMMIT_INTERVAL_S
-        if not is_due and not self._may_have_urgent_change(record, ring_tick):
-            return
+    def _is_due(self, slot: SlotId) -> bool:
+        return slot in self._table.due_slots or self._clock.time - self._commit_times[slot] > MAX_COMMIT_INTERVAL_S
+
+    def _reconcile_slot(self, record: SlotRecord) -> None:
+        table, slot, is_due = self._table, record.slot, self._is_due(record.slot)
         table.due_slots.discard(slot)
         logs = {stream: self._collect_facts(record, stream) for stream in record.logs}
         lost_nodes, replica_count = self._get_directives().lost_nodes, self._membership.spec.replica_count
@@ -113,7 +114,7 @@ class LogReconciler:
         answers = {} if is_deferred else self._fences.get_answers(slot)
         decision = decide_slot(record, logs, answers, lost_nodes, replica_count)
         if is_due:
-            self._commit_times[slot] = now
+            self._commit_times[slot] = self._clock.time
         is_changed = decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks
         if is_changed and (is_due or decision.is_urgent):
             commit = table.commit_change(decision.record, decision.extents, decision.losses, decision.trimmed_ticks)
@@ -130,9 +131,13 @@ class LogReconciler:
         else:
             self._fences.discard_answers(slot)
 
-    def _may_have_urgent_change(self, record: SlotRecord, ring_tick: Tick) -> bool:
-        """A cheap test that is false for a slot whose logs only grow."""
-        slot, progress = record.slot, self._progress
+    def _needs_decision(self, slot: SlotId, ring_tick: Tick) -> bool:
+        """A cheap test that is false for a slot whose logs only grow, until it is due."""
+        record, progress = self._table.get_record(slot), self._progress
+        if self._table.is_busy(slot) or slot in self._table.reserved_slots:
+            return False
+        if self._is_due(slot):
+            return True
         for stream, state in record.logs.items():
             unsaved, requested = progress.list_unsaved_ranges(slot, stream), self._requests.list_ranges(slot, stream)
             extents = self._table.extents.list_values(slot, stream)

@@ -51,12 +51,12 @@ class Candidate:
     def compute_utilization(self, extra_weight: float = 0.0) -> float:
         return (sum([load.weight for load in self.slot_loads]) + extra_weight) / self.slot_capacity
 
-    def can_accept(self, load: SlotLoad) -> bool:
-        used_bytes_per_s = sum([other.dump_bytes_per_s for other in self.slot_loads])
+    def can_accept(self, load: SlotLoad, reserved_loads: Sequence[SlotLoad] = ()) -> bool:
+        loads = [*self.slot_loads, *reserved_loads]
         return (
-            len(self.slot_loads) < self.slot_capacity
-            and (not load.is_isolated or all(map(load.can_share_isolation, self.slot_loads)))
-            and used_bytes_per_s + load.dump_bytes_per_s <= self.bandwidth_bytes_per_s
+            len(loads) < self.slot_capacity
+            and (not load.is_isolated or all(map(load.can_share_isolation, loads)))
+            and sum([other.dump_bytes_per_s for other in loads]) + load.dump_bytes_per_s <= self.bandwidth_bytes_per_s
             and load.allows_server(self.server)
         )
 

@@ -66,10 +66,8 @@ class ProgressTable:
         # The latest report of the writer that saves each slot, and its time on the observer's clock.
         self.reports: dict[SlotId, SlotProgress] = {}
         self.report_times: dict[SlotId, float] = {}
-        # Each gets the new entries of `reports`.
-        self.listeners: list[Callable[[list[SlotProgress]], None]] = []
-        # Each gets every new report, including those that another writer's takes precedence over.
-        self.writer_listeners: list[Callable[[ReportProgress], None]] = []
+        # Each gets every new report, after `reports` has the entries that no other writer's take precedence over.
+        self.listeners: list[Callable[[ReportProgress], None]] = []
         table.lease_listeners.append(self._withdraw_confirmation)
         table.record_listeners.append(self._discard_final_ticks)
 
@@ -187,10 +185,8 @@ class ProgressTable:
                 self._state_change_times[slot] = now
             self.reports[slot], self.report_times[slot] = progress, now
             self._rates[slot] = sum([log.bytes_per_s for log in progress.streams])
-        for writer_listener in self.writer_listeners:
-            writer_listener(message)
         for listener in self.listeners:
-            listener(accepted)
+            listener(message)
 
     def _is_representative(self, writer: Writer, progress: SlotProgress) -> bool:
         """A slot is described by a writer that is capturing if there is one, and by its owner if that is no worse."""

@@ -27,11 +27,13 @@ class RequestIndex:
         return next((version for published, version in reversed(self._publications) if published <= time), 0)
 
     def get_request(self, slot: SlotSpec, stream: Stream) -> LogRequest:
+        if request := self._requests.get((slot.slot, stream)):
+            return request
         schedule, spec = self.schedule, self._spec
         key = (stream, slot.module, slot.streams, *[slot.slot in exclusion.slots for exclusion in schedule.exclusions])
         if key not in self._requests:
             self._requests[key] = LogRequest(schedule, slot, stream, to_ticks(spec.ring_depth_s), spec.grid_ticks)
-        return self._requests[key]
+        return self._requests.setdefault((slot.slot, stream), self._requests[key])
 
     def list_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
         spec = self._spec.slots_by_id.get(slot)

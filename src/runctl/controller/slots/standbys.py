@@ -6,7 +6,6 @@ rack would start there. An unreserved standby still saves until the slot has bee
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from dataclasses import replace
 
 from runctl.controller.slots.placement import Candidate, SlotLoad
 from runctl.model.identifiers import SlotId
@@ -50,11 +49,8 @@ class StandbyPlan:
 
     def can_reserve(self, load: SlotLoad, owner: Candidate, standby: Candidate, covers_row: bool = False) -> bool:
         domain = _get_domain(owner, covers_row)
-        if _get_domain(standby, covers_row) == domain or len(standby.slot_loads) >= standby.slot_capacity:
-            return False
-        return replace(standby, slot_loads=standby.slot_loads + self._started_loads[domain, standby.node]).can_accept(
-            load
-        )
+        started_loads = self._started_loads[domain, standby.node]
+        return _get_domain(standby, covers_row) != domain and standby.can_accept(load, started_loads)
 
     def reserve_standbys(self, loads: Sequence[SlotLoad], owner: Candidate) -> dict[SlotId, str]:
         """The slots of one owner share few standbys, because the owner sends each a report per flush."""

@@ -71,7 +71,10 @@ class WriterMonitor:
         failure_time = max(member.return_time, deadline - timing.eviction_timeout_s)
         # After a partition, TCP can take as long again to deliver the first report.
         if report is None or not report.get_epoch(slot):
-            return WriterStatus(must_leave=must_leave, is_at_fault=True, earliest_failure_time=failure_time)
+            silence_time = float("inf") if member.is_alive or not member.heartbeat else member.last_heartbeat_time
+            return WriterStatus(
+                must_leave=must_leave, is_at_fault=True, earliest_failure_time=failure_time, silence_time=silence_time
+            )
         progress = report.slots.get(slot)
         state = progress.state if progress else CaptureState.CAPTURING
         # A report that was sent before the latest schedule arrived does not show that the writer misses it.
