@@ -7,6 +7,7 @@ socket has blocked for BLOCKING_TIMEOUT_S, so a stalled peer occupies none.
 import asyncio
 import contextlib
 import os
+import select
 import socket
 import struct
 from collections import deque
@@ -20,7 +21,7 @@ from runctl.transport.errors import FrameError
 from runctl.transport.threads import ThreadPool
 
 BLOCKING_TIMEOUT_S = 0.05
-LOW_WATER_BYTES = 2**19
+LOW_WATER_BYTES = 3 * 2**20
 NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 
 ResultT = TypeVar("ResultT")
@@ -46,8 +47,8 @@ class SocketChannel:
         self._thread_count = 0
         connected_socket.setblocking(True)
         connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
-            connected_socket.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", 0, int(BLOCKING_TIMEOUT_S * 1e6)))
+        timeout = struct.pack("ll", 0, int(BLOCKING_TIMEOUT_S * 1e6))
+        connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeout)
         self._loop.add_reader(self._descriptor, on_readable)
 
     def send_buffers(self, buffers: list[bytes | memoryview]) -> None:
@@ -60,10 +61,10 @@ class SocketChannel:
                 discard_prefix(self._queue, sent_size)
                 self._send_queue()
 
-    def receive_bytes(self, buffer: memoryview, flags: int = socket.MSG_DONTWAIT) -> int:
+    def receive_bytes(self, buffer: memoryview) -> int:
         """Return the number of bytes received into `buffer`, which may be 0."""
         try:
-            if byte_count := self.socket.recv_into(buffer, 0, flags):
+            if byte_count := self.socket.recv_into(buffer, 0, socket.MSG_DONTWAIT):
                 return byte_count
         except BlockingIOError:
             return 0
@@ -95,14 +96,17 @@ class SocketChannel:
             self.socket.close()
 
     def _fill_buffer(self, buffer: memoryview) -> int:
-        # The thread wakes once per LOW_WATER_BYTES instead of once per packet, while at least that much is to come.
-        if head := buffer[:-LOW_WATER_BYTES]:
-            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, LOW_WATER_BYTES)
-            byte_count = self.receive_bytes(head, socket.MSG_WAITALL)
-            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
-            if byte_count < len(head):
-                return byte_count
-        return len(head) + self.receive_bytes(buffer[len(head) :], socket.MSG_WAITALL)
+        """The thread wakes once per LOW_WATER_BYTES instead of once per packet."""
+        poller, byte_count, is_ready = select.poll(), self.receive_bytes(buffer), True
+        poller.register(self._descriptor, select.POLLIN)
+        while is_ready and byte_count < len(buffer):
+            self.socket.setsockopt(
+                socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(len(buffer) - byte_count, LOW_WATER_BYTES)
+            )
+            is_ready = bool(poller.poll(BLOCKING_TIMEOUT_S * 1000))
+            byte_count += self.receive_bytes(buffer[byte_count:])
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        return byte_count
 
     def _send_available(self, buffers: list[bytes | memoryview] | list[memoryview]) -> int:
         try:

@@ -86,9 +86,10 @@ class TcpConnection(Connection):
         self._handshake_ended = asyncio.Event()
         self._error_type = UnreachableError
         self._has_sent_bulk_frame = False
-        # For each unanswered PING, the buffers that were sent before it without a copy.
-        # Only its PONG proves that the kernel no longer reads them.
-        self._pinned_buffers: deque[list[memoryview]] = deque()
+        # The kernel reads what was sent without a copy until the peer has it. A request's reply proves that, and for
+        # any other frame the PONG of a PING that follows it.
+        self._pinned_by_call: dict[int, list[memoryview]] = {}
+        self._pinned_by_ping: deque[list[memoryview]] = deque()
         self._channel = SocketChannel(connected_socket, threads, self._handle_readable, self._handle_error)
         if is_client:
             self._send_hello(self._keys[0])
@@ -128,8 +129,10 @@ class TcpConnection(Connection):
         elif not self.is_closed:
             if frame[2] is None:
                 self._handshake_ended.set()
-                if frame[0] == FrameKind.PONG and self._pinned_buffers:
-                    self._pinned_buffers.popleft()
+                if frame[0] == FrameKind.PONG and self._pinned_by_ping:
+                    self._pinned_by_ping.popleft()
+            if self._pinned_by_call and frame[0] == FrameKind.REPLY:
+                self._pinned_by_call.pop(frame[1], None)
             self._receive(*frame)
 
     def _handle_error(self, error: OSError | FrameError) -> None:
@@ -177,11 +180,14 @@ class TcpConnection(Connection):
             if body_size >= BULK_FRAME_BYTES and not self._has_sent_bulk_frame:
                 self._has_sent_bulk_frame = True
                 replace_bbr(self._channel.socket)
-            if any(map(get_memory_file, buffers)):
+            is_pinned = any(map(get_memory_file, buffers))
+            if is_pinned and kind is FrameKind.REQUEST:
+                self._pinned_by_call[call_id] = buffers
+            elif is_pinned:
                 frames += self._writer.build_frame(FrameKind.PING, 0, 0, b"", [])
-                self._pinned_buffers.append(buffers)
+                self._pinned_by_ping.append(buffers)
         elif kind is FrameKind.PING:
-            self._pinned_buffers.append([])
+            self._pinned_by_ping.append([])
         self._channel.send_buffers(frames)
 
     def _get_keepalive_delay(self) -> float:
@@ -193,9 +199,11 @@ class TcpConnection(Connection):
 
     def _close_channel(self) -> None:
         self._channel.close()
-        while self._pinned_buffers:
-            for file in filter(None, map(get_memory_file, self._pinned_buffers.pop())):
+        for buffers in (*self._pinned_by_call.values(), *self._pinned_by_ping):
+            for file in filter(None, map(get_memory_file, buffers)):
                 file.is_reusable = False
+        self._pinned_by_call.clear()
+        self._pinned_by_ping.clear()
         self._handshake_ended.set()
 
 

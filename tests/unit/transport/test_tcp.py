@@ -63,9 +63,10 @@ async def test_relay_sends_any_selection_of_chunks_from_its_receive_buffer():
         assert received.pop() == [chunks[index] for index in [*indexes, 2]]
 
 
+@pytest.mark.parametrize("is_request", [False, True])
 @pytest.mark.parametrize("is_closed_early", [False, True])
 @run_in_loop
-async def test_memory_file_is_reused_only_after_the_peer_has_received_it(is_closed_early):
+async def test_memory_file_is_reused_only_after_the_peer_has_received_it(is_closed_early, is_request):
     listener, chunk = await start_server(Done), build_chunk(0, 1, 2**20)
     connection = await TcpNetwork([KEY]).connect(listener.address)
     await connection.call(GetHealth(), 20)
@@ -76,7 +77,12 @@ async def test_memory_file_is_reused_only_after_the_peer_has_received_it(is_clos
         return get_memory_file(acquire_buffer(len(chunk.data), is_memory_file=True))
 
     file = acquire_file()
-    connection.send(LogData([replace(chunk, data=Blob(acquire_buffer(len(chunk.data), is_memory_file=True)))]))
+    message = LogData([replace(chunk, data=Blob(acquire_buffer(len(chunk.data), is_memory_file=True)))])
+    if is_request:
+        connection.call(message, 0.01).cancel()
+    else:
+        connection.send(message)
+    del message
     await asyncio.sleep(0.2)
     assert acquire_file() is not file
     if is_closed_early:
