@@ -79,9 +79,9 @@ def get_memory_file(view: memoryview) -> MemoryFile | None:
     return getattr(view.obj, "file", None)
 
 
-def group_file_spans(buffers: Iterable[memoryview]) -> list[FileSpan | list[memoryview]]:
-    """Merge adjacent parts of one memory file into a span, and consecutive other buffers into a list."""
-    groups: list[FileSpan | list[memoryview]] = []
+def group_file_spans(buffers: Iterable[memoryview]) -> list[FileSpan | deque[memoryview]]:
+    """Merge adjacent parts of one memory file into a span, and consecutive other buffers into a deque."""
+    groups: list[FileSpan | deque[memoryview]] = []
     for view in filter(None, buffers):
         last = groups[-1] if groups else None
         if (file := get_memory_file(view)) is not None:
@@ -90,10 +90,10 @@ def group_file_spans(buffers: Iterable[memoryview]) -> list[FileSpan | list[memo
                 groups[-1] = FileSpan(last.descriptor, last.offset, last.size + span.size)
             else:
                 groups.append(span)
-        elif isinstance(last, list):
+        elif isinstance(last, deque):
             last.append(view)
         else:
-            groups.append([view])
+            groups.append(deque([view]))
     return groups
 
 

@@ -1,7 +1,8 @@
-"""Moves the bytes of one TCP socket: small amounts on the event loop, and bulk data by blocking calls in threads.
+"""Moves the bytes of one TCP socket: small amounts on the event loop, and bulk data in threads.
 
 At most one call per direction is in progress. A thread starts only on a socket that is ready, and returns once the
-socket has blocked for BLOCKING_TIMEOUT_S, so a stalled peer occupies none.
+socket has blocked for BLOCKING_TIMEOUT_S, so a stalled peer occupies none. Threads wait in `poll`, because uvloop
+makes every socket that it watches non-blocking.
 """
 
 import asyncio
@@ -9,7 +10,6 @@ import contextlib
 import os
 import select
 import socket
-import struct
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -22,7 +22,6 @@ from runctl.transport.threads import ThreadPool
 
 BLOCKING_TIMEOUT_S = 0.05
 LOW_WATER_BYTES = 3 * 2**20
-NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 
 ResultT = TypeVar("ResultT")
 
@@ -45,10 +44,8 @@ class SocketChannel:
         self._queue: deque[memoryview] = deque()
         self._is_closed = False
         self._thread_count = 0
-        connected_socket.setblocking(True)
+        connected_socket.setblocking(False)
         connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        timeout = struct.pack("ll", 0, int(BLOCKING_TIMEOUT_S * 1e6))
-        connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeout)
         self._loop.add_reader(self._descriptor, on_readable)
 
     def send_buffers(self, buffers: list[bytes | memoryview]) -> None:
@@ -64,7 +61,7 @@ class SocketChannel:
     def receive_bytes(self, buffer: memoryview) -> int:
         """Return the number of bytes received into `buffer`, which may be 0."""
         try:
-            if byte_count := self.socket.recv_into(buffer, 0, socket.MSG_DONTWAIT):
+            if byte_count := self.socket.recv_into(buffer):
                 return byte_count
         except BlockingIOError:
             return 0
@@ -95,22 +92,26 @@ class SocketChannel:
         else:
             self.socket.close()
 
+    def _wait_ready(self, event: int) -> bool:
+        poller = select.poll()
+        poller.register(self._descriptor, event)
+        return bool(poller.poll(BLOCKING_TIMEOUT_S * 1000))
+
     def _fill_buffer(self, buffer: memoryview) -> int:
         """The thread wakes once per LOW_WATER_BYTES instead of once per packet."""
-        poller, byte_count, is_ready = select.poll(), self.receive_bytes(buffer), True
-        poller.register(self._descriptor, select.POLLIN)
+        byte_count, is_ready = self.receive_bytes(buffer), True
         while is_ready and byte_count < len(buffer):
             self.socket.setsockopt(
                 socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(len(buffer) - byte_count, LOW_WATER_BYTES)
             )
-            is_ready = bool(poller.poll(BLOCKING_TIMEOUT_S * 1000))
+            is_ready = self._wait_ready(select.POLLIN)
             byte_count += self.receive_bytes(buffer[byte_count:])
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
         return byte_count
 
     def _send_available(self, buffers: list[bytes | memoryview] | list[memoryview]) -> int:
         try:
-            return self.socket.sendmsg(buffers, (), NONBLOCKING_SEND_FLAGS)
+            return self.socket.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
         except BlockingIOError:
             return 0
         except OSError as error:
@@ -126,16 +127,20 @@ class SocketChannel:
 
     def _send_bulk(self, buffers: list[memoryview]) -> int:
         sent_size = expected_size = 0
-        with contextlib.suppress(BlockingIOError):
-            for group in group_file_spans(buffers):
-                if isinstance(group, FileSpan):
-                    expected_size += group.size
-                    sent_size += os.sendfile(self._descriptor, *group)
-                else:
-                    expected_size += sum(map(len, group))
-                    sent_size += self.socket.sendmsg(group, (), socket.MSG_NOSIGNAL)
-                if sent_size < expected_size:
-                    break
+        for group in group_file_spans(buffers):
+            expected_size += group.size if isinstance(group, FileSpan) else sum(map(len, group))
+            while sent_size < expected_size:
+                with contextlib.suppress(BlockingIOError):
+                    sent_size += self._send_suffix(group, expected_size - sent_size)
+                if sent_size < expected_size and not self._wait_ready(select.POLLOUT):
+                    return sent_size
+        return sent_size
+
+    def _send_suffix(self, group: FileSpan | deque[memoryview], size: int) -> int:
+        if isinstance(group, FileSpan):
+            return os.sendfile(self._descriptor, group.descriptor, group.offset + group.size - size, size)
+        sent_size = self.socket.sendmsg(group, (), socket.MSG_NOSIGNAL)
+        discard_prefix(group, sent_size)
         return sent_size
 
     def _finish_send(self, byte_count: int) -> None:
