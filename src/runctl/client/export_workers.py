@@ -6,12 +6,15 @@ if its parent was killed. It has a process group of its own, so only the parent 
 
 import gc
 import importlib
+import itertools
 import multiprocessing
 import os
 import subprocess
 import sys
+import threading
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from functools import cache
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import NamedTuple
@@ -19,7 +22,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from runctl.api.schemas.data import ReadPlan
-from runctl.client.data import DataMethods
+from runctl.client.data import DataMethods, LogReader
 from runctl.client.export_progress import BlockReporter, WrittenBlock
 from runctl.client.settings import ClientSettings
 from runctl.node.memory import retain_freed_memory
@@ -76,13 +79,26 @@ def _build_jobs(settings: ClientSettings, plan: ReadPlan, paths: dict[str, Path]
     job_count = min(len(paths), MAX_WORKER_COUNT, os.cpu_count() or 1)
     jobs = []
     for index in range(job_count):
-        # The workers prefer different API servers, each of which is limited by one core too.
-        first_index = index % len(settings.endpoints)
-        endpoints = settings.endpoints[first_index:] + settings.endpoints[:first_index]
         job_paths = dict(list(paths.items())[index::job_count])
         job_plan = plan.model_copy(update={"logs": [log for log in plan.logs if log.module in job_paths]})
-        jobs.append(_Job(replace(settings, endpoints=endpoints), job_plan, job_paths))
+        jobs.append(_Job(_rotate_endpoints(settings, index), job_plan, job_paths))
     return jobs
+
+
+def _rotate_endpoints(settings: ClientSettings, count: int) -> ClientSettings:
+    first_index = count % len(settings.endpoints)
+    return replace(settings, endpoints=settings.endpoints[first_index:] + settings.endpoints[:first_index])
+
+
+def _create_log_reader(settings: ClientSettings) -> LogReader:
+    """Each calling thread prefers the next API server, because an API server is limited by one core too."""
+    thread_indexes = itertools.count()
+
+    @cache
+    def get_client(_thread_id: int) -> DataMethods:
+        return DataMethods(_rotate_endpoints(settings, next(thread_indexes)))
+
+    return lambda ranges: get_client(threading.get_ident()).read_logs(ranges)
 
 
 def _fork_worker(worker_end: Connection, parent_ends: Sequence[Connection]) -> _Worker:
@@ -129,7 +145,7 @@ def _run_job(worker_end: Connection) -> None:
     retain_freed_memory()
     try:
         job: _Job = worker_end.recv()
-        read_logs = DataMethods(job.settings).read_logs
+        read_logs = _create_log_reader(job.settings)
         for module, path in job.paths.items():
             ModuleExport(job.plan, read_logs, send_message).write_file(module, path)
     except Exception as error:

@@ -22,6 +22,7 @@ from runctl.api.schemas.data import (
 )
 from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import Viewer
+from runctl.api_server.blocks_response import BlocksResponse
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.read_plans import build_read_plan
 from runctl.api_server.read_queues import ReadQueues
@@ -38,7 +39,7 @@ from runctl.archive.source import (
 )
 from runctl.archive.verification import LogVerification, verify_log
 from runctl.log.reader import UnreadableRangeError
-from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, encode_blocks
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, Stream, StreamName
 from runctl.model.names import MAX_SLOT_ID
@@ -123,7 +124,7 @@ async def read_log(
     if log and include_pending and not blocks:
         pending = clip_ranges(log.layout.pending, start_tick, end_tick)[:1]
         blocks = [build_gap_block(slot, log_range.stream, Gap(*ticks, GapReason.PENDING)) for ticks in pending]
-    return Response(b"".join(encode_blocks(blocks)), media_type=BINARY_MEDIA_TYPE)
+    return BlocksResponse(blocks)
 
 
 @router.get("/data", response_class=Response, responses={200: {"content": {BINARY_MEDIA_TYPE: {}}}})
@@ -147,7 +148,7 @@ async def read_logs(
         ranges[0] = ranges[0]._replace(start_tick=resume_tick)
     async with context.get_service(ReadQueues).log_reads.admit_read():
         blocks = await _read_page_through_cache(context, ranges)
-    return Response(b"".join(encode_blocks(blocks)), media_type=BINARY_MEDIA_TYPE)
+    return BlocksResponse(blocks)
 
 
 def _check_end_tick(context: ApiContext, end_tick: Tick) -> None:
