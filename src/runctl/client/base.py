@@ -65,9 +65,12 @@ class ClientBase:
         tls_context.check_hostname = False
         tls_context.sslsocket_class = BatchingTlsSocket
         headers = {"Authorization": f"Bearer {settings.token}", "Content-Type": "application/json"}
-        self._http = httpx.Client(verify=tls_context, headers=headers, trust_env=False)
+        self._http = httpx.Client(transport=self._create_transport(tls_context), headers=headers, trust_env=False)
         self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]
         self._preferred_index = 0
+
+    def _create_transport(self, tls_context: ssl.SSLContext) -> httpx.BaseTransport:
+        return httpx.HTTPTransport(verify=tls_context, trust_env=False)
 
     @classmethod
     def from_file(cls, path: Path | str | None = None) -> Self:

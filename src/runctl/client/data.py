@@ -1,9 +1,11 @@
 """Client methods that read saved data."""
 
+import importlib
 import logging
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from runctl.api.errors import UnavailableError
@@ -95,9 +97,16 @@ class DataMethods(ClientBase):
         `can_fork` saves the start-up of the worker processes (journal/archive-throughput.md). It is off because a fork
         can deadlock while another thread holds a lock. Set it in a program without other threads.
         """
+        # The imports overlap the request.
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(importlib.import_module, "runctl.client.export")
+            if can_fork:
+                # The workers inherit NumPy and h5py.
+                executor.submit(importlib.import_module, "runctl.client.export_module")
+            plan = self.plan_export(selection)
         from runctl.client.export import Export
 
-        export = Export(self.plan_export(selection), self.settings, self.read_logs, on_progress, can_fork)
+        export = Export(plan, self.settings, self.read_logs, on_progress, can_fork)
         return export.write_files(selection, Path(output_directory))
 
     def follow_slot(

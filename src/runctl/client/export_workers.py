@@ -5,10 +5,10 @@ if its parent was killed. It has a process group of its own, so only the parent 
 """
 
 import gc
-import importlib
 import itertools
 import multiprocessing
 import os
+import ssl
 import subprocess
 import sys
 import threading
@@ -22,6 +22,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from runctl.api.schemas.data import ReadPlan
+from runctl.client.bulk_transport import BulkTransport
 from runctl.client.data import DataMethods, LogReader
 from runctl.client.export_progress import BlockReporter, WrittenBlock
 from runctl.client.settings import ClientSettings
@@ -40,6 +41,11 @@ class _Job(NamedTuple):
 class _Worker(NamedTuple):
     kill: Callable[[], None]
     wait_for_exit_code: Callable[[], int | None]
+
+
+class _BulkClient(DataMethods):
+    def _create_transport(self, tls_context: ssl.SSLContext) -> BulkTransport:
+        return BulkTransport(tls_context)
 
 
 def run_workers(
@@ -96,7 +102,7 @@ def _create_log_reader(settings: ClientSettings) -> LogReader:
 
     @cache
     def get_client(_thread_id: int) -> DataMethods:
-        return DataMethods(_rotate_endpoints(settings, next(thread_indexes)))
+        return _BulkClient(_rotate_endpoints(settings, next(thread_indexes)))
 
     return lambda ranges: get_client(threading.get_ident()).read_logs(ranges)
 
@@ -112,8 +118,6 @@ def _fork_worker(worker_end: Connection, parent_ends: Sequence[Connection]) -> _
         process.join()
         return process.exitcode
 
-    # The workers inherit NumPy and h5py.
-    importlib.import_module("runctl.client.export_module")
     process = multiprocessing.get_context("fork").Process(target=run_child)
     process.start()
     return _Worker(process.kill, wait_for_exit_code)
