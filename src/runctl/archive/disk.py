@@ -36,5 +36,4 @@ async def compute_sha256(path: Path, limiter: RateLimiter | None = None) -> str:
                 await limiter.consume_bytes(len(data))
             next_read = asyncio.to_thread(file.read, _HASH_READ_BYTES)
             data, _ = await asyncio.gather(next_read, asyncio.to_thread(digest.update, data))
-        await asyncio.to_thread(os.posix_fadvise, file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     return digest.hexdigest()

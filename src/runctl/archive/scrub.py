@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from runctl.archive.disk import RateLimiter, compute_sha256
+from runctl.archive.disk import RateLimiter, compute_sha256, sync_and_evict
 from runctl.archive.repository import FileRepository
 from runctl.protocol.archive import CopyState
 
@@ -34,8 +34,12 @@ class Scrubber:
         file = self._repository.get_published_file(name)
         if file is None:
             return False
+        path = self._repository.get_path(name)
         try:
-            if await compute_sha256(self._repository.get_path(name), limiter) == file.sha256:
+            await asyncio.to_thread(sync_and_evict, path)
+            sha256 = await compute_sha256(path, limiter)
+            await asyncio.to_thread(sync_and_evict, path)
+            if sha256 == file.sha256:
                 return True
             cause = "it does not match its SHA-256"
         except OSError as error:

@@ -22,7 +22,7 @@ from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
 # The size of one read from a storage node. It bounds the time for which the read occupies that node's event loop.
-READ_BYTES = 2**20
+READ_BYTES = 2 * 2**20
 QUERY_TIMEOUT_S = 5.0
 # The limits of one read from an archiver.
 ARCHIVE_READ_BYTES = 4 * 2**20

@@ -15,7 +15,7 @@ from runctl.protocol.archive import CopyState, CopyTask, WriteTask
 
 _RETRY_DELAY_S = 3.0
 # A file may exceed its task's `max_bytes` by one read, and by the HDF5 metadata of its logs.
-_READ_MARGIN_BYTES = 5 * 2**18
+_READ_MARGIN_BYTES = 9 * 2**18
 _METADATA_BYTES_PER_LOG = 4096
 # Sizes are estimated from rates, so a file may grow to this multiple of the intended size.
 _MAX_SIZE_FACTOR = 4
