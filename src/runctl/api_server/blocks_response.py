@@ -28,7 +28,8 @@ def _regroup_buffers(buffers: Iterable[bytes | memoryview]) -> Iterator[bytes]:
     """Yield the concatenation of `buffers` in parts of WRITE_BYTES, and then a shorter part, which may be empty."""
     views: list[memoryview] = []
     missing_bytes = WRITE_BYTES
-    for view in map(memoryview, buffers):
+    for buffer in buffers:
+        view = memoryview(buffer)
         while len(view) >= missing_bytes:
             yield b"".join([*views, view[:missing_bytes]])
             views, view, missing_bytes = [], view[missing_bytes:], WRITE_BYTES
