@@ -124,7 +124,7 @@ class ArchiveReconciler:
     async def _plan_files(self) -> dict[LogId, Tick]:
         """Plan the next files, and return the logs' new trimmed ticks."""
         spec = self._membership.spec
-        present_tick = self._clock.get_present_tick()
+        present_tick = self._clock.get_confirmed_tick()
         if present_tick is None:
             return {}
         settled_tick = floor_to_grid(
