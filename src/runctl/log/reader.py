@@ -5,6 +5,7 @@ never turns one into a gap.
 """
 
 import asyncio
+from collections import Counter
 
 from msgspec.structs import replace
 
@@ -31,6 +32,8 @@ class LogReader:
     def __init__(self, peers: PeerPool) -> None:
         self._peers = peers
         self._suspected_until: dict[str, float] = {}
+        # By node. Of equally available replicas, the one with the fewest reads in progress is tried first.
+        self._read_counts: Counter[str] = Counter()
         # The timeout for each replica but the last.
         self.failover_timeout_s = READ_TIMEOUT_S
 
@@ -52,12 +55,17 @@ class LogReader:
         loop = asyncio.get_running_loop()
         nodes = [replica.node for replica in extent.replicas if replica.node in layouts.storage_addresses]
         nodes.sort(
-            key=lambda node: (node in layouts.unavailable_nodes, self._suspected_until.get(node, 0) > loop.time())
+            key=lambda node: (
+                node in layouts.unavailable_nodes,
+                self._suspected_until.get(node, 0) > loop.time(),
+                self._read_counts[node],
+            )
         )
         failures = []
         for node in nodes:
             address = layouts.storage_addresses[node]
             timeout_s = READ_TIMEOUT_S if node == nodes[-1] else self.failover_timeout_s
+            self._read_counts[node] += 1
             try:
                 connection = await self._peers.connect(address, min(timeout_s, CONNECT_TIMEOUT_S))
                 reply = await connection.call(request, timeout_s)
@@ -65,6 +73,8 @@ class LogReader:
                 self._suspected_until[node] = loop.time() + SUSPICION_S
                 failures.append(f"{node}: {error}")
                 continue
+            finally:
+                self._read_counts[node] -= 1
             if _is_intact_prefix(reply.chunks, request):
                 return reply.chunks
             failures.append(f"{node}: {'the reply is corrupt' if reply.chunks else 'no intact copy'}")
