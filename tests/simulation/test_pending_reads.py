@@ -9,7 +9,7 @@ from runctl.api.schemas.data import DataSelection
 from runctl.api_server.routes import data
 from runctl.client.export import Export
 from runctl.log.writer import LogWriter
-from runctl.model.blocks import LogRange, decode_blocks
+from runctl.model.blocks import LogRange
 from runctl.model.ticks import count_ticks, subtract_ranges
 from runctl.runs.tables import DUMPS
 from tests.simulation.scenario import run_script, settle_runs
@@ -40,7 +40,7 @@ async def export_dump(context, output_directory):
     for log in plan.logs:
         for tick_range in plan.list_saved_ranges(log):
             response = await data.read_log(context, None, log.slot, *tick_range, log.stream)
-            pages[LogRange(log.slot, log.stream, *tick_range)] = list(decode_blocks(response.body))
+            pages[LogRange(log.slot, log.stream, *tick_range)] = response.blocks
     return Export(plan, None, lambda ranges: pages[ranges[0]], None).write_files(SELECTION, output_directory)
 
 

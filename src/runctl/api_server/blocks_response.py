@@ -16,11 +16,11 @@ class BlocksResponse(Response):
     def __init__(self, blocks: Sequence[Block]) -> None:
         headers = {"Content-Length": str(sum(block.size_bytes for block in blocks))}
         super().__init__(headers=headers, media_type=BINARY_MEDIA_TYPE)
-        self._blocks = blocks
+        self.blocks = blocks
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         await send({"type": "http.response.start", "status": self.status_code, "headers": self.raw_headers})
-        for body in _regroup_buffers(encode_blocks(self._blocks)):
+        for body in _regroup_buffers(encode_blocks(self.blocks)):
             await send({"type": "http.response.body", "body": body, "more_body": len(body) == WRITE_BYTES})
 
 
