@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from runctl.controller.publisher import DesiredStatePublisher
+from runctl.controller.slots.logs import LogReconciler
+from runctl.model.control import RunState
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.runs.tables import RUNS
@@ -84,5 +86,20 @@ def test_loss_is_committed_after_a_cold_start_with_a_subsecond_clock_error(monke
         [run] = world.read_table(RUNS).values()
         gaps = await list_dump_gaps(world, operator, run, [Stream.REDUCED])
         assert {gap.reason.is_loss for gap in gaps} == {True}
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+def test_stop_does_not_wait_for_the_commit_of_saved_ticks(monkeypatch):
+    async def play_script(world, operator, _oracle):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        with monkeypatch.context() as patch:
+            patch.setattr(LogReconciler, "_reconcile_slot", lambda *_: None)
+            await operator.stop_run()
+            await asyncio.sleep(1)
+            [run] = world.read_table(RUNS).values()
+            assert (run.state, run.is_settled) == (RunState.STOPPED, False)
+        await settle_runs(world, operator)
 
     run_lossy_script(play_script, monkeypatch)
