@@ -153,13 +153,12 @@ class Replicator:
         return self._recent_bytes
 
     def _send_append(self, replica: Replica, batches: list[Batch]) -> None:
-        connection = self._connections.get_connection(replica.node)
+        byte_count = sum([batch.byte_count for batch in batches])
+        connection = self._connections.select_stripe(replica.node, byte_count)
         if connection is None:
             return
         now = self._loop.time()
-        pending = PendingAppend(
-            replica, batches, sum([batch.byte_count for batch in batches]), now, now + STALL_TIMEOUT_S
-        )
+        pending = PendingAppend(replica, batches, byte_count, now, now + STALL_TIMEOUT_S)
         pending.timer = self._loop.call_at(pending.deadline, self._handle_deadline, pending)
         self._pending_by_node[replica.node][pending] = None
         entries = []

@@ -58,6 +58,7 @@ class Connection(ABC):
         self._is_idle = False
         self._keepalive = self._loop.call_later(KEEPALIVE_INTERVAL_S, self._check_silence)
         self.keepalive_interval_s = KEEPALIVE_INTERVAL_S
+        self.is_closed = False
         self.close_reason = ""
 
     @abstractmethod
@@ -67,8 +68,9 @@ class Connection(ABC):
     def _close_channel(self) -> None: ...
 
     @property
-    def is_closed(self) -> bool:
-        return self._closed.is_set()
+    def queued_bytes(self) -> int:
+        """The size of the frames that the kernel has not taken yet."""
+        return 0
 
     async def wait_closed(self) -> None:
         await self._closed.wait()
@@ -96,7 +98,7 @@ class Connection(ABC):
     def close(self, reason: str = "the connection was closed") -> None:
         if self.is_closed:
             return
-        self.close_reason = reason
+        self.is_closed, self.close_reason = True, reason
         self._closed.set()
         self._keepalive.cancel()
         self._close_channel()

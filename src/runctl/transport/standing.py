@@ -4,11 +4,14 @@ import asyncio
 from collections.abc import Callable, Mapping
 
 from runctl.model.identifiers import Address
+from runctl.transport.buffers import BULK_BYTES
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import UnreachableError
 from runctl.transport.network import Network
+from runctl.transport.peers import PeerPool
 
 REDIAL_INTERVAL_S = 0.25
+MAX_STRIPE_COUNT = 4
 
 
 class StandingConnections:
@@ -19,6 +22,7 @@ class StandingConnections:
         self._router = Router(tolerates_idle_peers=True)
         self._dialers: dict[tuple[str, Address], asyncio.Task[None]] = {}
         self._connections: dict[str, Connection] = {}
+        self._stripes: dict[Connection, tuple[PeerPool, Address]] = {}
 
     def set_addresses(self, addresses: Mapping[str, Address]) -> None:
         for peer in [peer for peer in self._dialers if peer not in addresses.items()]:
@@ -31,6 +35,16 @@ class StandingConnections:
         connection = self._connections.get(name)
         return connection if connection and not connection.is_closed else None
 
+    def select_stripe(self, name: str, byte_count: int) -> Connection | None:
+        """Like `get_connection`, but a bulk message that would have to wait takes a parallel connection."""
+        selected = self.get_connection(name)
+        if selected and byte_count >= BULK_BYTES:
+            peers, address = self._stripes[selected]
+            for index in range(1, MAX_STRIPE_COUNT):
+                if selected.queued_bytes and (stripe := peers.get_parallel_pool(index).get_connection(address)):
+                    selected = stripe if stripe.queued_bytes < selected.queued_bytes else selected
+        return selected
+
     async def _maintain_connection(self, name: str, address: Address) -> None:
         while True:
             try:
@@ -38,10 +52,12 @@ class StandingConnections:
             except UnreachableError:
                 pass
             else:
+                self._stripes[connection] = PeerPool(self._network), address
                 try:
                     self._on_change(name)
                     await connection.wait_closed()
                 finally:
                     connection.close()
+                    self._stripes.pop(connection)[0].close()
                     self._on_change(name)
             await asyncio.sleep(REDIAL_INTERVAL_S)

@@ -99,6 +99,10 @@ class TcpConnection(Connection):
         if self.is_closed:
             raise self._error_type(f"cannot connect to {address}: {self.close_reason}")
 
+    @property
+    def queued_bytes(self) -> int:
+        return self._channel.queued_bytes
+
     def _handle_readable(self) -> None:
         reader, channel = self._reader, self._channel
         try:
