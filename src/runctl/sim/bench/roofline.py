@@ -30,15 +30,21 @@ class Roofline(NamedTuple):
     bytes_per_cpu_s: float
 
 
-def measure_roofline(directory: Path | None) -> Roofline:
-    """The sinks sync every block to a file in `directory`, or discard it if that is None."""
+def measure_roofline(directory: Path | None, *, is_forwarding: bool = False) -> Roofline:
+    """The sinks sync every block to a file in `directory`, or discard it if that is None.
+
+    With `is_forwarding`, the relay sends to the first sink only, which sends to the second (journal/data-path.md).
+    """
     with ExitStack() as stack:
         pool = stack.enter_context(ProcessPoolExecutor(4, multiprocessing.get_context("fork")))
         source, *sinks = (stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3))
         stages = [
-            partial(_relay_blocks, [listener.getsockname() for listener in (source, *sinks)]),
+            partial(
+                _relay_blocks, [listener.getsockname() for listener in (source, *sinks[: 1 if is_forwarding else 2])]
+            ),
             partial(_send_blocks, source, os.urandom(BLOCK_BYTES)),
-            *(partial(_store_blocks, sink, directory) for sink in sinks),
+            partial(_store_blocks, sinks[0], directory, sinks[1].getsockname() if is_forwarding else None),
+            partial(_store_blocks, sinks[1], directory, None),
         ]
         try:
             (elapsed_s, cpu_s), *_ = pool.map(_time_threads, stages)
@@ -79,13 +85,18 @@ def _relay_blocks(addresses: Sequence[tuple[str, int]]) -> None:
             _receive_block(sink, block[:1])
 
 
-def _store_blocks(listener: socket.socket, directory: Path | None) -> None:
+def _store_blocks(listener: socket.socket, directory: Path | None, next_address: tuple[str, int] | None) -> None:
     with listener.accept()[0] as connection, ExitStack() as stack:
+        next_sink = stack.enter_context(socket.create_connection(next_address)) if next_address else None
         file = stack.enter_context(open_direct(directory, os.O_TMPFILE | os.O_WRONLY)) if directory else None
         block = allocate_aligned(BLOCK_BYTES)
         for _ in range(BLOCKS_PER_THREAD):
             _receive_block(connection, block)
+            if next_sink:
+                next_sink.sendall(block)
             if file:
                 file.write(block)
                 os.fdatasync(file)
+        if next_sink:
+            _receive_block(next_sink, block[:1])
         connection.sendall(b"\1")
