@@ -15,6 +15,7 @@ from runctl.transport.connection import Router
 from runctl.transport.datagrams import decode_datagram, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, RefusedError, UnreachableError
 from runctl.transport.peers import PeerPool
+from runctl.transport.standing import MAX_STRIPE_COUNT, StandingConnections
 from runctl.transport.tcp import TcpNetwork
 from tests.support.storage_node import build_chunk, run_in_loop
 
@@ -114,6 +115,28 @@ async def test_closing_during_a_bulk_transfer_fails_the_call_and_releases_the_so
     async with asyncio.timeout(5):
         while connection._channel.socket.fileno() >= 0:
             await asyncio.sleep(0.01)
+
+
+@run_in_loop
+async def test_only_waiting_bulk_messages_are_striped_and_the_stripes_close_with_their_connection():
+    router, changed = Router(), asyncio.Event()
+    router.add(LogData, lambda *_: None)
+    listener = await TcpNetwork([KEY]).listen(Address("127.0.0.1", 0), router)
+    standing = StandingConnections(TcpNetwork([KEY]), lambda _: changed.set())
+    standing.set_addresses({"node": listener.address})
+    await changed.wait()
+    first, message, stripes = standing.get_connection("node"), LogData([build_chunk(0, 1, 2**21)]), set()
+    async with asyncio.timeout(20):
+        while len(stripes) < MAX_STRIPE_COUNT:
+            calls = []
+            for _ in range(MAX_STRIPE_COUNT + 1):
+                stripes.add(stripe := standing.select_stripe("node", 2**21))
+                calls.append(stripe.call(message, 20))
+                assert standing.select_stripe("node", 100) is first
+            await asyncio.gather(*calls)
+        first.close()
+        await asyncio.gather(*(stripe.wait_closed() for stripe in stripes))
+    assert len(stripes) == MAX_STRIPE_COUNT
 
 
 @run_in_loop
