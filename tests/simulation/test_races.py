@@ -1,4 +1,4 @@
-"""Orders of events that random faults seldom produce. `test_mutations.py` uses the first four too."""
+"""Orders of events that random faults seldom produce. `test_mutations.py` uses some of them too."""
 
 import asyncio
 from unittest.mock import patch
@@ -10,7 +10,7 @@ from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.protocol.membership import Heartbeat, HighWaterMarks
 from runctl.protocol.queries import MoveSlots
-from runctl.runs.tables import CONTROL
+from runctl.runs.tables import CONTROL, DUMPS
 from tests.simulation import faults
 from tests.simulation.scenario import hold_fault, run_script
 from tests.simulation.store import STORE_HOST
@@ -27,6 +27,13 @@ async def lose_power_when_retired_lease_is_dropped(world, operator):
             while world.read_slot_record(1).leases[0].epoch == 1:
                 await asyncio.sleep(0.001)
     await hold_fault(world, faults.lose_all_power, 0.1)
+
+
+async def deliver_alert_to_agents_only(world, operator):
+    await operator.deliver_alert(alert := operator.build_alert(0))
+    await asyncio.sleep(3)
+    recorded = [dump.alerts for dump in world.read_table(DUMPS).values()]
+    assert recorded == [(alert,)], f"P6: alert {alert.id} is in no dump"
 
 
 async def race_grant_and_log_commit(world, operator, grant_delay_s, log_delay_s):
@@ -139,6 +146,7 @@ async def deliver_heartbeat_of_ended_process(world, operator):
     "play_script",
     [
         lose_power_when_retired_lease_is_dropped,
+        deliver_alert_to_agents_only,
         grant_during_log_commit,
         commit_log_during_grant,
         start_run_while_stop_is_unanswered,
