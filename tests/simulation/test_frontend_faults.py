@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from runctl.etcd.keys import LOSSES
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.gaps import GapReason
 from runctl.model.health import Health, compute_health
@@ -12,6 +13,7 @@ from runctl.model.identifiers import Address, NodeKind, Stream
 from runctl.model.ticks import to_seconds, to_ticks
 from runctl.protocol.queries import GetHealth, GetLogLayouts, GetSlots
 from runctl.runs import dumps
+from runctl.runs.tables import CONTROL
 from tests.simulation import scenario
 from tests.simulation.health_checks import (
     list_health_changes,
@@ -108,6 +110,30 @@ def test_cold_start_while_the_only_frontend_is_wrong_loses_nothing(monkeypatch, 
         assert not await fetch_losses(operator)
 
     run_lossy_script(play_script, monkeypatch)
+
+
+def test_dump_that_a_wrong_first_clock_put_a_day_ahead_blocks_nothing_after_the_correction():
+    async def play_script(world, operator):
+        await operator.start_run()
+        world.inject_frontend_fault("frontend-clock", offset_s=DAY_S, duration_s=5)
+        for change_node in (world.kill_node, world.start_node):
+            for name in world.nodes:
+                change_node(name)
+        await asyncio.sleep(3)
+        wrong_tick = (await operator.controller.call(GetHealth())).present_tick
+        assert wrong_tick > world.get_present_tick() + to_ticks(DAY_S - 1)
+        await operator.record_alert(dumps.build_alert(world.spec, "id", "source", None, wrong_tick, False))
+        await asyncio.sleep(30)
+        assert await fetch_health(operator) is Health.HEALTHY, read_alarm_causes(world)
+        await operator.send_alert()
+        await asyncio.sleep(world.spec.dump.duration_s + 1)
+        await operator.stop_run()
+        await asyncio.sleep(1)
+        control = world.read_table(CONTROL)[CONTROL.prefix]
+        assert (control.runs, list(control.dumps), control.is_dump_in_progress) == ({}, [1], False)
+        assert not world.read_table(LOSSES)
+
+    run_health_script(play_script)
 
 
 @pytest.mark.parametrize("offset_s", [30, -30])

@@ -61,7 +61,7 @@ MUTATIONS = {
     ),
     "alert_that_only_agents_hold_is_never_recorded": (
         [(AlertRecorder._handle_report, "if alert not in self._dump_numbers", "if False")],
-        [faults.lose_store_quorum],
+        test_races.deliver_alert_to_agents_only,
         "P6: alert",
     ),
     "f1_acknowledgement_precedes_the_sync": (
