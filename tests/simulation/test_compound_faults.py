@@ -10,9 +10,10 @@ from unittest.mock import patch
 import pytest
 
 from runctl.etcd.keys import EVENTS, SLOTS, TERM
+from runctl.model.identifiers import NodeKind
 from runctl.model.timing import derive_timing
 from tests.simulation import scenario
-from tests.simulation.faults import list_slot_nodes
+from tests.simulation.faults import cut_links, get_host, list_slot_nodes
 from tests.support.headroom import HeadroomExemption
 
 
@@ -171,3 +172,13 @@ async def kill_owner_while_every_commit_takes_one_second(world, operator):
 )
 def test_slow_disks_cost_only_their_latency(play_script, max_age_s, seed):
     scenario.run_script(play_script, seed, max_age_s=max_age_s)
+
+
+def test_storage_nodes_that_only_the_controllers_reach_are_replaced_instead_of_their_writers():
+    async def play_script(world, _operator):
+        sides = list_slot_nodes(world)[1:3], world.list_names(NodeKind.READOUT)
+        for _ in cut_links(world, *([get_host(world, name) for name in side] for side in sides)):
+            await asyncio.sleep(world.spec.ring_depth_s + 2)
+        assert list_automatic_moves(world) == []
+
+    scenario.run_script(play_script, max_age_s=4.0)

@@ -1,17 +1,21 @@
 """Lost ticks are `alert_late` only if nothing requested them in time, in whichever order the requests arrive."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
 from runctl.archive.source import DataSource
 from runctl.controller.publisher import DesiredStatePublisher
+from runctl.controller.slots.fences import FenceSender
+from runctl.etcd.keys import LOSSES
 from runctl.model.blocks import LogRange, mark_requested
 from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.runs.tables import DUMPS, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
+from tests.simulation.health_checks import restart_active_controller
 from tests.simulation.scenario import settle_runs, wait_until_capturing
 from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
 from tests.simulation.test_store_rollback import roll_back_store
@@ -113,5 +117,24 @@ def test_settled_dump_keeps_its_overrun_when_the_store_and_the_controllers_forge
                 await asyncio.sleep(0.01)
         expected_loss = Gap(delayed_alert.start_tick, first_dump.start_tick, GapReason.RING_OVERRUN)
         await check_losses(world, operator, read_last_dump(world), [expected_loss])
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+def test_reason_of_an_uncommitted_loss_outlives_both_writers_and_then_the_controller(monkeypatch):
+    async def play_script(world, operator, _):
+        await operator.start_run()
+        with patch.object(FenceSender, "send_fences"):
+            await asyncio.sleep(1)
+            world.inject_frontend_fault("frontend-link-down", slots=[SLOT], duration_s=0.3)
+            await asyncio.sleep(world.spec.ring_depth_s + 1)
+            for change_node in (world.kill_node, world.start_node):
+                for name in world.list_names(NodeKind.READOUT):
+                    change_node(name)
+            await asyncio.sleep(2)
+            await restart_active_controller(world, operator)
+            assert not world.read_table(LOSSES)
+        await settle_runs(world, operator)
+        assert [gap.reason for gap in world.read_table(LOSSES).values()] == [GapReason.FRONTEND_DOWN]
 
     run_lossy_script(play_script, monkeypatch)

@@ -24,6 +24,8 @@ class AssignedSlot(Struct):
     saved_ranges: dict[Stream, list[TickRange]]
     # Saved ticks whose replicas are all down. What the ring still has of them is saved again.
     unavailable_ranges: dict[Stream, list[TickRange]] = {}
+    # Reported losses that are not committed. The writer repeats them, so their reasons outlive this controller.
+    losses: dict[Stream, list[Gap]] = {}
 
 
 class Assignment(Message):
@@ -104,3 +106,5 @@ class ReportProgress(Request[Done]):
     slots: list[SlotProgress]
     # Its other leases: another writer is saving these slots.
     idle_epochs: dict[SlotId, Epoch]
+    # The storage nodes of its leases that are disconnected or overdue, unless all are.
+    late_nodes: list[str] = []

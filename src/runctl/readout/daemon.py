@@ -110,7 +110,7 @@ class Readout:
             await self.slots.changed.wait(link.get_phase_delay(link.timing.progress_interval_s))
             elapsed_s, report_time = loop.time() - report_time, loop.time()
             if self._schedule:
-                progress = self.slots.collect_progress(elapsed_s)
+                progress = *self.slots.collect_progress(elapsed_s), self.slots.list_late_nodes()
                 report = ReportProgress(self.slots.writer, sequence, self._schedule.version, *progress)
                 # With one report in flight, a slow controller gets fewer reports instead of a backlog.
                 if call is None or call.done():

@@ -96,6 +96,11 @@ class CaptureSet:
                 idle_epochs[slot] = capture.lease.epoch
         return slots, idle_epochs
 
+    def list_late_nodes(self) -> list[str]:
+        names = {replica.node for capture in self.captures.values() for replica in capture.lease.nodeset}
+        late = [name for name in names if (node := self._replicator.nodes[name]).boot_id is None or node.late_count]
+        return sorted(late) if len(late) < len(names) else []
+
     def refresh_states(self) -> None:
         nodes, leases = self._replicator.nodes, {other.lease.nodeset: other.lease for other in self.captures.values()}
         storage_states = {

@@ -34,6 +34,8 @@ class Member:
     last_heartbeat_time: float = 0.0
     # When it was last heard again after it had counted as down.
     return_time: float = 0.0
+    # Until when nodesets avoid this storage node, because writers could not use it.
+    avoidance_end_time: float = 0.0
     past_incarnations: deque[Incarnation | None] = field(default_factory=lambda: deque(maxlen=8))
 
     @property

@@ -33,6 +33,7 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
             not (member.has_exited or (report and report.is_disk_failed)) and member.last_heartbeat_time > eviction_time
         )
         is_working = member.is_serving_storage and node.name not in unreachable_nodes
+        is_avoided = member.avoidance_end_time > membership.clock.time
         nodes.append(
             StorageNode(
                 node.name,
@@ -43,7 +44,7 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
                 min_priority=report.min_priority if report else Priority.RUN,
                 is_draining=node.server.name in directives.draining_servers,
                 is_declared_lost=node.name in directives.lost_nodes,
-                is_slow=report is not None and report.sync_latency_s > slow_latency_s,
+                is_slow=is_avoided or (report is not None and report.sync_latency_s > slow_latency_s),
                 silent_boot_id=member.incarnation if may_return and not member.is_serving_storage else None,
             )
         )

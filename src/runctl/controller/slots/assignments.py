@@ -105,7 +105,8 @@ class AssignmentPublisher:
         self._unavailable_ranges.pop(slot, None)
         if any(unavailable_ranges.values()):
             self._unavailable_ranges[slot] = unavailable_ranges
-        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges)
+        losses = {stream: self._progress.losses[slot, stream] for stream in spec.streams}
+        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges, losses)
 
     def _list_unavailable_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
         alive_nodes, lost_nodes = self._membership.alive_nodes, self._get_directives().lost_nodes
