@@ -60,7 +60,7 @@ class Surface:
         self.store = store = TermStore(mirror, 1, "controller")
         self.membership = membership = Membership(spec)
         self.router = Router()
-        table, progress, clock = None, None, SimpleNamespace(get_present_tick=lambda: 2**62)
+        table, progress, clock = None, None, SimpleNamespace(get_confirmed_tick=lambda: 2**62)
         mirror_task = asyncio.create_task(mirror.run())
         MIRROR_TASKS.add(mirror_task)
         mirror_task.add_done_callback(MIRROR_TASKS.remove)
