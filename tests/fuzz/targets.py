@@ -17,7 +17,7 @@ from runctl.protocol.leases import Assignment
 from runctl.protocol.membership import Heartbeat
 from runctl.protocol.storage import Append, AppendEntry, Fence, FenceEntry, Priority, ReadLog
 from runctl.storage import log_format
-from runctl.storage.batch import Batch, are_chunks_valid
+from runctl.storage.batch import CommitBatch, are_chunks_valid
 from runctl.storage.disk import BLOCK_SIZE, round_up_to_block
 from runctl.storage.file_index import FileIndex, parse_summary, parse_tables_offset
 from runctl.storage.log_files import index_commit
@@ -131,7 +131,7 @@ def check_network_frames(data):
 def check_append(request):
     """Whatever a node admits, it must be able to index, and to parse after a restart."""
     index = NodeIndex()
-    batch = Batch(index, SpaceAccount(0, None, 2**30, 2**30), None)
+    batch = CommitBatch(index, SpaceAccount(0, None, 2**30, 2**30), None)
     for entry in request.entries:
         if are_chunks_valid(entry.chunks):
             batch.add_chunks((entry.slot, entry.stream), entry.chunks, entry.epoch, entry.priority)

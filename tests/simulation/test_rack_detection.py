@@ -162,7 +162,7 @@ def test_short_isolation_of_all_controllers_moves_nothing(is_frontend_down, has_
 
 
 @pytest.mark.parametrize("has_stalling_node", [False, True])
-def test_controller_that_hears_a_minority_replaces_failed_owners(has_stalling_node):
+def test_controller_that_reaches_a_minority_replaces_failed_owners(has_stalling_node):
     async def play_script(world, operator):
         active_rack = world.nodes[get_active_controller(world)].server.rack
         names = [name for rack in RACKS if rack != active_rack for name in list_rack_nodes(world, rack)]

@@ -10,7 +10,7 @@ from runctl.api.errors import NotFoundError
 from runctl.api_server.context import ApiContext
 from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
 from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, TERM, Table, parse_log_key
-from runctl.etcd.store import Store
+from runctl.etcd.store import LIST_TIMEOUT_S, Store
 from runctl.model.archive import ArchiveLoss, SlotRanges, expand_slots
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
@@ -24,7 +24,6 @@ from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 from runctl.transport.errors import TransportError
 
 PROGRESS_TIMEOUT_S = 1.5
-LIST_TIMEOUT_S = 10.0
 
 
 class RecordCache(Generic[RecordT]):

@@ -4,8 +4,8 @@ from collections.abc import Mapping, Sequence
 
 from runctl.api.schemas.runs import RunInfo
 from runctl.api_server.context import ApiContext
-from runctl.api_server.run_registry import LIST_TIMEOUT_S
 from runctl.etcd.shift_tables import RUN_TAGS, RunTagRecord
+from runctl.etcd.store import LIST_TIMEOUT_S
 from runctl.model.control import RunRecord
 
 

@@ -67,7 +67,9 @@ class SavedTickWatcher:
                 await self._waiter_added.wait()
             waiters = dict(self._waiters)
             with contextlib.suppress(TransportError):
-                logs = await self.source.open_logs([item for ranges, _ in waiters.values() for item in ranges])
+                logs = await self.source.open_logs(
+                    [log_range for ranges, _ in waiters.values() for log_range in ranges]
+                )
                 for future, (_, is_ready) in waiters.items():
                     if not future.done() and is_ready(logs):
                         future.set_result(logs)
@@ -78,9 +80,13 @@ def iterate_readable_ranges(logs: Logs, unread: Iterable[LogRange]) -> Iterator[
     """Yield the parts of `unread` that can be read now, also those behind a pending or unavailable range."""
     for slot, stream, start_tick, end_tick in unread:
         if (log := logs.get((slot, stream))) and start_tick < log.layout.saved_tick:
-            extents = (item for item in log.layout.extents if item.end_tick > max(start_tick, log.layout.trimmed_tick))
+            extents = (
+                extent for extent in log.layout.extents if extent.end_tick > max(start_tick, log.layout.trimmed_tick)
+            )
             unavailable = [
-                (item.start_tick, item.end_tick) for item in extents if not log.has_available_replica(item.start_tick)
+                (extent.start_tick, extent.end_tick)
+                for extent in extents
+                if not log.has_available_replica(extent.start_tick)
             ]
             unreadable = [*unavailable, *log.layout.pending, (log.layout.saved_tick, MAX_TICK)]
             for tick_range in subtract_ranges([(start_tick, end_tick)], unreadable):

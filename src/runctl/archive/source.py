@@ -65,12 +65,12 @@ class DataSource:
 
     async def open_logs(self, ranges: Sequence[LogRange]) -> dict[LogId, "SavedLog"]:
         """Locate the logs of one or more `ranges` with one query. Unknown logs are left out."""
-        streams = {item.stream for item in ranges}
+        streams = {requested.stream for requested in ranges}
         request = GetLogLayouts(
-            slots=sorted({item.slot for item in ranges}),
+            slots=sorted({requested.slot for requested in ranges}),
             stream=streams.pop() if len(streams) == 1 else None,
-            start_tick=min(item.start_tick for item in ranges),
-            end_tick=max(item.end_tick for item in ranges),
+            start_tick=min(requested.start_tick for requested in ranges),
+            end_tick=max(requested.end_tick for requested in ranges),
         )
         layouts = await self.controller.call(request, QUERY_TIMEOUT_S)
         return {(layout.slot, layout.stream): SavedLog(self, request, layouts, layout) for layout in layouts.layouts}
@@ -80,8 +80,15 @@ class ReadAhead:
     """The state of one sequential reader of `ranges`, with which one request to an archiver serves many short logs."""
 
     def __init__(self, logs: Mapping[LogId, "SavedLog"], ranges: Sequence[LogRange], locations: FileLocations) -> None:
-        self._ranges = [item for item in ranges if item.start_tick < logs[item.slot, item.stream].layout.trimmed_tick]
-        self._indexes = {(item.slot, item.stream, item.end_tick): index for index, item in enumerate(self._ranges)}
+        self._ranges = [
+            requested
+            for requested in ranges
+            if requested.start_tick < logs[requested.slot, requested.stream].layout.trimmed_tick
+        ]
+        self._indexes = {
+            (requested.slot, requested.stream, requested.end_tick): index
+            for index, requested in enumerate(self._ranges)
+        }
         # Other readers may share it.
         self.locations = locations
         # A prefix of each range that the previous read reached.
@@ -95,10 +102,10 @@ class ReadAhead:
         """Return the ranges that directly follow `log_range`, as far as `file` holds all of them."""
         index = self._indexes.get((log_range.slot, log_range.stream, log_range.end_tick), len(self._ranges))
         ranges = []
-        for item in [log_range, *self._ranges[index + 1 : index + MAX_LOGS_PER_READ]]:
-            if _clip_to_file(item, file) != item:
+        for requested in [log_range, *self._ranges[index + 1 : index + MAX_LOGS_PER_READ]]:
+            if _clip_to_file(requested, file) != requested:
                 break
-            ranges.append(item)
+            ranges.append(requested)
         return ranges[1:]
 
     def store_blocks(self, ranges: Sequence[LogRange], blocks: Sequence[Block]) -> None:

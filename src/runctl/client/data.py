@@ -10,7 +10,7 @@ from pathlib import Path
 
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.data import DataSelection, ExportReport, LogPosition, ReadPlan, VerificationReport
-from runctl.client.base import ClientBase
+from runctl.client.base import LONG_OPERATION_TIMEOUT_S, ClientBase
 from runctl.model.blocks import Block, LogRange, SavedFragment, decode_blocks, iterate_records
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_slots
@@ -26,7 +26,6 @@ LogReader = Callable[[Sequence[LogRange]], list[Block]]
 
 _MIN_SLOTS_PER_REQUEST = 600
 _MAX_VERIFICATION_REQUESTS = 50
-_VERIFICATION_TIMEOUT_S = 86_400.0
 _FOLLOW_WAIT_S = 5.0
 _TAKEOVER_WAIT_S = 10.0
 # Longer than a failover or a look-back keeps a range pending.
@@ -79,7 +78,7 @@ class DataMethods(ClientBase):
             # Each batch spans all files, so that every archiver reads.
             batch = slots[index::batch_count]
             parameters = selection.model_dump() | {"slots": format_slots(batch)}
-            report.add_report(self.get("/verify", VerificationReport, parameters, timeout_s=_VERIFICATION_TIMEOUT_S))
+            report.add_report(self.get("/verify", VerificationReport, parameters, timeout_s=LONG_OPERATION_TIMEOUT_S))
             if on_progress:
                 on_progress((index + 1) / batch_count, report.payload_bytes)
         return report

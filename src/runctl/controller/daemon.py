@@ -5,7 +5,7 @@ import itertools
 import logging
 
 from runctl.controller.active import ActiveTerm
-from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerReport
+from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat
 from runctl.controller.servers.membership import Membership
 from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.client import open_store
@@ -151,9 +151,9 @@ class Controller(Router):
         controllers = self._membership.list_members(NodeKind.CONTROLLER)
         self._node.network.send_datagram([member.node.address for member in controllers], heartbeat)
 
-    def _list_peer_reports(self) -> list[PeerReport]:
+    def _list_peer_reports(self) -> list[PeerHeartbeat]:
         return [
-            PeerReport(member.heartbeat, member.last_heartbeat_time)
+            PeerHeartbeat(member.heartbeat, member.last_heartbeat_time)
             for member in self._membership.list_members(NodeKind.CONTROLLER)
             if isinstance(member.heartbeat, ControllerHeartbeat)
             and member.is_alive

@@ -23,7 +23,7 @@ BACKOFF_WINDOW_S = 10.0
 MIN_VISIBILITY_RATIO = 0.75
 
 
-class PeerReport(NamedTuple):
+class PeerHeartbeat(NamedTuple):
     heartbeat: ControllerHeartbeat
     last_heartbeat_time: float
 
@@ -50,7 +50,7 @@ class Election:
         self,
         now: float,
         stored: TermRecord | None,
-        peers: Sequence[PeerReport],
+        peers: Sequence[PeerHeartbeat],
         alive_count: int,
         timeout_s: float,
         *,

@@ -34,7 +34,7 @@ from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
 _get_end_tick = itemgetter(1)
 
 
-class LogPosition(Struct, gc=False):
+class SlotPosition(Struct, gc=False):
     """A slot's logs at one report."""
 
     # The oldest requested tick that is not saved, and the monotonic time since which the slot has owed data.
@@ -53,7 +53,7 @@ class SlotObserver:
     _tracker: OutcomeTracker
 
     def __post_init__(self) -> None:
-        self._positions: dict[SlotId, LogPosition] = {}
+        self._positions: dict[SlotId, SlotPosition] = {}
         # The slots that had saved a later tick than the present at their latest report.
         self.leading_slots: set[SlotId] = set()
         self._progress.listeners.append(self._observe_reports)
@@ -84,12 +84,12 @@ class SlotObserver:
         # A saved tick has passed, even if the clock has gone back since.
         present_tick = max(present_tick, *saved_ticks)
         due_time = now - to_seconds(present_tick - due_tick) if due_tick <= present_tick else math.inf
-        previous = self._positions.get(slot.slot) or LogPosition(MAX_TICK, math.inf, math.inf)
+        previous = self._positions.get(slot.slot) or SlotPosition(MAX_TICK, math.inf, math.inf)
         # A tick keeps ageing even if every detector clock stops.
         if unsaved_tick == previous.unsaved_tick:
             due_time = min(due_time, previous.due_time)
         saved_tick_sum = sum(saved_ticks)
-        self._positions[slot.slot] = LogPosition(unsaved_tick, due_time, saved_tick_sum)
+        self._positions[slot.slot] = SlotPosition(unsaved_tick, due_time, saved_tick_sum)
         has_progressed = unsaved_tick > previous.unsaved_tick
         # Without a known request, the owner may still be saving an alert that has not reached etcd.
         if unsaved_tick == MAX_TICK:

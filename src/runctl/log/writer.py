@@ -116,7 +116,9 @@ class LogWriter:
 
     def _add_extents(self, extents: list[Extent]) -> None:
         self.extents = extend_extents(self.extents, extents)
-        self.saved_ranges = merge_ranges(self.saved_ranges + [(item.start_tick, item.end_tick) for item in extents])
+        self.saved_ranges = merge_ranges(
+            self.saved_ranges + [(extent.start_tick, extent.end_tick) for extent in extents]
+        )
 
     def _prune_queue(self, first_tick: Tick) -> None:
         for batch in list(self.queue):

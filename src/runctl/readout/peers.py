@@ -84,7 +84,7 @@ class PeerExchange:
         timing = self._get_timing()
         if read_duration_s > 2 * self._get_standby_delay():
             await asyncio.gather(
-                *(self._fetch_report(item, timing.flush_interval_s) for item in self._addresses.values())
+                *(self._fetch_report(address, timing.flush_interval_s) for address in self._addresses.values())
             )
 
     def is_expected(self, node: str) -> bool:

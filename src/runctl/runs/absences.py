@@ -35,7 +35,7 @@ class ProcessRequirement(NamedTuple):
     followed_partition: str | None
 
 
-class Observation(NamedTuple):
+class ReplicaObservation(NamedTuple):
     """The state of a replica from `tick` until its next observation."""
 
     tick: Tick
@@ -63,14 +63,14 @@ class AbsenceTracker:
     def __init__(self) -> None:
         # By replica name.
         self.requirements: Mapping[str, ProcessRequirement] = {}
-        self._histories: dict[str, list[Observation]] = {}
+        self._histories: dict[str, list[ReplicaObservation]] = {}
         self._outages: list[ProcessAbsence] = []
 
     def set_requirements(self, requirements: Mapping[str, ProcessRequirement]) -> None:
         self.requirements = requirements
         self._histories = {name: history for name, history in self._histories.items() if name in requirements}
 
-    def add_observation(self, name: str, observation: Observation) -> None:
+    def add_observation(self, name: str, observation: ReplicaObservation) -> None:
         history = self._histories.setdefault(name, [observation])
         if (history[-1].cause, history[-1].run_number) != (observation.cause, observation.run_number):
             history.append(observation._replace(tick=max(observation.tick, history[-1].tick)))

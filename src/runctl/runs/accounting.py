@@ -113,7 +113,7 @@ def list_all_gaps(
         if slots is None:
             logs = iterate_logs(record)
         else:
-            logs = ((slot, *item) for slot in slots for item in compute_coverage(record, slot).items())
+            logs = ((slot, *pair) for slot in slots for pair in compute_coverage(record, slot).items())
         for slot, stream, coverage in logs:
             coverages.setdefault((slot, stream), []).append(coverage)
         for slot, stream, gap in snapshot.iterate_missing(record):
@@ -128,11 +128,11 @@ def list_all_gaps(
 
 def _list_intended_gaps(coverages: Sequence[Coverage], tick_range: TickRange) -> list[Gap]:
     """A range is an intended gap only if no record requests it: a dump may capture what a run has paused."""
-    requested = merge_ranges(item for coverage in coverages for item in coverage.requested)
+    requested = merge_ranges(part for coverage in coverages for part in coverage.requested)
     intended = [gap for coverage in coverages for gap in coverage.intended_gaps]
     gaps = []
     for reason in (GapReason.EXCLUDED, GapReason.PAUSED):
         ranges = [(gap.start_tick, gap.end_tick) for gap in intended if gap.reason is reason]
-        gaps += [Gap(*item, reason) for item in subtract_ranges(ranges, requested)] if ranges else []
+        gaps += [Gap(*part, reason) for part in subtract_ranges(ranges, requested)] if ranges else []
         requested += ranges
-    return gaps + [Gap(*item, GapReason.NOT_REQUESTED) for item in subtract_ranges([tick_range], requested)]
+    return gaps + [Gap(*part, GapReason.NOT_REQUESTED) for part in subtract_ranges([tick_range], requested)]

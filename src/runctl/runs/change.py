@@ -96,7 +96,7 @@ class ControlChange:
     def copy_exclusions(self) -> None:
         """Give each unsettled record the exclusions that affect it."""
         for record in self.control.list_records():
-            exclusions = tuple(item for item in self.control.exclusions if _affects_record(item, record))
+            exclusions = tuple(exclusion for exclusion in self.control.exclusions if _affects_record(exclusion, record))
             if exclusions != record.exclusions:
                 self.put_record(replace(record, exclusions=exclusions))
 
@@ -109,7 +109,7 @@ class ControlChange:
             self.control,
             runs={number: run for number, run in self.control.runs.items() if not run.is_settled},
             dumps={number: dump for number, dump in self.control.dumps.items() if not dump.is_settled},
-            exclusions=tuple(item for item in self.control.exclusions if item.stop_tick > horizon_tick),
+            exclusions=tuple(exclusion for exclusion in self.control.exclusions if exclusion.stop_tick > horizon_tick),
         )
         if derive_schedule(control) != derive_schedule(self.original):
             return replace(control, schedule_version=control.schedule_version + 1)

@@ -38,7 +38,7 @@ def count_payload_bytes(chunks: Sequence[Chunk]) -> int:
     return sum([len(chunk.data.view) for chunk in chunks])
 
 
-class Batch:
+class CommitBatch:
     """A result of SYNCED holds once the result of `list_records` is synced."""
 
     def __init__(

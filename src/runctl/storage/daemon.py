@@ -4,7 +4,7 @@ import asyncio
 from contextlib import closing, suppress
 
 from runctl.capacity.probes import add_probe_handlers
-from runctl.model.timing import derive_commit_interval, derive_scrub_read_interval
+from runctl.model.timing import SCAN_INTERVAL_S, derive_commit_interval, derive_scrub_read_interval
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
@@ -31,8 +31,6 @@ from runctl.transport.errors import RefusedError, UnreachableError
 from runctl.transport.peers import PeerPool
 
 REPORT_INTERVAL_S = 1.0
-MAINTENANCE_INTERVAL_S = 0.5
-SETTINGS_INTERVAL_S = 1.0
 SETTINGS_TIMEOUT_S = 2.0
 # The weight of the latest interval in the reported write rate.
 RATE_SMOOTHING = 0.3
@@ -125,7 +123,7 @@ class StorageDaemon:
     async def _poll_settings(self) -> None:
         space = self.service.log.space
         while True:
-            await asyncio.sleep(SETTINGS_INTERVAL_S)
+            await asyncio.sleep(REPORT_INTERVAL_S)
             logs = sorted(self.service.log.index.locations)
             with suppress(UnreachableError, RefusedError):
                 settings = await self._link.call(GetStorageSettings(self._context.node.name, logs), SETTINGS_TIMEOUT_S)
@@ -135,6 +133,6 @@ class StorageDaemon:
 
     async def _maintain_files(self) -> None:
         while True:
-            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            await asyncio.sleep(SCAN_INTERVAL_S)
             await self.service.maintain_files()
             self._report_state_change()

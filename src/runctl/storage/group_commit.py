@@ -10,10 +10,10 @@ from statistics import median_low
 from typing import Any, NamedTuple, TypeVar
 
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
-from runctl.model.timing import JITTER_S
+from runctl.model.timing import JITTER_S, MIN_TIMER_DELAY_S
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.storage import AppendResult
-from runctl.storage.batch import Batch
+from runctl.storage.batch import CommitBatch
 from runctl.storage.disk import MAX_CONCURRENT_COMMITS, DiskFailedError, NoSpaceError
 from runctl.storage.log_files import LogFiles
 from runctl.transport.errors import RefusedError
@@ -29,7 +29,6 @@ MIN_WRITE_LIMIT_BYTES = 4 * 2**20
 MAX_QUEUED_BYTES = 512 * 2**20
 # A small commit costs the same CPU time for one append as for several, so it waits for `commit_interval_s`.
 MAX_DEFERRED_BYTES = 2**20
-MIN_DEFERRAL_S = 0.002
 OVERLOADED = "overloaded"
 # A single commit that takes longer than this counts in the reported latency.
 SLOW_COMMIT_S = 0.5
@@ -50,7 +49,7 @@ LAST_RANK = Rank(True, MAX_TICK)
 
 class PendingWrite(NamedTuple):
     rank: Rank
-    add_records: Callable[[Batch], Any]
+    add_records: Callable[[CommitBatch], Any]
     payload_bytes: int
     future: asyncio.Future[Any]
 
@@ -86,7 +85,7 @@ class GroupCommitter:
         self.on_commit: Callable[[], None] = lambda: None
 
     def submit_write(
-        self, add_records: Callable[[Batch], ResultT], payload_bytes: int = 0, rank: Rank = FIRST_RANK
+        self, add_records: Callable[[CommitBatch], ResultT], payload_bytes: int = 0, rank: Rank = FIRST_RANK
     ) -> asyncio.Future[ResultT]:
         """Resolve to the result of `add_records` once its batch is synced. After a failed write, it is called again."""
         if self._queued_bytes + payload_bytes > MAX_QUEUED_BYTES:
@@ -158,7 +157,7 @@ class GroupCommitter:
                 delay_s = self._next_commit_time - self._loop.time()
                 if not self._queue or (self._commits and not self._can_overlap_commit()):
                     await self._changed.wait()
-                elif self._queued_bytes < MAX_DEFERRED_BYTES and delay_s > MIN_DEFERRAL_S:
+                elif self._queued_bytes < MAX_DEFERRED_BYTES and delay_s > MIN_TIMER_DELAY_S:
                     await self._changed.wait(delay_s)
                 else:
                     self._next_commit_time = self._loop.time() + self.commit_interval_s
@@ -205,7 +204,7 @@ class GroupCommitter:
         """Return the result of each write, or None after ENOSPC."""
         refusal = AppendResult.DISK_FAILED if self.is_disk_failed else refusal
         reserved_bytes = sum([other.reserved_bytes for other in self._commits if other is not commit])
-        batch = Batch(self._log.index, self._log.space, refusal, reserved_bytes)
+        batch = CommitBatch(self._log.index, self._log.space, refusal, reserved_bytes)
         results = [write.add_records(batch) for write in commit.writes]
         records = batch.list_records()
         if not records:
@@ -227,5 +226,5 @@ class GroupCommitter:
         self._latencies.append((self._loop.time(), duration_s))
         # A quick commit gives only a lower bound on the disk's rate.
         min_bytes = MIN_WRITE_LIMIT_BYTES if duration_s > JITTER_S else self._write_limit_bytes
-        bytes_per_s = self._writing_bytes / max(duration_s, MIN_DEFERRAL_S)
+        bytes_per_s = self._writing_bytes / max(duration_s, MIN_TIMER_DELAY_S)
         self._write_limit_bytes = max(min_bytes, bytes_per_s * JITTER_S)

@@ -20,7 +20,7 @@ from runctl.protocol.storage import (
     ReadLog,
     Trim,
 )
-from runctl.storage.batch import Batch, are_chunks_valid, count_payload_bytes
+from runctl.storage.batch import CommitBatch, are_chunks_valid, count_payload_bytes
 from runctl.storage.disk import Disk, DiskFailedError, NoSpaceError
 from runctl.storage.fences import FenceTable
 from runctl.storage.group_commit import LAST_RANK, GroupCommitter, Rank
@@ -59,7 +59,7 @@ class StorageService:
         refusals = [self._check_entry(entry) for entry in entries]
         admitted = [entry for entry, refusal in zip(entries, refusals, strict=True) if not refusal]
 
-        def add_entries(batch: Batch) -> list[AppendResult]:
+        def add_entries(batch: CommitBatch) -> list[AppendResult]:
             return [
                 batch.add_chunks((entry.slot, entry.stream), entry.chunks, entry.epoch, entry.priority)
                 for entry in admitted
@@ -162,7 +162,7 @@ class StorageService:
             if epochs := self._find_unsynced_epochs():
                 await self.committer.submit_write(lambda batch: batch.add_epochs(epochs))
             if self.committer.needs_latency_sample() and self.log.space.min_priority is Priority.RUN:
-                await self.committer.submit_write(Batch.add_checkpoint)
+                await self.committer.submit_write(CommitBatch.add_checkpoint)
             await self._delete_unused_files()
             await self.log.sample_space()
             await self.log.replenish_reserve()
@@ -177,7 +177,7 @@ class StorageService:
         self.log.close_trimmed_file()
         files = self.log.list_unused_files()
         if any(file.log_size for file in files):
-            outcome = await self.committer.submit_write(Batch.add_checkpoint)
+            outcome = await self.committer.submit_write(CommitBatch.add_checkpoint)
             files = [file for file in files if outcome is AppendResult.SYNCED or not file.log_size]
         for file in files:
             await self.log.delete_log_file(file.file_number)

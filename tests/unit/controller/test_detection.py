@@ -1,4 +1,4 @@
-from runctl.controller.election import Election, PeerReport
+from runctl.controller.election import Election, PeerHeartbeat
 from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
 from runctl.etcd.keys import TermRecord
 from runctl.protocol.membership import ControllerHeartbeat
@@ -26,19 +26,19 @@ def test_each_sender_expires_at_its_own_timeout():
     assert detector.expire_senders(0.401, 0.4) == ["failed"]
 
 
-def test_probation_grows_with_repeats_and_is_forgotten():
-    probation = ReadmissionBackoff()
+def test_backoff_grows_with_repeats_and_is_forgotten():
+    backoff = ReadmissionBackoff()
     for now, expected_duration_s in ((0, 3), (5, 9), (10, 27), (1000, 3)):
-        probation.record_failure(now)
-        probation.record_return(now)
-        assert probation.is_active(now + expected_duration_s - 0.1)
-        assert not probation.is_active(now + expected_duration_s)
+        backoff.record_failure(now)
+        backoff.record_return(now)
+        assert backoff.is_active(now + expected_duration_s - 0.1)
+        assert not backoff.is_active(now + expected_duration_s)
 
 
 def decide_after_timeout(**peer_fields):
     election = Election()
     election.decide_campaign(5.0, TERM, [], 100, TIMEOUT_S)
-    peer = PeerReport(
+    peer = PeerHeartbeat(
         ControllerHeartbeat("peer", sequence=1, **{"incarnation": 1, "alive_count": 100, **peer_fields}), 5.4
     )
     return election.decide_campaign(5.4, TERM, [peer], 100, TIMEOUT_S)

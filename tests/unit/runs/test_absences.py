@@ -5,7 +5,7 @@ import pytest
 from runctl.model.control import ProcessAbsence
 from runctl.model.ticks import to_ticks
 from runctl.runs import transitions
-from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, Observation, ProcessRequirement
+from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, ProcessRequirement, ReplicaObservation
 from runctl.runs.change import ControlChange
 from tests.support.run_control import convert_to_seconds
 
@@ -18,7 +18,7 @@ def create_tracker():
 
 def observe_states(tracker, *states):
     for time_s, cause, run_number in states:
-        tracker.add_observation("dqm-0", Observation(to_ticks(time_s), cause, run_number))
+        tracker.add_observation("dqm-0", ReplicaObservation(to_ticks(time_s), cause, run_number))
 
 
 def commit_absences(scenario, tracker, time_s, run_number=1):

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from runctl.storage.daemon import MAINTENANCE_INTERVAL_S
+from runctl.model.timing import SCAN_INTERVAL_S
 from tests.simulation.virtual_loop import VirtualLoop
 from tests.support.memory_disk import MemoryDisk
 from tests.support.storage_node import build_chunk, start_storage
@@ -27,7 +27,7 @@ def test_idle_node_measures_whether_one_late_commit_was_an_outlier(first_commit_
         await node.append_chunks(build_chunk(5, 6))
         commit_s = lasting_commit_s
         for _ in range(20):
-            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            await asyncio.sleep(SCAN_INTERVAL_S)
             await node.service.maintain_files()
         assert node.service.committer.get_sync_latency() == pytest.approx(lasting_commit_s, rel=0.1)
         assert node.disk.sync_count == 6 + sample_count

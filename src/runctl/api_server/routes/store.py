@@ -7,7 +7,7 @@ from fastapi import APIRouter, Response
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, OutcomeUnknownError, TooLargeError
 from runctl.api.schemas.store import MAX_RESTORED_BYTES, RecoverStoreRequest, RestoreRequest, RestoreResult, StoreMember
 from runctl.api_server.auth import Expert, Viewer
-from runctl.api_server.commands import MAX_ATTEMPT_COUNT
+from runctl.api_server.commands import MAX_ATTEMPT_COUNT, SLOW_COMMAND_TIMEOUT_S
 from runctl.api_server.context import Context
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.store_restore import decode_restored_values, plan_restore
@@ -17,7 +17,7 @@ from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.keys import ROOT_PREFIX
 from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
 from runctl.etcd.migration import migrate_backup
-from runctl.etcd.store import Outcome, compute_prefix_end
+from runctl.etcd.store import LIST_TIMEOUT_S, Outcome, compute_prefix_end
 from runctl.model.formats import UnsupportedFormatError, check_format_version
 from runctl.model.health import format_names
 from runctl.model.spec import compute_quorum
@@ -26,9 +26,6 @@ from runctl.protocol.store_members import MemberState, SkipAbsentMembers
 
 router = APIRouter()
 SERVICES = [StoreGuard]
-
-BACKUP_PAGE_TIMEOUT_S = 10.0
-COLD_START_TIMEOUT_S = 30.0
 
 
 @router.get("/store/members")
@@ -55,14 +52,16 @@ async def recover_store(context: Context, principal: Expert, request: RecoverSto
         raise CommandRefusedError(
             f"only {len(reports)} of {len(servers)} etcd servers answer; start a majority, even with empty disks"
         )
-    if any(report.has_leader for report in reports) or all(item.state is not MemberState.WAITING for item in reports):
+    if any(report.has_leader for report in reports) or all(
+        report.state is not MemberState.WAITING for report in reports
+    ):
         raise CommandRefusedError("no etcd member is waiting for an absent one; see `runctl store status`")
     if set(request.absent_servers) != set(absent_servers):
         raise CommandRefusedError(f"name exactly the absent etcd servers: {format_names(absent_servers) or 'none'}")
     for report in reports:
         address = get_supervisor_address(servers[report.server])
         await context.peers.call(address, SkipAbsentMembers(absent_servers), REPORT_TIMEOUT_S)
-    await context.store.get_keys([], COLD_START_TIMEOUT_S)
+    await context.store.get_keys([], SLOW_COMMAND_TIMEOUT_S)
     await context.record_event(principal.name, "store_started", f"started etcd without {format_names(absent_servers)}")
     return await list_store_members(context, principal)
 
@@ -72,7 +71,7 @@ async def get_backup(context: Context, _: Expert) -> Response:
     """Return a backup file with every key at one revision."""
     prefix_end = compute_prefix_end(ROOT_PREFIX)
     tick = floor_to_grid(context.clock.get_present_tick() or 0, context.spec.grid_ticks)
-    entries, revision = await context.store.get_range(ROOT_PREFIX, prefix_end, timeout_s=BACKUP_PAGE_TIMEOUT_S)
+    entries, revision = await context.store.get_range(ROOT_PREFIX, prefix_end, timeout_s=LIST_TIMEOUT_S)
     values = {key: value.decode() for key, value, _ in entries if value is not None}
     backup = Backup(cluster=context.spec.name, revision=revision, tick=tick, values=values)
     return Response(await asyncio.to_thread(encode_backup, backup), media_type="application/gzip")

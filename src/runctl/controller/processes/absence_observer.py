@@ -20,7 +20,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord
 from runctl.model.ticks import Tick, to_ticks
 from runctl.protocol.processes import FailureReport, ProcessState, ProcessStatus
-from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, Observation, list_requirements
+from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, ReplicaObservation, list_requirements
 from runctl.runs.change import ControlChange
 
 
@@ -69,7 +69,7 @@ class AbsenceObserver:
             time = self._loop.time() - (membership.clock.time - agent.last_heartbeat_time)
             status = ProcessStatus(name=old.name, kind=NodeKind.DECLARED, server=old.server, state=ProcessState.UNKNOWN)
             tick = Tick(self._clock_offset + to_ticks(time))
-            self._tracker.add_observation(old.name, Observation(tick, describe_absence(status)))
+            self._tracker.add_observation(old.name, ReplicaObservation(tick, describe_absence(status)))
 
     def _check_member(self, member: Member) -> None:
         self._needs_scan |= member.node.kind is NodeKind.AGENT
@@ -103,7 +103,7 @@ class AbsenceObserver:
                     continue
             run_number = status.run_state.run_number if status.run_state else None
             tick = Tick(self._clock_offset + to_ticks(time))
-            self._tracker.add_observation(name, Observation(tick, describe_absence(status), run_number))
+            self._tracker.add_observation(name, ReplicaObservation(tick, describe_absence(status), run_number))
 
 
 def describe_absence(status: ProcessStatus) -> str:

@@ -34,14 +34,14 @@ def list_lost_servers(membership: Membership) -> set[str]:
     agents = [agent for agent in membership.list_members(NodeKind.AGENT) if agent.last_heartbeat_time < silent_time]
     if not agents:
         return set()
-    heard_members: defaultdict[str, list[Member]] = defaultdict(list)
+    live_members: defaultdict[str, list[Member]] = defaultdict(list)
     for member in membership.members.values():
         if member.incarnation is not None:
-            heard_members[member.node.server.name].append(member)
+            live_members[member.node.server.name].append(member)
     is_majority_reachable = membership.is_majority_reachable()
 
     def is_lost(agent: Member) -> bool:
-        members = heard_members[agent.node.server.name]
+        members = live_members[agent.node.server.name]
         # An agent that exits closes its connection. Without a second daemon, nothing says that its server is down.
         has_evidence = len(members) > 1 or (agent.connection is not None and not agent.connection.is_closed)
         if (

@@ -25,14 +25,13 @@ from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord, find_followed_partition
+from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ProcessStatus, ReplicaAssignment
 
 # Epochs count from the term times this number, so they rise across failovers and restores without being stored.
 EPOCHS_PER_TERM = 10**9
 SCAN_INTERVAL_S = 0.25
-# The first placement waits this long for missing agents, so that replicas do not crowd on the first servers to boot.
-BOOT_SETTLE_S = 3.0
 # A replica that was replaced must work for this long before another one is moved or replaced.
 MIN_UPTIME_S = 1.0
 

@@ -11,11 +11,9 @@ from runctl.log.fencing import FenceAnswer
 from runctl.model.extents import Replica
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.leases import Role, SlotRecord
+from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.storage import Fence, FenceEntry
 from runctl.transport.errors import TransportError
-
-# The answer waits for the syncs in progress. A dead node's connection closes much sooner.
-FENCE_TIMEOUT_S = 30.0
 
 
 @dataclass
@@ -108,7 +106,7 @@ class FenceSender:
     async def _fence_node(self, node: str, fences: list[SlotFence]) -> None:
         with contextlib.suppress(TransportError):
             request = Fence([fence.entry for fence in fences])
-            reply = await self._membership.call_member(node, request, FENCE_TIMEOUT_S)
+            reply = await self._membership.call_member(node, request, DISK_CALL_TIMEOUT_S)
             for fence, inventories in zip(fences, reply.results, strict=True):
                 replica, logs = (
                     Replica(node, reply.boot_id, fence.racks[node]),
