@@ -158,6 +158,14 @@ def test_slow_disk_limits_the_rate_of_synced_bytes(hardware):
     assert time.monotonic() - fault_time >= 0.3
 
 
+def test_power_loss_drops_unsynced_writes_that_replace_synced_ones(hardware):
+    append_bytes(hardware, b"synced")
+    (hardware.get_server_directory("r1-s1") / "data.log").write_bytes(b"")
+    append_bytes(hardware, b"cached", is_synced=False)
+    hardware.inject_fault("power-loss", "server/r1-s1")
+    assert read_bytes(hardware) == b""
+
+
 def test_failed_sync_makes_nothing_durable(hardware):
     append_bytes(hardware, b"synced")
     hardware.inject_fault("failing-disk", "server/r1-s1")

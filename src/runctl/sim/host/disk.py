@@ -126,6 +126,8 @@ class SimulatedDisk:
                 self.listener.complete_call(call, errno.ENOSPC)
                 return
         self._intercepted_inodes.add(status.st_ino)
+        # The file may have been truncated, or may have the inode of a deleted one.
+        self._synced_lengths[status.st_ino] = min(status.st_size, self._synced_lengths.get(status.st_ino, 0))
         self.listener.allow_call(call)
 
     def _answer_statfs(self, call: DiskCall) -> None:
