@@ -81,7 +81,7 @@ class Export:
         )
 
     def _write_modules(self, paths: dict[str, Path]) -> None:
-        if len(paths) > 1 and (self._can_fork or self._total_ticks >= MIN_PARALLEL_TICKS):
+        if self._can_fork or self._total_ticks >= MIN_PARALLEL_TICKS:
             run_workers(self._settings, self._plan, paths, self._record_blocks, self._can_fork)
         else:
             from runctl.client.export_module import ModuleExport

@@ -22,9 +22,9 @@ from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick
 
-_THREAD_COUNT = 4
+THREAD_COUNT = 4
 # More than one per thread, because some logs are far larger than others.
-_BATCH_COUNT = 2 * _THREAD_COUNT
+_BATCH_COUNT = 2 * THREAD_COUNT
 # Writeback overlaps the transfer, instead of stalling the disk at the end of each file.
 _SYNC_INTERVAL_S = 0.1
 _MAX_RANGES_PER_READ = 128
@@ -44,7 +44,7 @@ class ModuleExport:
         logs = sorted((log for log in plan.logs if log.module == module), key=lambda log: (log.stream, log.slot))
         batch_size = math.ceil(len(logs) / _BATCH_COUNT)
         batches = [logs[index : index + batch_size] for index in range(0, len(logs), batch_size)]
-        with contextlib.closing(Hdf5Writer(path)) as writer, ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        with contextlib.closing(Hdf5Writer(path)) as writer, ThreadPoolExecutor(THREAD_COUNT) as executor:
             writer.set_attributes(_build_attributes(plan, module))
             try:
                 futures = [executor.submit(self._write_logs, writer, batch) for batch in batches]

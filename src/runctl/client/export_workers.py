@@ -1,29 +1,22 @@
-"""Exports modules in several processes, because TLS, HTTP and HDF5 together are limited by one core.
+"""Exports modules in several processes, because h5py uses one core per process.
 
 A worker receives one job, and sends lists of WrittenBlock, and its exception if it fails. It ends at its next message
 if its parent was killed. It has a process group of its own, so only the parent handles an interrupt from the terminal.
 """
 
 import gc
-import itertools
 import multiprocessing
 import os
-import ssl
 import subprocess
 import sys
-import threading
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
-from functools import cache
+from contextlib import ExitStack, closing
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from runctl.api.schemas.data import ReadPlan
-from runctl.client.bulk_transport import BulkTransport
-from runctl.client.data import DataMethods, LogReader
+from runctl.client.export_fetchers import FetcherPool
 from runctl.client.export_progress import BlockReporter, WrittenBlock
 from runctl.client.settings import ClientSettings
 from runctl.node.memory import retain_freed_memory
@@ -32,6 +25,7 @@ MAX_WORKER_COUNT = 8
 
 
 class _Job(NamedTuple):
+    worker_index: int
     settings: ClientSettings
     plan: ReadPlan
     # By module.
@@ -41,11 +35,6 @@ class _Job(NamedTuple):
 class _Worker(NamedTuple):
     kill: Callable[[], None]
     wait_for_exit_code: Callable[[], int | None]
-
-
-class _BulkClient(DataMethods):
-    def _create_transport(self, tls_context: ssl.SSLContext) -> BulkTransport:
-        return BulkTransport(tls_context)
 
 
 def run_workers(
@@ -87,24 +76,8 @@ def _build_jobs(settings: ClientSettings, plan: ReadPlan, paths: dict[str, Path]
     for index in range(job_count):
         job_paths = dict(list(paths.items())[index::job_count])
         job_plan = plan.model_copy(update={"logs": [log for log in plan.logs if log.module in job_paths]})
-        jobs.append(_Job(_rotate_endpoints(settings, index), job_plan, job_paths))
+        jobs.append(_Job(index, settings, job_plan, job_paths))
     return jobs
-
-
-def _rotate_endpoints(settings: ClientSettings, count: int) -> ClientSettings:
-    first_index = count % len(settings.endpoints)
-    return replace(settings, endpoints=settings.endpoints[first_index:] + settings.endpoints[:first_index])
-
-
-def _create_log_reader(settings: ClientSettings) -> LogReader:
-    """Each calling thread prefers the next API server, because an API server is limited by one core too."""
-    thread_indexes = itertools.count()
-
-    @cache
-    def get_client(_thread_id: int) -> DataMethods:
-        return _BulkClient(_rotate_endpoints(settings, next(thread_indexes)))
-
-    return lambda ranges: get_client(threading.get_ident()).read_logs(ranges)
 
 
 def _fork_worker(worker_end: Connection, parent_ends: Sequence[Connection]) -> _Worker:
@@ -136,7 +109,7 @@ def _spawn_worker(worker_end: Connection) -> _Worker:
 
 
 def _run_job(worker_end: Connection) -> None:
-    from runctl.client.export_module import ModuleExport
+    from runctl.client.export_module import THREAD_COUNT, ModuleExport
 
     def send_message(message: list[WrittenBlock] | Exception) -> None:
         try:
@@ -149,9 +122,10 @@ def _run_job(worker_end: Connection) -> None:
     retain_freed_memory()
     try:
         job: _Job = worker_end.recv()
-        read_logs = _create_log_reader(job.settings)
-        for module, path in job.paths.items():
-            ModuleExport(job.plan, read_logs, send_message).write_file(module, path)
+        endpoint_indexes = range(job.worker_index, job.worker_index + THREAD_COUNT)
+        with closing(FetcherPool(job.settings, endpoint_indexes, worker_end)) as fetchers:
+            for module, path in job.paths.items():
+                ModuleExport(job.plan, fetchers.read_logs, send_message).write_file(module, path)
     except Exception as error:
         send_message(error)
         sys.exit(1)

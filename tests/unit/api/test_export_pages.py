@@ -2,10 +2,12 @@
 
 from collections import Counter
 
+import psutil
 import pytest
 
+from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.data import DataSelection, PlannedLog, ReadPlan
-from runctl.client import export
+from runctl.client import export, export_workers
 from runctl.model.archive import ArchiveFile, FileRange
 from runctl.model.blocks import BLOCK_HEADER, Block, LogRange, build_gap_block, compute_blocks_checksum
 from runctl.model.chunks import Blob
@@ -23,6 +25,7 @@ from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
 from runctl.transport.errors import RefusedError
 from tests.support.api_server import AGENT_ADDRESS
 from tests.support.archive import FRAGMENT_TICKS, build_block, build_payload, read_records
+from tests.support.waiting import wait_until
 
 END_TICK = 1_250_000
 FINAL_GAP = Gap(60, END_TICK, GapReason.FRONTEND_DOWN)
@@ -99,15 +102,49 @@ def test_page_that_ends_near_a_write_boundary_is_complete(archive, read_page):
         assert read_page(0) == [block]
 
 
+def build_plan():
+    logs = [PlannedLog(slot=slot, module=f"m{slot}", stream="raw", masked_gaps=[]) for slot in range(2)]
+    return ReadPlan(kind="dump", number=1, record={}, start_tick=0, stop_tick=END_TICK, is_final=True, logs=logs)
+
+
 def test_workers_export_large_pages_while_an_api_server_is_down(api, archive, tmp_path, monkeypatch):
     monkeypatch.setattr(export, "MIN_PARALLEL_TICKS", 0)
     stopped_endpoint = api.start_server("second")
     api.stop_server(stopped_endpoint)
     settings = api.create_client(endpoints=[stopped_endpoint, api.endpoint]).settings
-    logs = [PlannedLog(slot=slot, module=f"m{slot}", stream="raw", masked_gaps=[]) for slot in range(2)]
-    plan = ReadPlan(kind="dump", number=1, record={}, start_tick=0, stop_tick=END_TICK, is_final=True, logs=logs)
-    report = export.Export(plan, settings, None, None).write_files(DataSelection(dump=1), tmp_path / "output")
+    report = export.Export(build_plan(), settings, None, None).write_files(DataSelection(dump=1), tmp_path / "output")
     ticks = range(0, FINAL_GAP.start_tick, FRAGMENT_TICKS)
     expected = [(tick, tick + FRAGMENT_TICKS, build_payload(tick, MAX_FRAGMENT_BYTES)) for tick in ticks]
     expected.append((FINAL_GAP.start_tick, END_TICK, FINAL_GAP.reason.value))
     assert read_records(report.files) == {(0, "raw"): expected, (1, "raw"): expected}
+
+
+@pytest.mark.parametrize("killed_index", [0, 1], ids=["worker", "fetchers"])
+def test_killed_process_fails_the_export_and_leaves_no_file_or_process(
+    api, archive, tmp_path, monkeypatch, killed_index
+):
+    monkeypatch.setattr(export, "MIN_PARALLEL_TICKS", 0)
+    processes, build_intact_block = [], archive.build_block
+
+    def kill_at_first_read(slot, tick):
+        if not processes:
+            [worker] = [child for child in psutil.Process().children() if export_workers.__name__ in child.cmdline()]
+            groups = [worker], worker.children()
+            processes.extend([*groups[0], *groups[1]])
+            for process in groups[killed_index]:
+                process.kill()
+        return build_intact_block(slot, tick)
+
+    archive.build_block, plan = kill_at_first_read, build_plan()
+    plan.logs.pop()
+    with pytest.raises(CommandRefusedError, match="ended"):
+        export.Export(plan, api.client.settings, None, None).write_files(DataSelection(dump=1), tmp_path / "output")
+    assert list((tmp_path / "output").iterdir()) == []
+    wait_until(lambda: not any(map(is_process_alive, processes)), 10)
+
+
+def is_process_alive(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
