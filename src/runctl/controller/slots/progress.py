@@ -196,7 +196,8 @@ class ProgressTable:
         for lease in leases if rank != (True, True) else ():
             report = self.find_current_report(lease.writer) if lease.writer != writer else None
             other = report.slots.get(progress.slot) if report else None
-            if other and _rank_progress(other, lease.role is Role.OWNER) > rank:
+            is_alive = report is not None and report.message.writer.node in self._membership.alive_nodes
+            if other and _rank_progress(other, lease.role is Role.OWNER and is_alive) > rank:
                 return False
         return is_owner or any(lease.writer == writer for lease in leases)
 
