@@ -209,7 +209,7 @@ MUTATIONS = {
         "P5:",
     ),
     "log_is_truncated_to_the_reported_extents": (
-        [(commit._add_extents, "list_found_extents(answers, stream, covered)", "()")],
+        [(commit._add_extents, "list_found_extents(answers, stream, covered + in_flight)", "()")],
         outages.recover_ticks_from_one_replica,
         "(F1|P2):",
     ),

@@ -47,14 +47,14 @@ class LogFacts(Struct, kw_only=True):
     committed_losses: list[Gap] = []
     reported_extents: list[Extent] = []
     reported_losses: list[Gap] = []
-    # The reason for lost ticks after the last reported loss.
-    default_reason: GapReason = GapReason.RING_OVERRUN
+    # What the slot's present state explains. It applies to lost ticks after the last reported loss.
+    unsavable: list[Gap] = []
     requested: list[TickRange] = []
     # The ticks whose loss cannot be attributed to a late alert.
     timely: list[TickRange] = []
     # Earlier ticks had left the ring when the writers last reported.
     expired_tick: Tick = MIN_TICK
-    # The first tick that a writer then held in memory.
+    # The first tick that a writer then held in memory or was reading.
     queued_tick: Tick = MAX_TICK
     # No new window can start before this tick or before a tick that is saved, whichever is lower.
     requestable_tick: Tick = MIN_TICK
@@ -120,7 +120,10 @@ def _add_extents(
     covered = [(MIN_TICK, final_tick), *list_extent_ranges(extents), *list_gap_ranges(facts.committed_losses)]
     extents += select_extents(facts.reported_extents, covered)
     covered += list_extent_ranges(facts.reported_extents)
-    for extent in list_found_extents(answers, stream, covered):
+    # No hole is closed from `queued_tick` on, and a copy of an append that is still in flight would only add load.
+    has_retired_lease = any(lease.role is Role.RETIRED for lease in decision.record.leases)
+    in_flight = [] if has_retired_lease else [(facts.queued_tick, MAX_TICK)]
+    for extent in list_found_extents(answers, stream, covered + in_flight):
         covered.append((extent.start_tick, extent.end_tick))
         if count_racks(extent.replicas) >= replica_count:
             extents.append(extent)
@@ -212,7 +215,8 @@ def _classify_losses(
         *(gap for gap in facts.reported_losses if gap.reason is not GapReason.RING_OVERRUN),
         Gap(MIN_TICK, no_capacity_tick, GapReason.NO_CAPACITY),
         Gap(MIN_TICK, max([MIN_TICK, *(gap.end_tick for gap in facts.reported_losses)]), GapReason.RING_OVERRUN),
-        Gap(MIN_TICK, MAX_TICK, facts.default_reason),
+        *facts.unsavable,
+        Gap(MIN_TICK, MAX_TICK, GapReason.RING_OVERRUN),
     ]
     losses: list[Gap] = []
     for explanation in explanations:

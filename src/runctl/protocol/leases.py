@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from runctl.model.extents import Extent
 from runctl.model.frontend_faults import FrontendFault
-from runctl.model.gaps import Gap, GapReason
+from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, Epoch, SlotId, Stream
 from runctl.model.leases import Lease, Writer
 from runctl.model.spec import SlotSpec
@@ -50,11 +50,6 @@ class CaptureState(StrEnum):
 
 # In these states a writer saves all that storage admits, so another writer could save no more.
 WORKING_STATES = (CaptureState.CAPTURING, CaptureState.STORAGE_FULL)
-# The reason for the ticks that leave the ring in each state. In any other, they are an overrun.
-LOSS_REASONS = {
-    CaptureState.FRONTEND_UNREACHABLE: GapReason.FRONTEND_DOWN,
-    CaptureState.STORAGE_FULL: GapReason.STORAGE_FULL,
-}
 
 
 class StreamProgress(Struct, array_like=True, gc=False):

@@ -66,6 +66,12 @@ def test_unrequested_ticks_need_a_fence_and_keep_the_data_that_it_finds():
     assert (decision.record.logs[STREAM].skipped, decision.losses) == (((10, 12), (15, 20)), {})
 
 
+@pytest.mark.parametrize(("record", "expected_copy_count"), [(STEADY, 0), (HANDOVER, 1)])
+def test_append_in_flight_is_copied_only_if_a_lease_is_retired(record, expected_copy_count):
+    answers = build_answers("a", record, 20, held=[(30, 40)]) | build_answers("bc", record, 20)
+    assert len(decide_log(record, answers, **EXPIRED_HOLE, queued_tick=30).copies) == expected_copy_count
+
+
 def test_late_window_turns_skipped_ticks_into_losses():
     record = build_record(Role.OWNER, final_tick=30, skipped=((0, 30),))
     decision = decide_log(record, requested=[(10, 40)], timely=[(25, 40)])

@@ -14,15 +14,16 @@ from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
 from runctl.etcd.store import Outcome
 from runctl.log.commit import LogFacts, decide_slot
+from runctl.log.requests import LogRequest
 from runctl.model.directives import Directives
 from runctl.model.extents import Extent, Replica
-from runctl.model.gaps import GapReason
+from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import Role, SlotRecord
 from runctl.model.schedule import compute_max_lookback_s
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, intersect_ranges, merge_ranges, to_ticks
-from runctl.protocol.leases import LOSS_REASONS
+from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 from runctl.protocol.storage import CopyRange, Priority
 from runctl.transport.errors import TransportError
 
@@ -39,6 +40,13 @@ SCANNED_SLOTS_PER_S = 200
 
 def _is_rebuilding(record: SlotRecord) -> bool:
     return any(lease.writer is None for lease in record.leases)
+
+
+def _find_held_tick(progress: SlotProgress, stream: Stream) -> Tick:
+    """Return the first tick that the writer holds in memory, or that may be on its way there from the ring."""
+    logs = [log for log in progress.streams if log.stream is stream]
+    reads = [log.reading for log in logs if log.reading and progress.state in WORKING_STATES]
+    return min([*reads, *(log.queued[0] for log in logs if log.queued)], default=(MAX_TICK,))[0]
 
 
 class LogReconciler:
@@ -172,9 +180,8 @@ class LogReconciler:
             if min(age_s, self._clock.time - self._membership.isolation_end_time) < 2 * timing.eviction_timeout_s:
                 # Until it has reported, it may hold any tick in memory, or know why it was lost.
                 max_age_s, queued_tick = max(max_age_s, age_s), queued_tick if report else MIN_TICK
-                for log in report.slots[slot].streams if report and slot in report.slots else ():
-                    if log.stream is stream and log.queued:
-                        queued_tick = min(queued_tick, log.queued[0][0])
+                if report and slot in report.slots:
+                    queued_tick = min(queued_tick, _find_held_tick(report.slots[slot], stream))
         slot_spec = spec.slots_by_id.get(slot)
         indexes = [self._requests, self._history] if _is_rebuilding(record) else [self._requests]
         requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
@@ -184,7 +191,7 @@ class LogReconciler:
             committed_losses=self._table.losses.list_losses(slot, stream),
             reported_extents=progress.extents[slot, stream],
             reported_losses=progress.losses[slot, stream],
-            default_reason=LOSS_REASONS.get(progress.get_state(slot), GapReason.RING_OVERRUN),
+            unsavable=self._list_unsavable_ranges(record, requests[0]) if requests else [],
             requested=merge_ranges(ticks for request in requests for ticks in request.ranges),
             timely=merge_ranges(ticks for request in requests for ticks in request.timely_ranges),
             # The margin is for a read that was in flight at the report.
@@ -194,6 +201,15 @@ class LogReconciler:
             if self._has_lookback(slot, stream)
             else progress.get_saved_tick(slot, stream),
         )
+
+    def _list_unsavable_ranges(self, record: SlotRecord, request: LogRequest) -> list[Gap]:
+        state, min_priority = self._progress.get_state(record.slot), Priority.DUMP
+        if state is CaptureState.STORAGE_FULL and (lease := record.find_lease(Role.OWNER)):
+            members = filter(None, (self._membership.members.get(replica.node) for replica in lease.nodeset))
+            reports = filter(None, (member.storage_report for member in members if member.is_serving_storage))
+            if sum(report.min_priority <= Priority.DUMP for report in reports) < lease.replica_count:
+                min_priority = Priority.ESSENTIAL
+        return request.list_unsavable_ranges(state, min_priority)
 
     async def _copy_extents(self, slot: SlotId, copies: list[tuple[Stream, Extent]]) -> None:
         try:
