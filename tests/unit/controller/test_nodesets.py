@@ -77,10 +77,18 @@ def test_writers_are_balanced_after_every_node_has_reached_its_dump_reserve():
     names, leases = "abcdefgh", {}
     for full_count in range(len(names) + 1):
         selector = build_selector(names, **dict.fromkeys(names[:full_count], ON_RESERVE))
-        allocator = NodesetAllocator(selector, leases.values())
+        allocator = NodesetAllocator(selector, [(lease, 0) for lease in leases.values()])
         for writer in names:
             if writer not in leases or selector.can_improve(leases[writer].nodeset):
-                leases[writer] = Lease(1, Role.OWNER, Writer(writer, 1), allocator.allocate_nodeset(writer, ""), 2)
+                leases[writer] = Lease(1, Role.OWNER, Writer(writer, 1), allocator.allocate_nodeset(writer, "", 0), 2)
         if full_count in (0, len(names)):
             counts = Counter(replica.node for lease in leases.values() for replica in lease.nodeset[:2])
             assert counts == dict.fromkeys(names, 2)
+
+
+def test_nodes_of_a_busy_writer_get_no_other_until_the_rates_are_even():
+    allocator, rates = NodesetAllocator(build_selector("abcd"), []), Counter()
+    for writer, bytes_per_s in enumerate([10e6] + [1e6] * 10):
+        for replica in allocator.allocate_nodeset(str(writer), "", bytes_per_s)[:2]:
+            rates[replica.node] += bytes_per_s
+    assert max(rates.values()) <= 11e6

@@ -224,13 +224,20 @@ class LeaseReconciler:
         self.unreserved_slots = place_standbys(pairs, snapshot)
         self._suspected_nodes = [node for node, candidate in snapshot.candidates.items() if candidate.is_suspected]
         leases = {slot: lease for slot, record in table.records.items() if (lease := record.find_lease(Role.OWNER))}
-        nodesets = NodesetAllocator(self._selector, [] if resets_nodesets else leases.values())
-        for slot in sorted({*pairs, *leases}):
+        rates = defaultdict(float, {slot.slot: slot.dump_bytes_per_s for slot in spec.slots})
+        owner_rates: defaultdict[str | None, float] = defaultdict(float)
+        for slot, pair in pairs.items():
+            owner_rates[pair.owner] += rates[slot]
+        kept_leases = [] if resets_nodesets else [(lease, rates[slot]) for slot, lease in leases.items()]
+        nodesets = NodesetAllocator(self._selector, kept_leases)
+        # The busiest owners choose first, so that the others can even out the storage nodes' loads.
+        order = {slot: (-owner_rates[pair.owner], pair.owner or "") for slot, pair in pairs.items()}
+        for slot in sorted({*pairs, *leases}, key=lambda slot: (order.get(slot, ()), slot)):
             record, pair = records.get(slot) or table.get_record(slot), pairs.get(slot, WriterPair())
             nodeset = leases[slot].nodeset if slot in leases else ()
             if pair.owner and (resets_nodesets or slot in moves or not nodeset or self._selector.can_improve(nodeset)):
                 process = snapshot.processes[pair.owner]
-                nodeset = nodesets.allocate_nodeset(pair.owner, process.row or process.rack) or nodeset
+                nodeset = nodesets.allocate_nodeset(pair.owner, process.row or process.rack, rates[slot]) or nodeset
             if nodeset or not pair.owner:
                 known_writers = {
                     lease.writer.node: lease.writer for lease in record.list_valid_leases() if lease.writer

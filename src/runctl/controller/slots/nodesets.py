@@ -125,23 +125,25 @@ class NodesetSelector:
 class NodesetAllocator:
     """Gives all the slots of one process the same nodeset, so that one message per node carries them all."""
 
-    def __init__(self, selector: NodesetSelector, owner_leases: Iterable[Lease]) -> None:
+    def __init__(self, selector: NodesetSelector, owner_leases: Iterable[tuple[Lease, float]]) -> None:
+        """Each lease comes with the dump rate of its slot."""
         self._selector = selector
         self._loads: Counter[str] = Counter()
         self._nodesets: dict[str, tuple[Replica, ...]] = {}
-        for lease in owner_leases:
+        for lease, bytes_per_s in owner_leases:
             if lease.writer and not selector.can_improve(lease.nodeset):
-                self._add_load(lease.nodeset)
+                self._add_load(lease.nodeset, bytes_per_s)
                 if selector.is_ideal(lease.nodeset):
                     self._nodesets.setdefault(lease.writer.node, lease.nodeset)
 
-    def allocate_nodeset(self, writer_node: str, writer_domain: str) -> tuple[Replica, ...]:
+    def allocate_nodeset(self, writer_node: str, writer_domain: str, bytes_per_s: float) -> tuple[Replica, ...]:
         if writer_node not in self._nodesets:
             self._nodesets[writer_node] = self._selector.select_nodeset(self._loads, writer_domain)
-        self._add_load(self._nodesets[writer_node])
+        self._add_load(self._nodesets[writer_node], bytes_per_s)
         return self._nodesets[writer_node]
 
-    def _add_load(self, nodeset: tuple[Replica, ...]) -> None:
+    def _add_load(self, nodeset: tuple[Replica, ...], bytes_per_s: float) -> None:
         # A spare node counts too, so that the writers of a failed node do not all turn to the same one.
         for index, replica in enumerate(nodeset):
-            self._loads[replica.node] += COPYSET_WEIGHT if index < self._selector.replica_count else 1
+            weight = COPYSET_WEIGHT if index < self._selector.replica_count else 1
+            self._loads[replica.node] += weight * max(1, round(bytes_per_s))
