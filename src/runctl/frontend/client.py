@@ -9,7 +9,9 @@ from runctl.model.frontend_faults import FrontendFault
 from runctl.model.identifiers import Address
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MIN_TICK, Tick, floor_to_grid
+from runctl.model.timing import JITTER_S
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
+from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError, UnreachableError
 from runctl.transport.peers import PeerPool
 
@@ -52,7 +54,7 @@ class FrontendClient:
 
     def get_slot_fault(self, slot: SlotSpec) -> FrontendFault | None:
         now = get_monotonic_time()
-        if self._failure_count >= DOWN_FAILURE_COUNT or now - (self._request_time or now) > OVERDUE_S:
+        if self._failure_count >= DOWN_FAILURE_COUNT or self._is_silent(self._request_time or now, OVERDUE_S, now):
             return FrontendFault.UNREACHABLE
         return self._checker.get_slot_fault(slot, now)
 
@@ -97,6 +99,10 @@ class FrontendClient:
                 await self._on_reply(self.reply_time - first_request_time)
         return data
 
+    def _is_silent(self, request_time: float, timeout_s: float, now: float) -> bool:
+        """A reply that is arriving slowly shows a saturated link, not a failed front-end."""
+        return now - request_time >= timeout_s and now - self._peers.get_partial_frame_time(self._address) >= timeout_s
+
     async def _send_request(self, request: ReadRings) -> RingData:
         """A sudden stall is probably TCP's retransmission backoff, which a new connection does not have.
 
@@ -107,11 +113,27 @@ class FrontendClient:
         start_time = loop.time()
         if was_read_quick and (connection := self._peers.get_connection(self._address)):
             try:
-                data = await connection.call(request, self._stall_timeout_s)
+                data = await self._call_unless_stalled(connection, request)
             except UnreachableError:
-                connection.close("a read stalled")
                 return await self._send_request(request)
         else:
             data = await self._peers.call(self._address, request, READ_TIMEOUT_S)
         self._was_read_quick = loop.time() - start_time < QUICK_READ_S
         return data
+
+    async def _call_unless_stalled(self, connection: Connection, request: ReadRings) -> RingData:
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def close_if_silent() -> None:
+            nonlocal timer
+            if (delay_s := connection.partial_frame_time + self._stall_timeout_s - loop.time()) > JITTER_S:
+                timer = loop.call_later(delay_s, close_if_silent)
+            else:
+                connection.close("a read stalled")
+
+        timer = loop.call_later(self._stall_timeout_s, close_if_silent)
+        try:
+            return await connection.call(request, READ_TIMEOUT_S)
+        finally:
+            timer.cancel()

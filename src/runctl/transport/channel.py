@@ -10,6 +10,7 @@ import contextlib
 import os
 import select
 import socket
+import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -98,9 +99,10 @@ class SocketChannel:
         return bool(poller.poll(BLOCKING_TIMEOUT_S * 1000))
 
     def _fill_buffer(self, buffer: memoryview) -> int:
-        """The thread wakes once per LOW_WATER_BYTES instead of once per packet."""
+        """The thread wakes once per LOW_WATER_BYTES instead of once per packet, and returns to show its progress."""
         byte_count, is_ready = self.receive_bytes(buffer), True
-        while is_ready and byte_count < len(buffer):
+        deadline = time.monotonic() + BLOCKING_TIMEOUT_S
+        while is_ready and byte_count < len(buffer) and time.monotonic() < deadline:
             self.socket.setsockopt(
                 socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(len(buffer) - byte_count, LOW_WATER_BYTES)
             )

@@ -60,6 +60,8 @@ class Connection(ABC):
         self.keepalive_interval_s = KEEPALIVE_INTERVAL_S
         self.is_closed = False
         self.close_reason = ""
+        # When a part of a large frame last arrived.
+        self.partial_frame_time = 0.0
 
     @abstractmethod
     def _transmit(self, kind: FrameKind, call_id: int, message: Message | None) -> None: ...
@@ -119,6 +121,9 @@ class Connection(ABC):
             self._run_handler(call_id, message)
         else:
             self._send_reply(call_id, Refusal(UNSUPPORTED, "this process does not know the request's message type"))
+
+    def _record_partial_frame(self) -> None:
+        self._silent_intervals, self.partial_frame_time = 0, self._loop.time()
 
     def _run_handler(self, call_id: int, message: Message) -> None:
         try:

@@ -22,6 +22,11 @@ class PeerPool:
             self._parallel_pools[index] = PeerPool(self._network)
         return self._parallel_pools.get(index, self)
 
+    def get_partial_frame_time(self, address: Address) -> float:
+        """Return when a part of a large frame last arrived from `address`, in this pool or a parallel one."""
+        connections = [pool.get_connection(address) for pool in (self, *self._parallel_pools.values())]
+        return max([connection.partial_frame_time for connection in connections if connection], default=0.0)
+
     async def call(self, address: Address, request: Request[ReplyT], timeout_s: float) -> ReplyT:
         """Send `request` once. `timeout_s` includes dialling."""
         connection = self.get_connection(address)

@@ -129,7 +129,7 @@ class TcpConnection(Connection):
         """None means that a part of a frame has arrived."""
         if frame is None:
             if self._handshake_ended.is_set():
-                self._silent_intervals = 0
+                self._record_partial_frame()
         elif not self.is_closed:
             if frame[2] is None:
                 self._handshake_ended.set()
