@@ -34,7 +34,7 @@ MIN_LINK_BYTES_PER_S = 20e6
 MAX_MESSAGE_BYTES = 4 * 2**20
 # Limits the bytes that are sent but not saved, so that a backlog waits here, where urgent data can overtake it.
 # The window is a base, plus what is saved in WINDOW_S. The base holds BASE_WINDOW_S of the queued logs' data, so that
-# writers share storage in proportion to their rates.
+# writers share storage in proportion to their rates. It goes from half to twice that as headroom becomes low.
 MIN_BASE_WINDOW_BYTES = 2 * 2**20
 MAX_BASE_WINDOW_BYTES = 8 * 2**20
 BASE_WINDOW_S = 0.25
@@ -115,12 +115,15 @@ class Replicator:
         batches.sort(key=lambda batch: (not self._is_urgent(batch), batch.tick_range[0], -batch.priority))
         window_bytes = self._compute_base_window() + self._add_saved_bytes(0)
         max_message_bytes = min(max(MAX_MESSAGE_BYTES, window_bytes / 10), 4 * MAX_MESSAGE_BYTES)
-        window_bytes -= sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
+        # Later ticks that are in flight count only against this limit, so that earlier ones need not wait for them.
+        limit_bytes = 2 * window_bytes - sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
         messages: defaultdict[Replica, list[Batch]] = defaultdict(list)
         message_sizes: defaultdict[Replica, int] = defaultdict(int)
         for batch in batches:
             unanswered = self._pending_by_batch.get(batch, ())
-            if not unanswered and window_bytes <= 0:
+            if unanswered:
+                window_bytes -= batch.byte_count
+            elif min(window_bytes, limit_bytes) <= 0:
                 self.throttled_writers.add(batch.writer)
                 continue
             targets = select_targets(
@@ -128,6 +131,7 @@ class Replicator:
             )
             if targets and not unanswered:
                 window_bytes -= batch.byte_count
+                limit_bytes -= batch.byte_count
             for replica in targets:
                 messages[replica].append(batch)
                 message_sizes[replica] += batch.byte_count
@@ -143,10 +147,10 @@ class Replicator:
 
     def _compute_base_window(self) -> float:
         batches = [next(iter(writer.queue)) for writer in self.writers if writer.queue]
-        if any(batch.tick_range[0] < self.urgent_tick for batch in batches):
-            return MAX_BASE_WINDOW_BYTES
         bytes_per_s = sum([batch.byte_count / to_seconds(count_ticks([batch.tick_range])) for batch in batches])
-        return min(max(BASE_WINDOW_S * bytes_per_s, MIN_BASE_WINDOW_BYTES), MAX_BASE_WINDOW_BYTES)
+        margin_s = to_seconds(min([batch.tick_range[0] for batch in batches], default=MIN_TICK) - self.urgent_tick)
+        urgency = math.exp2(min(max(1.5 - margin_s, -1), 1))
+        return urgency * min(max(BASE_WINDOW_S * bytes_per_s, MIN_BASE_WINDOW_BYTES), MAX_BASE_WINDOW_BYTES)
 
     def _add_saved_bytes(self, byte_count: int) -> float:
         """Return the bytes saved in about the last WINDOW_S."""
@@ -180,8 +184,16 @@ class Replicator:
             pending.timer = self._loop.call_later(PROBE_TIMEOUT_S, self._handle_deadline, pending, now)
             if now - pending.send_time >= STALL_TIMEOUT_S:
                 self.nodes[name].late_time = self.nodes[name].late_time or now
+        elif pending.byte_count >= MIN_PROBED_BYTES and self._is_link_draining(name, now):
+            pending.timer = self._loop.call_later(JITTER_S, self._handle_deadline, pending, now)
+            self.nodes[name].late_time = now
         else:
             self._mark_late(pending)
+
+    def _is_link_draining(self, name: str, now: float) -> bool:
+        """Return whether the node answers appends as often as a slow link can deliver them."""
+        oldest = next(iter(self._pending_by_node[name]))
+        return now - self._reply_times[name] < PROBE_TIMEOUT_S + oldest.byte_count / MIN_LINK_BYTES_PER_S
 
     def _mark_late(self, pending: PendingAppend) -> None:
         node = self.nodes[pending.replica.node]

@@ -5,6 +5,7 @@ leaves that work to a writer that precedes it, which is the owner or one with a 
 reports and keeps up. A wrong guess costs only duplicate bytes.
 """
 
+import math
 from collections.abc import Collection, Iterator
 from itertools import groupby
 
@@ -50,6 +51,7 @@ MAX_READ_STEP_BYTES = 2**27
 # While storage works but is the bottleneck, more memory would only delay a loss. This much is held at low headroom.
 MAX_THROTTLED_BYTES = 2 * 2**20
 # Below this fraction of the ring as headroom, a standby shares the backlog of an owner that is still saving.
+SHARING_HEADROOM_FRACTION = 0.4
 LOW_HEADROOM_FRACTION = 0.3
 RATE_AVERAGING_S = 1.0
 
@@ -133,11 +135,12 @@ class SlotCapture:
         oldest_tick: Tick,
         throttled_writers: Collection[LogWriter] = (),
         reads: Collection[tuple[Stream, TickRange]] = (),
+        step_fraction: float = 1.0,
     ) -> Iterator[tuple[Stream, TickRange]]:
         """Yield the oldest range of each stream from `oldest_tick` on that this writer should read.
 
         `throttled_writers` are the logs of this process whose data is waiting for storage to take more, and
-        `reads` are in flight.
+        `reads` are in flight. A `step_fraction` below 1 shortens the ranges.
         """
         self._merge_peer_reports()
         is_preceded = self.is_preceded
@@ -163,10 +166,11 @@ class SlotCapture:
             if is_preceded:
                 age_ticks, _ = request.measure_lag(start_tick, present_tick)
                 # Without a claim, the other writer's schedule probably lacks this window.
-                can_help = not claimed or (is_urgent and not throttled_writers)
+                can_help = not claimed or self._can_share_backlog(start_tick, present_tick, throttled_writers)
                 if not can_help or to_seconds(age_ticks) <= STALL_TIMEOUT_S:
                     continue
-            limit_tick = max(start_tick, present_tick - self._ring_depth_ticks) + self._compute_read_step(stream)
+            step_ticks = math.ceil(step_fraction * self._compute_read_step(stream))
+            limit_tick = max(start_tick, present_tick - self._ring_depth_ticks) + step_ticks
             yield stream, (start_tick, min(end_tick, ceil_to_grid(limit_tick, self._grid_ticks)))
 
     def add_chunks(self, stream: Stream, chunks: list[Chunk]) -> None:
@@ -243,6 +247,14 @@ class SlotCapture:
         bytes_per_s = max(1, self.spec.raw_bytes_per_s if stream is Stream.RAW else self.spec.reduced_bytes_per_s)
         step_bytes = min(max(READ_STEP_S * bytes_per_s, MIN_READ_STEP_BYTES), MAX_READ_STEP_BYTES)
         return min(MAX_READ_TICKS, to_ticks(step_bytes / bytes_per_s))
+
+    def _can_share_backlog(
+        self, start_tick: Tick, present_tick: Tick, throttled_writers: Collection[LogWriter]
+    ) -> bool:
+        """A process whose own data waits for storage takes only ticks that are clearly older."""
+        return start_tick <= present_tick - (1 - SHARING_HEADROOM_FRACTION) * self._ring_depth_ticks and all(
+            batch.tick_range[0] > start_tick + MAX_READ_TICKS for writer in throttled_writers for batch in writer.queue
+        )
 
     def _can_buffer(self, writer: LogWriter) -> bool:
         queued_bytes = sum([batch.byte_count for batch in writer.queue])

@@ -13,12 +13,14 @@ from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import TickRange, to_seconds
 from runctl.model.timing import JITTER_S
 from runctl.node.signals import Signal
-from runctl.protocol.frontend import RingRead
-from runctl.readout.capture import SlotCapture
+from runctl.protocol.frontend import RingData, RingRead
+from runctl.readout.capture import MIN_READ_STEP_BYTES, SlotCapture
 
 MAX_REPLY_BYTES = 16 * 2**20
 # A backlog that fills replies is striped over this many connections, each with one request in flight.
 CONNECTION_COUNT = 3
+# On a saturated link, reads shrink to this duration, so that the front-end does not seem to have failed.
+TARGET_READ_S = 0.4
 MIN_DELAY_S = 0.002
 # An idle standby checks this often that its owner misses nothing, and that its front-end answers.
 STANDBY_POLL_INTERVAL_S = 0.5
@@ -42,6 +44,7 @@ class FrontendPoller:
         self._parallel_reads_requested = [Signal() for _ in range(1, CONNECTION_COUNT)]
         # Until the next poll, only backlogs are read, so that the other logs keep one batch per flush.
         self._poll_time = self._standby_check_time = 0.0
+        self._step_fraction = 1.0
         self._get_delay = get_delay
         self._request_flush = request_flush
         self._throttled_writers = throttled_writers
@@ -75,6 +78,16 @@ class FrontendPoller:
                 group.create_task(self._read_backlogs(connection_index, signal))
             await self._poll_slots()
 
+    def _has_backlog(self, capture: SlotCapture) -> bool:
+        return any(writer in self._backlogged_writers for writer in capture.writers.values())
+
+    def _adapt_step(self, data: RingData, duration_s: float) -> None:
+        """Only a reply of some size can be slow for lack of bandwidth."""
+        if duration_s < TARGET_READ_S:
+            self._step_fraction = min(1.0, self._step_fraction * (2 - duration_s / TARGET_READ_S))
+        elif sum([len(chunk.data) for chunks in data.results for chunk in chunks or ()]) > MIN_READ_STEP_BYTES:
+            self._step_fraction *= TARGET_READ_S / duration_s
+
     async def _read_backlogs(self, connection_index: int, read_requested: Signal) -> None:
         while True:
             await read_requested.wait()
@@ -99,12 +112,16 @@ class FrontendPoller:
         if is_poll and now - self._standby_check_time > STANDBY_POLL_INTERVAL_S - JITTER_S:
             self._standby_check_time = now
         else:
-            captures = [capture for capture in captures if capture.is_saving]
+            captures = [capture for capture in captures if capture.is_saving or self._has_backlog(capture)]
         planned = [
             (capture, stream, tick_range)
             for capture in captures
             for stream, tick_range in capture.plan_reads(
-                present_tick, expired_tick, self._throttled_writers, self.reads.get(capture.spec.slot, ())
+                present_tick,
+                expired_tick,
+                self._throttled_writers,
+                self.reads.get(capture.spec.slot, ()),
+                self._step_fraction,
             )
             if is_poll or capture.writers[stream] in self._backlogged_writers
         ]
@@ -113,7 +130,8 @@ class FrontendPoller:
         is_standby = not planned and all(capture.is_preceded for capture in self.captures)
         if is_standby and now - frontend.reply_time < STANDBY_PROBE_INTERVAL_S:
             return self._get_delay(STANDBY_POLL_INTERVAL_S)
-        max_bytes = MAX_REPLY_BYTES // (len(planned) or 1)
+        full_bytes = MAX_REPLY_BYTES // (len(planned) or 1)
+        max_bytes = math.ceil(self._step_fraction * full_bytes)
         for capture, stream, tick_range in planned:
             self.reads.setdefault(capture.spec.slot, []).append((stream, tick_range))
         data = await frontend.read_rings(
@@ -127,12 +145,13 @@ class FrontendPoller:
         is_standby = not planned and all(capture.is_preceded for capture in self.captures)
         delay_s = self._get_delay(STANDBY_POLL_INTERVAL_S if is_standby else None)
         if data:
+            self._adapt_step(data, asyncio.get_running_loop().time() - now)
             for (capture, stream, (_, end_tick)), chunks in zip(planned, data.results, strict=True):
                 for group in split_chunks(chunks or [], MAX_MESSAGE_BYTES):
                     capture.add_chunks(stream, group)
                 self._backlogged_writers.pop(writer := capture.writers[stream], None)
                 if (chunks and chunks[-1].end_tick < data.newest_tick) or end_tick <= data.oldest_tick:
-                    self._backlogged_writers[writer] = sum([len(chunk.data) for chunk in chunks or ()]) >= max_bytes
+                    self._backlogged_writers[writer] = sum([len(chunk.data) for chunk in chunks or ()]) >= full_bytes
                     self.continue_backlog(writer)
                 elif end_tick > data.newest_tick:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.

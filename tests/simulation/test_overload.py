@@ -1,0 +1,49 @@
+"""Dumps near and beyond what the links and disks can carry. The cluster has 8 servers unless a test says otherwise."""
+
+from tests.simulation.loaded_dump import RING_DEPTH_S, Load, simulate_dump
+
+# A server receives each byte that it relays, sends it twice, and stores two copies for others.
+LINK_BYTES_PER_RELAYED_BYTE = 5
+
+
+def check_overload(metrics):
+    assert list(metrics.lost_s) == ["ring_overrun"]
+    assert (metrics.audit_violations, metrics.healthy_move_count) == ([], 0)
+    assert metrics.settle_s < 2 * RING_DEPTH_S
+
+
+def test_saturated_disks_save_at_their_rate_with_bounded_queues():
+    metrics = simulate_dump(Load(offered_bytes_per_s=120e6, disk_bytes_per_s=2 * 80e6, pretrigger_s=8, duration_s=6))
+    check_overload(metrics)
+    assert metrics.saved_bytes_per_s > 0.85 * 80e6
+    assert metrics.peak_queued_bytes < 5 * 80e6
+
+
+def test_saturated_links_carry_few_resends_and_copies():
+    link_bytes_per_s = LINK_BYTES_PER_RELAYED_BYTE * 400e6 / 8
+    load = Load(offered_bytes_per_s=600e6, link_bytes_per_s=link_bytes_per_s, pretrigger_s=8, duration_s=4)
+    metrics = simulate_dump(load)
+    check_overload(metrics)
+    assert metrics.saved_bytes_per_s > 0.85 * 400e6
+    assert metrics.traffic_ratio < 1.1
+
+
+def test_slow_reads_and_disks_on_their_reserve_do_not_change_the_reason_of_an_overrun():
+    link_bytes_per_s = LINK_BYTES_PER_RELAYED_BYTE * 200e6 / 8
+    load = Load(offered_bytes_per_s=800e6, link_bytes_per_s=link_bytes_per_s, disk_capacity_bytes=2.5e9, duration_s=4)
+    check_overload(simulate_dump(load))
+
+
+def test_standbys_relieve_a_slow_server_after_a_rack_loss():
+    load = Load(
+        offered_bytes_per_s=0.5 * 12 * 100e6,
+        link_bytes_per_s=LINK_BYTES_PER_RELAYED_BYTE * 100e6,
+        link_factors={"r1-s0": 0.35},
+        rack_count=6,
+        slot_count=48,
+        lost_rack="r0",
+        duration_s=12,
+    )
+    metrics = simulate_dump(load)
+    assert (metrics.lost_s, metrics.healthy_move_count) == ({}, 0)
+    assert metrics.min_ring_headroom_s > 0
