@@ -252,7 +252,7 @@ class SlotCapture:
         self, start_tick: Tick, present_tick: Tick, throttled_writers: Collection[LogWriter]
     ) -> bool:
         """A process whose own data waits for storage takes only ticks that are clearly older."""
-        return start_tick <= present_tick - (1 - SHARING_HEADROOM_FRACTION) * self._ring_depth_ticks and all(
+        return start_tick < present_tick - (1 - SHARING_HEADROOM_FRACTION) * self._ring_depth_ticks and all(
             batch.tick_range[0] > start_tick + MAX_READ_TICKS for writer in throttled_writers for batch in writer.queue
         )
 

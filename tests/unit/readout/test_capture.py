@@ -31,8 +31,8 @@ def create_captures(*windows):
     return captures
 
 
-def plan_reads(capture, now):
-    reads = capture.plan_reads(to_ticks(now), to_ticks(now - 10))
+def plan_reads(capture, now, throttled_writers=()):
+    reads = capture.plan_reads(to_ticks(now), to_ticks(now - 10), throttled_writers)
     return [tuple(map(to_seconds, tick_range)) for _, tick_range in reads]
 
 
@@ -81,6 +81,15 @@ def test_standby_shares_the_backlog_of_a_late_owner_only_when_headroom_is_low():
     read_ring(standby, 101, 102)
     send_report(standby, owner)
     assert plan_reads(owner, 109) == [(102, 103)]
+
+
+@pytest.mark.parametrize(("own_start_s", "expected_reads"), [(101.5, []), (105, [(101, 102)])])
+def test_throttled_standby_shares_only_a_backlog_that_is_older_than_its_own(own_start_s, expected_reads):
+    (owner, standby), (own_capture, _) = create_captures(), create_captures()
+    read_ring(owner, 100, 101)
+    send_report(owner, standby)
+    read_ring(own_capture, own_start_s, own_start_s + 1)
+    assert plan_reads(standby, 109, own_capture.writers.values()) == expected_reads
 
 
 def test_standby_saves_a_window_that_the_owner_does_not_read():
