@@ -1,6 +1,7 @@
 """A writer with a backlog, on a link of limited bandwidth."""
 
 import asyncio
+import copy
 from types import SimpleNamespace
 
 import pytest
@@ -22,10 +23,12 @@ class SharedLink:
 
     def __init__(self, bytes_per_s, latency_s):
         self.bytes_per_s, self.latency_s = bytes_per_s, latency_s
-        self.idle_time, self.is_closed = 0.0, False
+        self.idle_time, self.is_closed, self.queued_bytes = 0.0, False, 0
 
     async def connect(self, address, router):
-        return self
+        connection = copy.copy(self)
+        connection.call = self.call
+        return connection
 
     async def wait_closed(self):
         await asyncio.Event().wait()
