@@ -82,7 +82,7 @@ class DumpMetrics:
     # What the servers' links carried, relative to reading and replicating each saved byte once.
     traffic_ratio: float = 0.0
     peak_queued_bytes: int = 0
-    extent_count: int = 0
+    new_epoch_count: int = 0
 
 
 def build_loaded_spec(load, random):
@@ -153,7 +153,7 @@ class LoadedWorld(World):
         await asyncio.sleep(1)
         lost_nodes = [name for name, node in self.nodes.items() if node.server.rack == self.load.lost_rack]
         healthy_keys = [key for key, record in self.read_table(SLOTS).items() if record.owner.node not in lost_nodes]
-        self._alert_time = self.loop.time()
+        self._alert_time, initial_epoch_count = self.loop.time(), self._count_epochs()
         await operator.send_alert()
         await asyncio.sleep(self.random.random())
         next(_power_loss := cut_power(self, lost_nodes))
@@ -164,12 +164,15 @@ class LoadedWorld(World):
             metrics.peak_queued_bytes = max(metrics.peak_queued_bytes, self._count_queued_bytes())
         metrics.healthy_move_count = sum(self.read_table(SLOTS)[key].move_count for key in healthy_keys)
         metrics.traffic_ratio = sum(link.byte_count for link in self._links.values()) / (5 * metrics.saved_bytes)
-        metrics.extent_count = len(self.read_table(EXTENTS))
+        metrics.new_epoch_count = self._count_epochs() - initial_epoch_count
         self._audit_losses()
         return metrics
 
     def _serve_request(self, _periods, connection, request):
         return self._rings.read_rings(request.reads, self.get_present_tick(), connection)
+
+    def _count_epochs(self):
+        return sum(record.last_epoch for record in self.read_table(SLOTS).values())
 
     def _list_rates(self):
         return [slot.raw_bytes_per_s for slot in self.spec.slots]

@@ -19,6 +19,20 @@ def test_saturated_disks_save_at_their_rate_with_bounded_queues():
     assert metrics.peak_queued_bytes < 5 * 80e6
 
 
+def test_saturated_disk_beside_idle_ones_keeps_its_nodesets():
+    load = Load(
+        offered_bytes_per_s=90e6,
+        disk_bytes_per_s=2 * 60e6,
+        busy_slot_count=1,
+        busy_factor=14,
+        pretrigger_s=8,
+        duration_s=3,
+    )
+    metrics = simulate_dump(load)
+    check_overload(metrics)
+    assert metrics.new_epoch_count == 0
+
+
 def test_saturated_links_carry_few_resends_and_copies():
     link_bytes_per_s = LINK_BYTES_PER_RELAYED_BYTE * 400e6 / 8
     load = Load(offered_bytes_per_s=600e6, link_bytes_per_s=link_bytes_per_s, pretrigger_s=8, duration_s=4)

@@ -32,6 +32,8 @@ MAX_DEFERRED_BYTES = 2**20
 OVERLOADED = "overloaded"
 # A single commit that takes longer than this counts in the reported latency.
 SLOW_COMMIT_S = 0.5
+# The time that a large commit needs at this rate is not latency, or every saturated disk would count as slow.
+MIN_DISK_BYTES_PER_S = 10e6
 LATENCY_WINDOW_S = 30.0
 LATENCY_SAMPLE_COUNT = 5
 
@@ -74,6 +76,8 @@ class GroupCommitter:
         # The first includes the second.
         self._queued_bytes = self._writing_bytes = 0
         self._write_limit_bytes: float = MIN_WRITE_LIMIT_BYTES
+        # The part of the latest commit's duration that its size explains.
+        self._transfer_s = 0.0
         self._changed = Signal()
         self._retry_lock = asyncio.Lock()
         # The end time and the duration of the latest commits.
@@ -138,7 +142,7 @@ class GroupCommitter:
         """
         now = self._loop.time()
         durations = [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
-        pending_s = now - self._commits[0].start_time if self._commits else 0.0
+        pending_s = now - self._commits[0].start_time - 2 * self._transfer_s if self._commits else 0.0
         end_time, last_s = self._latencies[-1] if self._latencies else (now, 0.0)
         peak_s = max(pending_s, last_s if now - end_time < last_s else 0.0)
         return max(median_low(durations or [0.0]), peak_s if peak_s > SLOW_COMMIT_S else 0.0)
@@ -223,7 +227,9 @@ class GroupCommitter:
         return results
 
     def _record_latency(self, duration_s: float) -> None:
-        self._latencies.append((self._loop.time(), duration_s))
+        bulk_bytes = max(0, self._writing_bytes - MAX_DEFERRED_BYTES)
+        self._transfer_s = bulk_bytes and bulk_bytes * min(1 / MIN_DISK_BYTES_PER_S, duration_s / self._writing_bytes)
+        self._latencies.append((self._loop.time(), duration_s - self._transfer_s))
         # A quick commit gives only a lower bound on the disk's rate.
         min_bytes = MIN_WRITE_LIMIT_BYTES if duration_s > JITTER_S else self._write_limit_bytes
         bytes_per_s = self._writing_bytes / max(duration_s, MIN_TIMER_DELAY_S)
