@@ -150,7 +150,7 @@ class Replicator:
         bytes_per_s = sum([batch.byte_count / to_seconds(count_ticks([batch.tick_range])) for batch in batches])
         margin_s = to_seconds(min([batch.tick_range[0] for batch in batches], default=MIN_TICK) - self.urgent_tick)
         urgency = math.exp2(min(max(1.5 - margin_s, -1), 1))
-        return urgency * min(max(BASE_WINDOW_S * bytes_per_s, MIN_BASE_WINDOW_BYTES), MAX_BASE_WINDOW_BYTES)
+        return min(urgency * max(BASE_WINDOW_S * bytes_per_s, MIN_BASE_WINDOW_BYTES), MAX_BASE_WINDOW_BYTES)
 
     def _add_saved_bytes(self, byte_count: int) -> float:
         """Return the bytes saved in about the last WINDOW_S."""

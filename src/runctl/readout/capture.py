@@ -61,10 +61,11 @@ class SlotCapture:
         self.spec = slot.spec
         self.lease = lease
         self.writers = {stream: LogWriter(slot.spec.slot, stream, lease) for stream in slot.spec.streams}
-        # The process keeps these three current.
+        # The process keeps these four current.
         self.frontend_fault: FrontendFault | None = None
         self.state = CaptureState.CAPTURING
         self.min_priority = Priority.RUN
+        self.pending_read_count = 0
         # Something was saved since the last report to the other writers.
         self.has_unreported_extent = False
         # Whether each other writer precedes this one, by node name.
@@ -114,7 +115,9 @@ class SlotCapture:
 
     @property
     def is_saving(self) -> bool:
-        return not self.is_preceded or self.has_unreported_extent or self._has_queued_data()
+        return (
+            not self.is_preceded or self.has_unreported_extent or self.pending_read_count > 0 or self._has_queued_data()
+        )
 
     @property
     def has_new_statistics(self) -> bool:

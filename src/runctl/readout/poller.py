@@ -134,6 +134,7 @@ class FrontendPoller:
         max_bytes = math.ceil(self._step_fraction * full_bytes)
         for capture, stream, tick_range in planned:
             self.reads.setdefault(capture.spec.slot, []).append((stream, tick_range))
+            capture.pending_read_count += 1
         data = await frontend.read_rings(
             [RingRead(capture.spec.slot, stream, *tick_range, max_bytes) for capture, stream, tick_range in planned],
             [capture.spec for capture in self.captures],
@@ -141,6 +142,7 @@ class FrontendPoller:
         )
         for capture, stream, tick_range in planned:
             self.reads[capture.spec.slot].remove((stream, tick_range))
+            capture.pending_read_count -= 1
         self.reads = {slot: reads for slot, reads in self.reads.items() if reads}
         is_standby = not planned and all(capture.is_preceded for capture in self.captures)
         delay_s = self._get_delay(STANDBY_POLL_INTERVAL_S if is_standby else None)
