@@ -187,3 +187,18 @@ the API 7 and 8, the controller 7 and 13, etcd 47 and 52. Open files grew by at 
 
 The first trial's log also showed the archive's alarms clearing and returning at each change of controller, which discarded
 their acknowledgements. A new controller now keeps them until it has assessed the archive.
+
+## The last trial on `lab` with standbys
+
+Its logs were not kept. Each mechanism below has a test, but none is proven to be the cause in that trial.
+
+| Symptom | Mechanism | Change |
+|---|---|---|
+| A controller's open files rose from 28 to 289. | Every daemon redials a replaced controller. A connection that changes during the scan seems to have no peer. | A file counts from its second scan. |
+| An agent's rose from 26 to 230. | The first server of a site to return got the replicas of all the others, 60 on `lab`. | Lost replicas wait 2 s if every eligible server has just returned. |
+| `ring_overrun` during a front-end's outage | A peer's overrun replaced the cause, and new writers never learned it. | Causes take precedence, and assignments carry uncommitted losses. |
+| 87 healthy moves | [Storage nodes that only their heartbeats reach](unusable-storage-nodes.md) | The nodeset is replaced first. |
+
+`noise` changes controllers 4 to 8 times in 2 minutes. A tenth to a sixth of its 100 stalls hit the active controller, and half of
+those exceed the failure timeout, which predicts 5 to 8. A timeout above 2 s would avoid them, but would delay commands and status after
+every real failure, so it is unchanged.

@@ -118,8 +118,12 @@ A reviewer who wrote none of these changes read them, and ran none of the tests.
 | The confirmation of a first clock (0798d4f) | Stricter. The old case expected 4 s for a lead of 5 s, which contradicted the manual. A lead of 5.2 s must now be unconfirmed at 5 s and confirmed at 5.5 s, which the old formula fails. |
 | The OOM scores (cbbea9c) | Accepted. It is unchanged unless the test inherits an `oom_score_adj` of 1000, the maximum. There the order of the scores is not checked, and the test passes without reporting a skip. |
 
-## Open
+## Scripts that depended on their seed, not reviewed yet
 
-- `lose_committed_extent` and `recover_from_replaced_replica` fail on seeds 7 and 30 of 2 to 31. On seed 7, the extent's last
-  0.3 s are also on a third node, which the scripts do not expect. `avoid_slow_disk` fails on 2 of those 30, which raise no notice
-  for a disk whose commits take 0.12 s, against a threshold of 0.1 s.
+| Script | Cause | Change |
+|---|---|---|
+| `avoid_slow_disk` | A bug: the median stayed at the commit during which the disk became slow. | None to the test |
+| `lose_committed_extent` | A move saved the extent's tail on other nodes too. | The loss must end exactly where that tail begins. |
+| `recover_from_replaced_replica` | The same | It checks the extent without that tail. |
+| `test_late_lookback_survives_a_fault` | A quarter of the seeds draw three replicas. A lost copyset then leaves two racks, which exceeds the design. | Always two replicas, as its own seed drew |
+| `test_standby_that_detects_a_link_failure...` | On 2 of 13 seeds the standby detected it first. | `at_risk` may precede `degraded`. Nothing may follow it. |
