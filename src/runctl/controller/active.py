@@ -5,13 +5,13 @@ from collections.abc import Callable, Iterable
 from typing import Protocol
 
 from runctl.controller.alarms import AlarmReconciler
+from runctl.controller.alerts import AlertRecorder
 from runctl.controller.archive.reconciler import ArchiveReconciler
 from runctl.controller.capacity_monitor import CapacityMonitor
 from runctl.controller.clock_health import ClockHealth
 from runctl.controller.health import ClusterHealth
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.lag import LagEstimator
-from runctl.controller.loss_reports import LossReporter
 from runctl.controller.observations import SlotObserver
 from runctl.controller.processes.absence_observer import AbsenceObserver
 from runctl.controller.processes.failures import FailureRecorder
@@ -22,6 +22,7 @@ from runctl.controller.processes.transition_reports import TransitionReports
 from runctl.controller.processes.transitions import TransitionReconciler
 from runctl.controller.publisher import DesiredStatePublisher
 from runctl.controller.queries import HealthQueries, ServerQueries, SlotQueries
+from runctl.controller.record_closer import RecordCloser
 from runctl.controller.runs import RunReconciler
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.drain import DrainReconciler
@@ -185,35 +186,35 @@ class ActiveTerm:
 
     def _create_reconcilers(self, detector: RollbackDetector) -> list[Reconciler]:
         store, membership, slots, progress, clock = self.store, self.membership, self.slots, self._progress, self._clock
-        losses = LossReporter(store, slots)
+        closer = RecordCloser(store, slots, progress, self._requests)
+        alerts = AlertRecorder(store, membership, clock, self.router)
+        self.publisher.follow_schedule()
         runs = RunReconciler(
             store,
             membership,
-            slots,
-            progress,
-            self._requests,
             clock,
-            self.router,
             self.watchdog,
+            alerts,
             self._transitions,
+            closer,
             self._list_conditions,
-            self.publisher.publish_schedule,
             detector.wait_until_saved,
-            losses,
         )
         drain = DrainReconciler(
             store, membership, slots, self.router, self._node, self._hazards, self._list_drain_blockers
         )
-        self._condition_sources.append(runs.list_conditions)
+        self._condition_sources += [runs.list_conditions, closer.list_conditions]
         self._drain_blocker_sources.append(drain.list_drain_blockers)
         return [
+            alerts,
             runs,
+            closer,
             drain,
             *self._create_process_reconcilers(),
             (archive := self._create_archive_reconciler()),
             *self._create_store_monitors(),
             AlarmReconciler(
-                store, membership, slots, progress, self.watchdog, self._list_conditions, losses.list_conditions
+                store, membership, slots, progress, self.watchdog, self._list_conditions, closer.losses.list_conditions
             ),
             TrendRecorder(store, membership, slots, progress, clock, self._lag),
             HistoryPruner(store),

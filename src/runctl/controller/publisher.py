@@ -13,6 +13,8 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.schedule import Schedule
 from runctl.protocol.base import Message
 from runctl.protocol.membership import Leadership, ScheduleUpdate
+from runctl.runs.coverage import derive_schedule
+from runctl.runs.tables import CONTROL
 
 SCHEDULE_RECEIVERS = (NodeKind.READOUT, NodeKind.AGENT)
 
@@ -32,11 +34,17 @@ class DesiredStatePublisher:
         # and when the spec changes.
         self.senders: list[Callable[[Member], None]] = []
         self.has_seen_higher_term = False
-        # None until the first `publish_schedule` of this term.
+        # None until `follow_schedule` is called.
         self._schedule: Schedule | None = None
         self._store.mirror.get_view(SPEC).listeners.append(self._apply_spec)
 
-    def publish_schedule(self, schedule: Schedule) -> None:
+    def follow_schedule(self) -> None:
+        """Publish the schedule of the control record from now on. An older store must have been recovered first."""
+        self._store.mirror.get_view(CONTROL).listeners.append(self._publish_schedule)
+        self._publish_schedule()
+
+    def _publish_schedule(self, *_: object) -> None:
+        schedule = derive_schedule(self._store.control)
         if schedule != self._schedule:
             self._schedule = schedule
             self._requests.set_inputs(schedule, self._membership.spec, self._membership.clock.time)

@@ -16,6 +16,7 @@ from runctl.controller.term_store import TermStore
 from runctl.controller.throttling import QueryThrottle
 from runctl.frontend.clock import DetectorClock
 from runctl.model.followers import FollowerStatus
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition
 from runctl.model.identifiers import FRONTEND_STREAMS, NodeKind, SlotId, Stream
 from runctl.model.leases import Role
@@ -38,6 +39,7 @@ from runctl.protocol.queries import (
     SlotStatus,
     SlotStatusList,
 )
+from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
 from runctl.transport.connection import Connection, Router
 
 # Less than the default timeout of ControllerClient.call.
@@ -178,6 +180,7 @@ class SlotQueries:
     def add_handlers(self, router: Router) -> None:
         router.add(GetSlots, self._get_slots)
         router.add(GetLogLayouts, self._get_log_layouts)
+        router.add(GetLogProgress, QueryThrottle(self._get_log_progress))
 
     async def _wait_for_first_reports(self) -> None:
         """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""
@@ -270,3 +273,14 @@ class SlotQueries:
             losses=self._table.losses.list_losses(slot, stream, start_tick, end_tick),
             pending=pending,
         )
+
+    def _get_log_progress(self, request: GetLogProgress) -> LogProgressList:
+        logs = []
+        for slot in self._membership.spec.slots:
+            for stream in slot.streams:
+                *holes, (saved_tick, _) = self._progress.list_unsaved_ranges(slot.slot, stream)
+                # A request for skipped ticks is about to become a loss.
+                holes += self._table.get_log_state(slot.slot, stream).skipped
+                pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > request.start_tick]
+                logs.append(LogProgress(slot.slot, stream, saved_tick, pending))
+        return LogProgressList(self._clock.get_confirmed_tick(), logs)

@@ -1,4 +1,4 @@
-"""Publishes the schedule, and finishes the transitions that commands have begun.
+"""Finishes the transitions that commands have begun, and starts those that are due.
 
 Everything is derived from the control record, so a successor finishes any step that this controller leaves open.
 """
@@ -8,87 +8,50 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from runctl.controller.alerts import AlertRecorder
-from runctl.controller.loss_reports import LossReporter
 from runctl.controller.processes.transition_reports import ProcessFailure, TransitionReports
+from runctl.controller.record_closer import RecordCloser
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.requests import RequestIndex
-from runctl.controller.slots.settlement import CommitTracker
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
-from runctl.controller.throttling import QueryThrottle
 from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import SPEC
-from runctl.etcd.store import Transaction
 from runctl.frontend.clock import DetectorClock
-from runctl.model.control import CaptureRecord, ControlRecord, PartitionState, RunRecord, RunState
-from runctl.model.gaps import Gap, GapReason
-from runctl.model.health import Condition, Health, format_names, format_slots
-from runctl.model.schedule import Schedule
-from runctl.model.ticks import MAX_TICK, to_seconds
+from runctl.model.control import ControlRecord, PartitionState, RunState
+from runctl.model.health import Condition, Health, format_names
+from runctl.model.ticks import to_seconds
 from runctl.node.signals import Signal
-from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
 from runctl.runs import transitions
 from runctl.runs.absences import MAX_LISTED_FAILURE_COUNT, add_process_failures
 from runctl.runs.change import ControlChange
-from runctl.runs.coverage import derive_schedule
-from runctl.runs.dumps import close_dump
 from runctl.runs.exclusions import apply_deferred_exclusions
-from runctl.runs.tables import CONTROL, REBUILD
-from runctl.transport.connection import Router
+from runctl.runs.tables import CONTROL
 
 # Timeouts are noticed within this interval. Everything else wakes the reconciler at once.
 POLL_INTERVAL_S = 0.25
-# Bounds the size of one transaction.
-MAX_EVENTS_PER_CHANGE = 30
 
 
 @dataclass(eq=False)
 class RunReconciler:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
-    _progress: ProgressTable
-    _requests: RequestIndex
     _clock: DetectorClock
-    _router: Router
     _watchdog: Watchdog
+    _alerts: AlertRecorder
     _transitions: TransitionReports
+    _closer: RecordCloser
     _list_conditions: Callable[[], list[Condition]]
-    _publish_schedule: Callable[[Schedule], None]
     # Returns when this controller's disk has the mirrored control record, or after a timeout.
     _wait_for_state_file: Callable[[], Awaitable[None]]
-    _loss_reporter: LossReporter
 
     def __post_init__(self) -> None:
         self._view = self._store.mirror.get_view(CONTROL)
-        self._alerts = AlertRecorder(self._store, self._membership, self._clock, self._router)
         self._changed = Signal()
-        self._trackers: dict[tuple[type, int], CommitTracker] = {}
         # For each partition, its latest sequence and the time at which this controller first saw it.
         self._transition_starts: dict[str, tuple[int, float]] = {}
-        self._view.listeners += [lambda *_: self._update_schedule(), self._changed.notify]
+        self._view.listeners.append(self._changed.notify)
         self._transitions.listeners.append(self._changed.notify)
-        self._progress.listeners.append(self._observe_progress)
-        self._table.record_listeners.append(lambda *_: self._changed.notify() if self._trackers else None)
-        self._router.add(GetLogProgress, QueryThrottle(self._get_log_progress))
-        self._update_schedule()
+        self._closer.listeners.append(self._changed.notify)
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self._alerts.run())
-            group.create_task(self._reconcile_control())
-            group.create_task(self._finish_rebuild())
-
-    async def _finish_rebuild(self) -> None:
-        """Delete the REBUILD key once no slot has the writerless lease that stands for its forgotten ones."""
-        view, records = self._store.mirror.get_view(REBUILD), self._table.records.values()
-        while view.get() is not None:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            if all(lease.writer for record in records for lease in record.leases):
-                await self._store.commit(Transaction({REBUILD.prefix: view.get_revision()}, deletes=[REBUILD.prefix]))
-
-    async def _reconcile_control(self) -> None:
         while True:
             revisions = self._view.get_revision(), self._store.mirror.get_view(SPEC).get_revision()
             control = self._view.get() or ControlRecord()
@@ -101,18 +64,8 @@ class RunReconciler:
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
                 with self._watchdog.monitor_pass("runs"):
                     await self._wait_for_state_file()
-                    await self._store.commit(self._loss_reporter.build_transaction(change, *revisions))
+                    await self._store.commit(self._closer.losses.build_transaction(change, *revisions))
             await self._changed.wait(self._compute_timeout(change))
-
-    def _update_schedule(self) -> None:
-        self._publish_schedule(derive_schedule(self._view.get() or ControlRecord()))
-
-    def _observe_progress(self, _: object) -> None:
-        for tracker in self._trackers.values():
-            if not tracker.is_saved:
-                tracker.check_logs()
-                if tracker.is_saved:
-                    self._changed.notify()
 
     def _compute_timeout(self, change: ControlChange) -> float:
         present_tick = self._clock.get_present_tick()
@@ -131,7 +84,7 @@ class RunReconciler:
             transitions.apply_due_transitions(change, partition.name, self._list_conditions)
         # A record is closed only in its stored form, which the owners have been sent.
         if change.is_empty:
-            self._close_records(change, now)
+            self._closer.close_records(change, now)
         for update_runs in self._transitions.run_updaters:
             update_runs(change)
 
@@ -168,55 +121,6 @@ class RunReconciler:
             if messages and run.partition == name and run.state is not RunState.STOPPED:
                 change.put_record(add_process_failures(run, messages))
 
-    def _close_records(self, change: ControlChange, now: float) -> None:
-        self._update_trackers(change, now)
-        for tracker in self._trackers.values():
-            record, elapsed_s = tracker.record, now - tracker.start_time
-            tracker.check_logs()
-            if len(change.events) >= MAX_EVENTS_PER_CHANGE:
-                return
-            is_finished = tracker.is_saved if isinstance(record, RunRecord) else tracker.is_committed
-            if not is_finished and elapsed_s < transitions.SAVE_TIMEOUT_S:
-                continue
-            if not isinstance(record, RunRecord):
-                close_dump(change, record.number, tracker.is_committed)
-                continue
-            partition = change.control.get_partition(record.partition)
-            # After a rollover, the transitions of later runs must not keep this one open.
-            is_overdue = partition.run_number != record.number and elapsed_s > transitions.compute_process_timeout(
-                change.spec, record.partition
-            )
-            if record.state is RunState.STOPPED or partition.finished_sequence == partition.sequence or is_overdue:
-                transitions.close_run(
-                    change, record.number, tracker.is_committed, has_pending_ticks=not tracker.is_saved
-                )
-
-    def _update_trackers(self, change: ControlChange, now: float) -> None:
-        ended: list[CaptureRecord] = [run for run in change.control.runs.values() if run.stop_tick != MAX_TICK]
-        ended += [
-            dump
-            for dump in change.control.dumps.values()
-            if dump.stop_tick <= (change.present_tick or 0) or change.is_in_future(dump)
-        ]
-        previous, self._trackers = self._trackers, {}
-        for record in ended:
-            tracker = previous.get(key := (type(record), record.number))
-            if tracker is None or tracker.record != record or tracker.spec is not change.spec:
-                start_time = tracker.start_time if tracker else now
-                tracker = CommitTracker(record, change.spec, self._table, self._progress, self._requests, start_time)
-            self._trackers[key] = tracker
-
-    def _get_log_progress(self, request: GetLogProgress) -> LogProgressList:
-        logs = []
-        for slot in self._membership.spec.slots:
-            for stream in slot.streams:
-                *holes, (saved_tick, _) = self._progress.list_unsaved_ranges(slot.slot, stream)
-                # A request for skipped ticks is about to become a loss.
-                holes += self._table.get_log_state(slot.slot, stream).skipped
-                pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > request.start_tick]
-                logs.append(LogProgress(slot.slot, stream, saved_tick, pending))
-        return LogProgressList(self._clock.get_confirmed_tick(), logs)
-
     def list_conditions(self) -> list[Condition]:
         conditions = [
             Condition(
@@ -239,12 +143,4 @@ class RunReconciler:
             for name, partition in (self._view.get() or ControlRecord()).partitions.items()
             if partition.is_start_pending and partition.configure_failure
         )
-        overdue_time = asyncio.get_running_loop().time() - transitions.SAVE_TIMEOUT_S
-        overdue = [tracker for tracker in self._trackers.values() if tracker.start_time < overdue_time]
-        if slots := sorted({slot for tracker in overdue for slot in tracker.list_unsaved_slots()}):
-            cause = f"slots {format_slots(slots)} have pending ticks in runs or dumps that have ended"
-            remedy = "restore their front-ends, servers or storage; `runctl get gaps` lists the ranges"
-            conditions.append(
-                Condition(key="pending_ticks", health=Health.HEALTHY, cause=cause, remedy=remedy, slots=tuple(slots))
-            )
         return conditions
