@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 # From this size on, a frame's body is worth a pooled buffer and a thread switch.
 BULK_BYTES = 2**20
-MAX_FREE_BUFFER_COUNT = 32
+MAX_FREE_BUFFER_COUNT = 128
 # IOV_MAX
 MAX_BUFFERS_PER_CALL = 1024
 

@@ -1,8 +1,7 @@
-"""Moves the bytes of one TCP socket: small amounts on the event loop, and bulk data in threads.
+"""Moves the bytes of one TCP socket: small amounts on the event loop, and bulk data by blocking calls in threads.
 
 At most one call per direction is in progress. A thread starts only on a socket that is ready, and returns once the
-socket has blocked for BLOCKING_TIMEOUT_S, so a stalled peer occupies none. Threads wait in `poll`, because uvloop
-makes every socket that it watches non-blocking.
+socket has stalled for twice BLOCKING_TIMEOUT_S, so a stalled peer occupies none.
 """
 
 import asyncio
@@ -10,7 +9,7 @@ import contextlib
 import os
 import select
 import socket
-import time
+import struct
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -22,7 +21,8 @@ from runctl.transport.errors import FrameError
 from runctl.transport.threads import ThreadPool
 
 BLOCKING_TIMEOUT_S = 0.05
-LOW_WATER_BYTES = 3 * 2**20
+LOW_WATER_BYTES = 2 * 2**20
+NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 
 ResultT = TypeVar("ResultT")
 
@@ -45,9 +45,10 @@ class SocketChannel:
         self._queue: deque[memoryview] = deque()
         self._is_closed = False
         self._thread_count = 0
-        connected_socket.setblocking(False)
         connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self._loop.add_reader(self._descriptor, on_readable)
+        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+            connected_socket.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", 0, int(BLOCKING_TIMEOUT_S * 1e6)))
+        self._watch_readable()
 
     def send_buffers(self, buffers: list[bytes | memoryview]) -> None:
         was_idle, size = not self._queue, sum(map(len, buffers))
@@ -59,14 +60,19 @@ class SocketChannel:
                 discard_prefix(self._queue, sent_size)
                 self._send_queue()
 
-    def receive_bytes(self, buffer: memoryview) -> int:
+    def receive_bytes(self, buffer: memoryview, flags: int = socket.MSG_DONTWAIT) -> int:
         """Return the number of bytes received into `buffer`, which may be 0."""
         try:
-            if byte_count := self.socket.recv_into(buffer):
+            if byte_count := self.socket.recv_into(buffer, 0, flags):
                 return byte_count
         except BlockingIOError:
             return 0
         raise ConnectionError("closed by the peer")
+
+    def check_error(self) -> None:
+        """`on_readable` must call this. uvloop reports a reset only once, and `recv` returns earlier data first."""
+        if code := self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(code, os.strerror(code))
 
     def receive_bulk(
         self, buffer: memoryview, decode: Callable[[int], ResultT], on_result: Callable[[ResultT], None]
@@ -74,7 +80,7 @@ class SocketChannel:
         """In a thread, fill a prefix of `buffer` and call `decode` with its size. Then call `on_result` on the loop."""
 
         def finish_receive(result: ResultT) -> None:
-            self._loop.add_reader(self._descriptor, self._on_readable)
+            self._watch_readable()
             on_result(result)
 
         self._loop.remove_reader(self._descriptor)
@@ -93,6 +99,11 @@ class SocketChannel:
         else:
             self.socket.close()
 
+    def _watch_readable(self) -> None:
+        self._loop.add_reader(self._descriptor, self._on_readable)
+        # uvloop makes a socket non-blocking whenever it starts to watch it.
+        self.socket.setblocking(True)
+
     def _wait_ready(self, event: int) -> bool:
         poller = select.poll()
         poller.register(self._descriptor, event)
@@ -100,20 +111,17 @@ class SocketChannel:
 
     def _fill_buffer(self, buffer: memoryview) -> int:
         """The thread wakes once per LOW_WATER_BYTES instead of once per packet, and returns to show its progress."""
-        byte_count, is_ready = self.receive_bytes(buffer), True
-        deadline = time.monotonic() + BLOCKING_TIMEOUT_S
-        while is_ready and byte_count < len(buffer) and time.monotonic() < deadline:
-            self.socket.setsockopt(
-                socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(len(buffer) - byte_count, LOW_WATER_BYTES)
-            )
-            is_ready = self._wait_ready(select.POLLIN)
-            byte_count += self.receive_bytes(buffer[byte_count:])
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(len(buffer), LOW_WATER_BYTES))
+        head = buffer[:-LOW_WATER_BYTES]
+        byte_count = self.receive_bytes(head, socket.MSG_WAITALL) if head else 0
+        self._wait_ready(select.POLLIN)
+        byte_count += self.receive_bytes(buffer[byte_count:])
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
         return byte_count
 
     def _send_available(self, buffers: list[bytes | memoryview] | list[memoryview]) -> int:
         try:
-            return self.socket.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
+            return self.socket.sendmsg(buffers, (), NONBLOCKING_SEND_FLAGS)
         except BlockingIOError:
             return 0
         except OSError as error:

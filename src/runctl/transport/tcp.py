@@ -41,7 +41,10 @@ DecodedFrame = tuple[int, int, Message | None]
 
 
 def replace_bbr(connection: socket.socket) -> None:
-    """BBR's pacing timers cost a quarter of a saturated sender's CPU time; journal/throughput.md has the figures."""
+    """BBR's pacing timers cost a quarter of a saturated sender's CPU time; journal/throughput.md has the figures.
+
+    A socket that has connected with BBR keeps some of them.
+    """
     with contextlib.suppress(OSError):
         if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
             # The only algorithm that Linux offers to every user.
@@ -49,10 +52,17 @@ def replace_bbr(connection: socket.socket) -> None:
 
 
 async def connect_socket(address: Address) -> socket.socket:
-    """The event loop resolves the host name and tries each of its addresses. A server sends nothing before a hello."""
-    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, *address)
-    with contextlib.closing(transport):
-        return socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno()))
+    """Try each address of the host."""
+    loop, failure = asyncio.get_running_loop(), OSError()
+    for family, *_, endpoint in await loop.getaddrinfo(*address, type=socket.SOCK_STREAM):
+        try:
+            with socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as candidate:
+                replace_bbr(candidate)
+                await loop.sock_connect(candidate, endpoint)
+                return socket.socket(fileno=candidate.detach())
+        except OSError as error:
+            failure = error
+    raise failure
 
 
 def decode_frame(frame: Frame, with_checksums: bool = False) -> DecodedFrame:
@@ -108,13 +118,15 @@ class TcpConnection(Connection):
         try:
             if reader is None:
                 self._receive_hello()
-                return
-            if not reader.unfilled:
+            elif not reader.unfilled:
                 for frame in reader.parse_frames(self._scratch[: channel.receive_bytes(self._scratch)]):
                     self._handle_frame(decode_frame(frame))
             elif not reader.is_receiving_bulk:
                 self._handle_frame(self._advance_frame(channel.receive_bytes(reader.unfilled)))
-            if reader.is_receiving_bulk and not self.is_closed:
+            if self.is_closed:
+                return
+            channel.check_error()
+            if reader and reader.is_receiving_bulk:
                 channel.receive_bulk(reader.unfilled, self._advance_frame, self._handle_frame)
         except (OSError, FrameError) as error:
             self._handle_error(error)
@@ -248,7 +260,7 @@ class TcpNetwork:
     """Dials with the first of `keys` and accepts any of them, which allows a rotation without downtime."""
 
     def __init__(self, keys: Sequence[bytes], *, is_relay: bool = False) -> None:
-        """With `is_relay`, bulk data is received into memory files, from which it is sent on without a copy."""
+        """A relay passes bulk data on: it receives into memory files, which it sends without a copy or pacing."""
         self._keys = list(keys)
         self._is_relay = is_relay
         self._scratch = memoryview(bytearray(SCRATCH_BYTES))
@@ -271,6 +283,8 @@ class TcpNetwork:
 
     async def listen(self, address: Address, router: Router) -> TcpListener:
         server = socket.create_server(address, family=get_address_family(address), backlog=LISTEN_BACKLOG)
+        if self._is_relay:
+            replace_bbr(server)
         return TcpListener(server, partial(self._create_connection, router=router, is_client=False))
 
     def _create_connection(self, connected_socket: socket.socket, router: Router, is_client: bool) -> TcpConnection:

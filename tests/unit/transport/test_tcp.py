@@ -1,7 +1,9 @@
 import asyncio
 import socket
+import struct
 
 import pytest
+import uvloop
 from msgspec.structs import replace
 
 from runctl.model.chunks import Blob, is_chunk_intact
@@ -139,21 +141,38 @@ async def test_only_waiting_bulk_messages_are_striped_and_the_stripes_close_with
     assert len(stripes) == MAX_STRIPE_COUNT
 
 
-@run_in_loop
-async def test_only_a_bulk_frame_replaces_bbr():
-    listener = await start_server(Done)
-    connection = await TcpNetwork([KEY]).connect(listener.address)
+def test_reset_behind_unread_data_closes_the_connection_on_uvloop():
+    async def reset_connection():
+        listener = await start_server(Done)
+        connection = await TcpNetwork([KEY]).connect(listener.address)
+        await connection.call(GetHealth(), 20)
+        [server] = listener._connections
+        server.send(GetHealth())
+        server._channel.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        listener.close()
+        await asyncio.sleep(0.1)
+        assert "reset" in connection.close_reason
 
-    def get_congestion_control():
+    uvloop.run(reset_connection())
+
+
+@run_in_loop
+async def test_client_never_uses_bbr_and_server_only_until_a_bulk_frame():
+    listener = await start_server(Done)
+    client = await TcpNetwork([KEY]).connect(listener.address)
+    [server] = listener._connections
+
+    def get_congestion_control(connection):
         option = connection._channel.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
         return option.rstrip(b"\0")
 
-    default = get_congestion_control()
-    connection.send(LogData([build_chunk(0, 2, 2**20)]))
-    assert get_congestion_control() == default
-    connection.send(LogData([build_chunk(0, 4, 2**20)]))
-    assert get_congestion_control() == (b"reno" if default.startswith(b"bbr") else default)
-    assert await connection.call(GetHealth(), 20) == Done()
+    default = get_congestion_control(server)
+    server.send(LogData([build_chunk(0, 2, 2**20)]))
+    assert get_congestion_control(server) == default
+    server.send(LogData([build_chunk(0, 4, 2**20)]))
+    expected = b"reno" if default.startswith(b"bbr") else default
+    assert get_congestion_control(server) == get_congestion_control(client) == expected
+    assert await client.call(GetHealth(), 20) == Done()
 
 
 @run_in_loop

@@ -108,7 +108,7 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     clock = open_clock(frontend_directory.parent)
     router = Router()
     # A process that cannot bind must leave no session in the ledger.
-    await TcpNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE)).listen(plan.address, router)
+    await TcpNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE), is_relay=True).listen(plan.address, router)
     # The detector runs before the cluster does, so only a restart begins with empty rings.
     history_ticks = 0 if list_session_files(frontend_directory) else plan.ring_depth_ticks
     start_tick = floor_to_grid(clock.get_present_tick() - history_ticks, plan.grid_ticks)
