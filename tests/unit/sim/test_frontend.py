@@ -189,7 +189,8 @@ def test_slots_can_be_added_but_recorded_traffic_cannot_change(tmp_path):
 
 def test_chunks_generated_into_used_buffers_equal_the_audits():
     traffic = StreamTraffic(seed=1, slot=0, stream=Stream.RAW, bytes_per_s=100e6, grid_ticks=GRID_TICKS)
-    in_place = StreamGenerator(traffic, lambda size: memoryview(bytearray(b"x") * size))
-    chunks = in_place.build_chunks(0, 20 * GRID_TICKS, 2**30)
+    chunks = StreamGenerator(traffic).build_chunks(
+        0, 20 * GRID_TICKS, 2**30, lambda size: memoryview(bytearray(b"x") * size)
+    )
     assert not chunks[0].data.view.readonly
     assert chunks == StreamGenerator(traffic).build_chunks(0, 20 * GRID_TICKS, 2**30)

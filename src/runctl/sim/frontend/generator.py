@@ -12,6 +12,8 @@ from functools import cache
 from crc32c import crc32c
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from runctl.frontend.checksums import combine_checksums
+from runctl.frontend.streams import MIN_COMBINED_BYTES
 from runctl.model.chunks import INDEX_ENTRY, NO_EPOCH, Blob, Chunk
 from runctl.model.ticks import Tick, to_seconds
 from runctl.sim.frontend.settings import StreamTraffic
@@ -27,6 +29,9 @@ CHUNK_BYTES = 2**20
 NOISE_PERIOD = 65521
 # Uniform bytes. Each stream reads them cyclically from its own offset, one per cell.
 NOISE = hashlib.shake_128(b"runctl traffic").digest(NOISE_PERIOD)
+
+# Returns a buffer of the given size, into which a large chunk is generated directly.
+Allocator = Callable[[int], memoryview]
 
 
 @cache
@@ -45,9 +50,7 @@ def _build_size_table(mean_size: float) -> list[int]:
 
 
 class StreamGenerator:
-    def __init__(self, traffic: StreamTraffic, acquire_buffer: Callable[[int], memoryview] | None = None) -> None:
-        """With `acquire_buffer`, large chunks are generated directly into the buffers that it returns."""
-        self._acquire_buffer = acquire_buffer
+    def __init__(self, traffic: StreamTraffic) -> None:
         self._traffic = traffic
         self._stream_code = traffic.stream.code
         digest = hashlib.sha256(f"{traffic.seed}/{traffic.slot}/{traffic.stream}".encode()).digest()
@@ -69,7 +72,9 @@ class StreamGenerator:
             for burst in traffic.injected_bursts
         ]
 
-    def build_chunk(self, start_tick: int, end_tick: int, max_bytes: int) -> Chunk | None:
+    def build_chunk(
+        self, start_tick: int, end_tick: int, max_bytes: int, allocate: Allocator | None = None
+    ) -> Chunk | None:
         """Return the fragments that start in [start_tick, end_tick), up to the one that reaches `max_bytes`."""
         extents, chunk_size = [], 0
         for extent in self._iterate_extents(start_tick, end_tick):
@@ -79,34 +84,51 @@ class StreamGenerator:
                 break
         if not extents:
             return None
-        slot, stream_code, cipher, zeros = self._traffic.slot, self._stream_code, self._cipher, self._zeros
-        buffer = self._acquire_buffer(chunk_size) if chunk_size >= CHUNK_BYTES and self._acquire_buffer else None
-        offset = index_size = len(extents) * INDEX_ENTRY.size
+        if allocate and chunk_size >= MIN_COMBINED_BYTES * len(extents):
+            data: bytes | memoryview = allocate(chunk_size)
+            checksum = self._write_fragments(extents, memoryview(data))
+        else:
+            data = self._join_fragments(extents)
+            checksum = crc32c(data)
+        return Chunk(Tick(extents[0][0]), Tick(extents[-1][1]), NO_EPOCH, None, len(extents), checksum, Blob(data))
+
+    def _join_fragments(self, extents: list[tuple[int, int, int]]) -> bytes:
         index: list[bytes] = []
         payloads: list[bytes] = []
-        for fragment_start_tick, fragment_end_tick, size in extents:
+        for start_tick, end_tick, size in extents:
             checksum = 0
             if size:
-                prefix = PAYLOAD_PREFIX.pack(slot, stream_code, fragment_start_tick)
-                if buffer:
-                    payload, offset = buffer[offset : offset + size], offset + size
-                    payload[: len(prefix)] = prefix
-                    cipher.encrypt_into(prefix, zeros[: size - MIN_PAYLOAD_BYTES], None, payload[len(prefix) :])
-                    checksum = crc32c(payload)
-                else:
-                    body = cipher.encrypt(prefix, zeros[: size - MIN_PAYLOAD_BYTES], None)
-                    checksum = crc32c(body, crc32c(prefix))
-                    payloads += prefix, body
-            index.append(INDEX_ENTRY.pack(fragment_end_tick, size, checksum))
-        if buffer:
-            buffer[:index_size] = b"".join(index)
-        data = buffer or b"".join(index + payloads)
-        return Chunk(Tick(extents[0][0]), Tick(extents[-1][1]), NO_EPOCH, None, len(index), crc32c(data), Blob(data))
+                prefix = PAYLOAD_PREFIX.pack(self._traffic.slot, self._stream_code, start_tick)
+                body = self._cipher.encrypt(prefix, self._zeros[: size - MIN_PAYLOAD_BYTES], None)
+                checksum = crc32c(body, crc32c(prefix))
+                payloads += prefix, body
+            index.append(INDEX_ENTRY.pack(end_tick, size, checksum))
+        return b"".join(index + payloads)
 
-    def build_chunks(self, start_tick: int, end_tick: int, max_bytes: int) -> list[Chunk]:
+    def _write_fragments(self, extents: list[tuple[int, int, int]], buffer: memoryview) -> int:
+        """Fill `buffer` as `_join_fragments` would, and return its checksum."""
+        offset = index_size = len(extents) * INDEX_ENTRY.size
+        for position, (start_tick, end_tick, size) in enumerate(extents):
+            payload, offset = buffer[offset : offset + size], offset + size
+            if size:
+                prefix = PAYLOAD_PREFIX.pack(self._traffic.slot, self._stream_code, start_tick)
+                self._cipher.encrypt_into(prefix, self._zeros[: size - MIN_PAYLOAD_BYTES], None, payload[len(prefix) :])
+                payload[: len(prefix)] = prefix
+            checksum = crc32c(payload)
+            INDEX_ENTRY.pack_into(buffer, position * INDEX_ENTRY.size, end_tick, size, checksum)
+        chunk_checksum = crc32c(buffer[:index_size])
+        for _, size, checksum in INDEX_ENTRY.iter_unpack(buffer[:index_size]):
+            chunk_checksum = combine_checksums(chunk_checksum, checksum, size)
+        return chunk_checksum
+
+    def build_chunks(
+        self, start_tick: int, end_tick: int, max_bytes: int, allocate: Allocator | None = None
+    ) -> list[Chunk]:
         """Like `build_chunk`, in chunks of about CHUNK_BYTES."""
         chunks = []
-        while start_tick < end_tick and (chunk := self.build_chunk(start_tick, end_tick, min(max_bytes, CHUNK_BYTES))):
+        while start_tick < end_tick and (
+            chunk := self.build_chunk(start_tick, end_tick, min(max_bytes, CHUNK_BYTES), allocate)
+        ):
             chunks.append(chunk)
             start_tick = chunk.end_tick
             max_bytes -= len(chunk.data.view)

@@ -17,7 +17,7 @@ from runctl.node.memory import retain_freed_memory
 from runctl.protocol.frontend import PROBE_BYTES, ReadRings, RingData, RingRead
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.faults import FAULTS_FILE, FaultPeriod, build_faulty_reply, read_fault_periods
-from runctl.sim.frontend.generator import StreamGenerator
+from runctl.sim.frontend.generator import Allocator, StreamGenerator
 from runctl.sim.frontend.ledger import ConcurrentRead, Seek, SessionWriter, list_session_files
 from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, StreamTraffic, index_traffic, read_plan
 from runctl.transport.buffers import BULK_BYTES, acquire_buffer
@@ -30,6 +30,18 @@ from runctl.transport.threads import ThreadPool
 MAX_REPLY_BYTES = MAX_FRAME_BYTES // 2
 LEDGER_INTERVAL_S = 0.1
 GENERATOR_THREAD_COUNT = 6
+
+
+class ReplyArena:
+    """Puts the large chunks of one reply next to each other, so that one `sendfile` call sends them."""
+
+    _free = memoryview(b"")
+
+    def allocate_chunk(self, size: int) -> memoryview:
+        if len(self._free) < size:
+            self._free = acquire_buffer(MAX_FRAME_BYTES, is_memory_file=True)
+        buffer, self._free = self._free[:size], self._free[size:]
+        return buffer
 
 
 class Rings:
@@ -48,14 +60,14 @@ class Rings:
         for key, traffic in index_traffic([plan]).items():
             if self._traffic.get(key) != traffic:
                 self._traffic[key] = traffic
-                self._generators[key] = StreamGenerator(traffic, partial(acquire_buffer, is_memory_file=True))
+                self._generators[key] = StreamGenerator(traffic)
 
     def has_bulk_read(self, reads: list[RingRead], present_tick: Tick) -> bool:
-        """Return whether one of `reads` is large enough for its generator to release the GIL for most of the time."""
+        """Return whether one of `reads` has fragments so large that their generator seldom holds the GIL."""
         for read in reads:
             if read.max_bytes >= BULK_BYTES and (traffic := self._traffic.get((read.slot, read.stream))):
-                duration_s = to_seconds(min(read.end_tick, present_tick) - read.start_tick)
-                if traffic.bytes_per_s * duration_s >= 2 * BULK_BYTES:
+                tick_count = min(min(read.end_tick, present_tick) - read.start_tick, traffic.grid_ticks)
+                if traffic.bytes_per_s * to_seconds(tick_count) >= BULK_BYTES:
                     return True
         return False
 
@@ -64,9 +76,9 @@ class Rings:
         oldest_tick = Tick(newest_tick - self._plan.ring_depth_ticks)
         self._session.record_production(newest_tick)
         results: list[list[Chunk] | None] = []
-        free_bytes = MAX_REPLY_BYTES
+        free_bytes, allocate = MAX_REPLY_BYTES, ReplyArena().allocate_chunk
         for read in reads:
-            chunks = self._read_ring(read, oldest_tick, newest_tick, free_bytes)
+            chunks = self._read_ring(read, oldest_tick, newest_tick, free_bytes, allocate)
             results.append(chunks)
             if chunks is not None and read.max_bytes > PROBE_BYTES:
                 self._record_concurrency(read, newest_tick, connection)
@@ -83,7 +95,9 @@ class Rings:
                 self._session.record_concurrent_read(last_record)
                 self._session.record_concurrent_read(record)
 
-    def _read_ring(self, read: RingRead, oldest_tick: Tick, newest_tick: Tick, free_bytes: int) -> list[Chunk] | None:
+    def _read_ring(
+        self, read: RingRead, oldest_tick: Tick, newest_tick: Tick, free_bytes: int, allocate: Allocator
+    ) -> list[Chunk] | None:
         key = read.slot, read.stream
         generator = self._generators.get(key)
         if generator is None:
@@ -92,7 +106,7 @@ class Rings:
         if start_tick >= end_tick or free_bytes <= 0:
             return []
         boot_tick = self._session.start_tick
-        chunks = generator.build_chunks(max(start_tick, boot_tick), end_tick, min(read.max_bytes, free_bytes))
+        chunks = generator.build_chunks(max(start_tick, boot_tick), end_tick, min(read.max_bytes, free_bytes), allocate)
         if chunks and read.max_bytes > PROBE_BYTES:
             served_tick, readable_tick = chunks[0].start_tick, max(oldest_tick, boot_tick)
             if served_tick != self._served_ticks.get(key) or served_tick == readable_tick:
