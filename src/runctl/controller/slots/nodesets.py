@@ -42,6 +42,8 @@ class NodesetSelector:
     def __init__(self, nodes: Iterable[StorageNode], replica_count: int) -> None:
         self._nodes = {node.name: node for node in nodes if not node.is_declared_lost}
         self._working_nodes = [node for node in self._nodes.values() if node.boot_id is not None]
+        # The cause may be the rack's network, which the nodes without writers have not shown yet.
+        self._slow_racks = {node.rack for node in self._working_nodes if node.is_slow}
         self.replica_count = replica_count
         self._ratings: dict[tuple[Replica, ...], tuple[int, ...]] = {}
         self._best_rating = self._rate_nodeset(self.select_nodeset(Counter(), ""))
@@ -86,6 +88,7 @@ class NodesetSelector:
                 node.min_priority > priority,
                 shares_row,
                 node.is_slow,
+                node.rack in self._slow_racks,
                 is_avoided,
                 loads[node.name],
             )
