@@ -18,7 +18,7 @@ from runctl.archive.transfers import Transfer
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
-from runctl.protocol.archive import ArchiverReport, ArchiverTask, CopyState, PollArchiver
+from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, PollArchiver, WriteTask
 from runctl.transport.connection import Connection, Router
 from runctl.transport.peers import PeerPool
 
@@ -39,7 +39,8 @@ class Archiver:
         self._limiter = RateLimiter(float("inf"))
         self._poll_lock = asyncio.Lock()
         self._session = ""
-        self._runners: dict[ArchiverTask, asyncio.Task[None]] = {}
+        self._task: WriteTask | CopyTask | None = None
+        self._runner: asyncio.Task[None] | None = None
         self._error = ""
         self._error_expiry_time = 0.0
 
@@ -47,27 +48,26 @@ class Archiver:
         repository = self._repository
         async with self._poll_lock:
             self._limiter.bytes_per_s = poll.max_bytes_per_s
-            for task in poll.new_tasks:
-                self._start_task(task, poll.disk_capacity_bytes)
+            if poll.task:
+                self._start_task(poll.task, poll.disk_capacity_bytes)
             for name in poll.publish_names:
                 await repository.change_state(name, CopyState.STAGED, CopyState.PUBLISHED)
             for name in poll.delete_names:
                 await repository.delete_copy(name, is_released=False)
             for name in poll.release_names:
                 await repository.delete_copy(name, is_released=True)
-            if self._runners and not repository.changed_names:
-                runners = self._runners.values()
-                await asyncio.wait(runners, timeout=poll.task_wait_s, return_when=asyncio.FIRST_COMPLETED)
+            if self._runner:
+                await asyncio.wait([self._runner], timeout=poll.task_wait_s)
             return self._build_report(poll)
 
-    def _start_task(self, task: ArchiverTask, disk_capacity_bytes: int | None) -> None:
+    def _start_task(self, task: WriteTask | CopyTask, disk_capacity_bytes: int | None) -> None:
         copy = self._repository.copies.get(task.name)
-        is_running = any(other.name == task.name for other in self._runners)
-        if not is_running and (copy is None or copy.state is CopyState.DAMAGED):
+        if self._task is None and (copy is None or copy.state is CopyState.DAMAGED):
             _, free_bytes = self._repository.measure_space(disk_capacity_bytes)
-            self._runners[task] = asyncio.create_task(self._run_task(task, free_bytes))
+            self._task = task
+            self._runner = asyncio.create_task(self._run_task(task, free_bytes))
 
-    async def _run_task(self, task: ArchiverTask, free_bytes: int) -> None:
+    async def _run_task(self, task: WriteTask | CopyTask, free_bytes: int) -> None:
         transfer = Transfer(self._repository, self._source, self._limiter)
         try:
             await transfer.stage_file(task, free_bytes)
@@ -77,7 +77,7 @@ class Archiver:
             self._error = f"cannot write {task.name}: {error}"
             logger.warning("%s (%s)", self._error, type(error).__name__)
         self._error_expiry_time = time.monotonic() + _ERROR_LIFETIME_S
-        del self._runners[task]
+        self._task = self._runner = None
 
     def _build_report(self, poll: PollArchiver) -> ArchiverReport:
         repository = self._repository
@@ -92,7 +92,7 @@ class Archiver:
             is_reset=is_reset,
             changes={name: repository.copies.get(name) for name in names},
             has_more_changes=bool(repository.changed_names),
-            running_tasks=list(self._runners),
+            running_task=self._task,
             error=self._error if time.monotonic() < self._error_expiry_time else "",
             directory=str(repository.directory),
             capacity_bytes=capacity_bytes,

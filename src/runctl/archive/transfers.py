@@ -28,7 +28,7 @@ from runctl.model.archive import ArchiveFile, build_file_ranges, iterate_log_ran
 from runctl.model.blocks import Block, LogRange
 from runctl.model.gaps import Gap, list_skipped_ranges, merge_gaps
 from runctl.model.ticks import TickRange, subtract_ranges
-from runctl.protocol.archive import ArchiverTask, CopyState, CopyTask, ReadArchiveFile, ScrubArchiveFile, WriteTask
+from runctl.protocol.archive import CopyState, CopyTask, ReadArchiveFile, ScrubArchiveFile, WriteTask
 
 # One large sync at the end of a file would stall every other sync on the same file system.
 _SYNC_INTERVAL_BYTES = 8 * 2**20
@@ -83,7 +83,7 @@ class Transfer:
         # The cause for which the file lacks a part of its task's ranges, unless that cause is `max_bytes`.
         self.read_error: Exception | None = None
 
-    async def stage_file(self, task: ArchiverTask, free_bytes: float = math.inf) -> None:
+    async def stage_file(self, task: WriteTask | CopyTask, free_bytes: float = math.inf) -> None:
         path = self._repository.get_path(task.name, CopyState.STAGED)
         try:
             file = await (self._write_file(task, path) if isinstance(task, WriteTask) else self._copy_file(task, path))

@@ -52,20 +52,13 @@ class CopyTask(Struct, frozen=True, tag=True):
     def dump_numbers(self) -> tuple[int, ...]:
         return self.file.dump_numbers
 
-    @property
-    def max_bytes(self) -> int:
-        return self.file.size_bytes
-
-
-ArchiverTask = WriteTask | CopyTask
-
 
 class ArchiverReport(Message, kw_only=True):
     # True if `changes` starts a full inventory. None stands for a removed copy.
     is_reset: bool
     changes: dict[str, FileCopy | None]
     has_more_changes: bool
-    running_tasks: list[ArchiverTask]
+    running_task: WriteTask | CopyTask | None
     # The failure of the most recent task, or "".
     error: str
     directory: str
@@ -79,9 +72,10 @@ class PollArchiver(Request[ArchiverReport], kw_only=True):
     session: str
     max_bytes_per_s: float
     disk_capacity_bytes: int | None
-    # The longest that the reply waits for a running task to end.
+    # The longest that the reply waits for the running task to end.
     task_wait_s: float
-    new_tasks: list[ArchiverTask] = []
+    # Ignored while another task runs.
+    task: WriteTask | CopyTask | None = None
     publish_names: list[str] = []
     delete_names: list[str] = []
     release_names: list[str] = []

@@ -1,4 +1,3 @@
-import asyncio
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -162,28 +161,9 @@ async def test_task_that_failed_to_start_is_not_reported_as_running(tmp_path):
     task = WriteTask(name=NAME, stream=Stream.RAW, ranges=RANGES, run_numbers=(1,), dump_numbers=(), max_bytes=1)
     options = {"session": "1.0", "max_bytes_per_s": 1e6, "disk_capacity_bytes": None, "task_wait_s": 0}
     with pytest.raises(FileNotFoundError):
-        await archiver.handle_poll(None, PollArchiver(new_tasks=[task], **options))
+        await archiver.handle_poll(None, PollArchiver(task=task, **options))
     repository.load_copies()
-    assert (await archiver.handle_poll(None, PollArchiver(**options))).running_tasks == []
-
-
-@run_in_loop
-async def test_archiver_runs_two_tasks_at_once_and_a_repeated_one_once(tmp_path, monkeypatch):
-    started_names, finished = [], asyncio.Event()
-
-    async def stage_file(_, task, free_bytes):
-        started_names.append(task.name)
-        await finished.wait()
-
-    monkeypatch.setattr(transfers.Transfer, "stage_file", stage_file)
-    archiver = Archiver(open_repository(tmp_path), None)
-    fields = {"stream": Stream.RAW, "ranges": RANGES, "run_numbers": (1,), "dump_numbers": (), "max_bytes": 1}
-    tasks = [WriteTask(name=name, **fields) for name in "aba"]
-    options = {"session": "1.0", "max_bytes_per_s": 1e6, "disk_capacity_bytes": None}
-    report = await archiver.handle_poll(None, PollArchiver(new_tasks=tasks, task_wait_s=0.01, **options))
-    assert (report.running_tasks, started_names) == (tasks[:2], ["a", "b"])
-    finished.set()
-    assert (await archiver.handle_poll(None, PollArchiver(task_wait_s=10, **options))).running_tasks == []
+    assert (await archiver.handle_poll(None, PollArchiver(**options))).running_task is None
 
 
 def test_version_1_manifest_opens_and_a_newer_one_is_refused_and_kept(tmp_path):

@@ -315,21 +315,7 @@ async def test_file_at_risk_is_copied_first_or_last(is_repair_first, expected_na
     await surface.report_copies(untrimmed_file, CopyState.PUBLISHED)
     surface.assigner.is_repair_first = is_repair_first
     surface.assigner.assign_tasks(surface.reconciler.underreplicated_files, surface.reconciler.at_risk_files, 1)
-    assert [task.name for task in surface.views[1].tasks] == [expected_name]
-
-
-@pytest.mark.parametrize(
-    ("file_count", "free_bytes", "expected_counts"), [(2, 9, [0, 1, 1]), (5, 9, [0, 2, 2]), (5, 1, [0, 1, 1])]
-)
-@run_in_loop
-async def test_second_task_needs_unreserved_space_and_no_idle_archiver(file_count, free_bytes, expected_counts):
-    surface = Surface()
-    for index in range(file_count):
-        await surface.report_copies(build_file(f"{index}.hdf5", index, index + 1), CopyState.PUBLISHED)
-    for view in surface.views:
-        view.report.free_bytes = free_bytes
-    surface.assigner.assign_tasks(surface.reconciler.underreplicated_files, [], 1)
-    assert [len(view.tasks) for view in surface.views] == expected_counts
+    assert surface.views[1].task.name == expected_name
 
 
 @pytest.mark.parametrize(

@@ -94,6 +94,6 @@ def test_large_dump_is_divided_among_the_archivers():
         planner = FilePlanner([build_span(0, tick_count, is_dump=is_dump)], tick_count, tick_count, 2e9)
         for slot in SLOTS:
             planner.add_log(LogBacklog(slot, Stream.RAW, TICKS_PER_SECOND, [(0, tick_count)], [(0, tick_count)], []))
-        return len(planner.list_due_files(task_count=4))
+        return len(planner.list_due_files(archiver_count=4))
 
     assert [count_files(True, 10**8), count_files(True, 10**6), count_files(False, 10**8)] == [4, 1, 1]

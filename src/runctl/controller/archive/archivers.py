@@ -13,15 +13,13 @@ from runctl.model.archive import ArchiveFile
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
 from runctl.node.signals import Signal
-from runctl.protocol.archive import ArchiverReport, ArchiverTask, CopyState, CopyTask, FileCopy, PollArchiver
+from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, FileCopy, PollArchiver, WriteTask
 from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
 
-# One file is written by one thread and then hashed by one, so a second file doubles an archiver's limit.
-TASKS_PER_ARCHIVER = 2
-# An archiver without a rate limit gets its next task, or a limit, within this time.
+# An archiver without a rate limit gets an order to publish, or a limit, within this time.
 _UNLIMITED_POLL_INTERVAL_S = 0.1
 _MAX_NAMES_PER_POLL = 50
 # Capture is behind if a fragment has waited this much longer than the flush interval.
@@ -39,9 +37,9 @@ class ArchiverView:
     # Whether the archiver answers, and `copies` follows its disk.
     is_current: bool = False
     is_draining: bool = False
-    # The tasks that it runs or is about to, and those of them that the next poll gives it.
-    tasks: list[ArchiverTask] = field(default_factory=list)
-    unsent_tasks: list[ArchiverTask] = field(default_factory=list)
+    # The task that it runs, or that the next poll gives it.
+    task: WriteTask | CopyTask | None = None
+    is_task_sent: bool = True
     publish_names: set[str] = field(default_factory=set)
     delete_names: set[str] = field(default_factory=set)
     release_names: set[str] = field(default_factory=set)
@@ -52,10 +50,6 @@ class ArchiverView:
         return self.report.free_bytes if self.report else 0
 
     @property
-    def unreserved_bytes(self) -> int:
-        return self.free_bytes - sum(task.max_bytes for task in self.tasks)
-
-    @property
     def has_failed_recently(self) -> bool:
         return bool(self.report and self.report.error)
 
@@ -64,9 +58,8 @@ class ArchiverView:
         is_published = copy is not None and copy.state is CopyState.PUBLISHED and copy.file.sha256 == file.sha256
         return is_published and file.name not in self.delete_names
 
-    def assign_task(self, task: ArchiverTask) -> None:
-        self.tasks.append(task)
-        self.unsent_tasks.append(task)
+    def assign_task(self, task: WriteTask | CopyTask) -> None:
+        self.task, self.is_task_sent = task, False
         self.order_added.notify()
 
     def add_order(self, names: set[str], name: str) -> None:
@@ -122,7 +115,7 @@ class ArchiverPool:
                     await self._run_session(view, view.member.connection)
                 except TransportError as error:
                     logger.info("%s stopped answering: %s", view.member.node.name, error)
-                view.is_current, view.tasks, view.unsent_tasks = False, [], []
+                view.is_current, view.task, view.is_task_sent = False, None, True
                 for names in (view.publish_names, view.delete_names, view.release_names):
                     names.clear()
                 self._unsettled_names.update(view.copies)
@@ -138,7 +131,7 @@ class ArchiverPool:
         copies: dict[str, FileCopy] = {}
         while self._is_declared(view):
             poll = self._build_poll(view, session)
-            view.unsent_tasks = []
+            view.is_task_sent = True
             report = await connection.call(poll, DISK_CALL_TIMEOUT_S)
             view.last_heartbeat_time = asyncio.get_running_loop().time()
             view.publish_names.difference_update(poll.publish_names)
@@ -156,11 +149,12 @@ class ArchiverPool:
                 continue
             if not view.is_current:
                 self._unsettled_names.update(view.copies, copies)
-            tasks = [*report.running_tasks, *view.unsent_tasks]
-            if report.changes or not view.is_current or view.tasks != tasks:
+            if report.changes or not view.is_current or view.task != report.running_task:
                 self.changed.notify()
-            view.copies, view.report, view.tasks, view.is_current = copies, report, tasks, True
-            if not (view.tasks or view.delete_names or view.release_names):
+            view.copies, view.report, view.is_current = copies, report, True
+            if view.is_task_sent:
+                view.task = report.running_task
+            if not (view.task or view.delete_names or view.release_names):
                 await view.order_added.wait(SCAN_INTERVAL_S)
 
     def _can_lift_rate_limit(self) -> bool:
@@ -172,17 +166,17 @@ class ArchiverPool:
         return all(report.unsaved_age_s <= max_age_s for report in self._progress.reports.values())
 
     def _build_poll(self, view: ArchiverView, session: str) -> PollArchiver:
-        busy_count = sum(bool(other.tasks) for other in self.views.values())
-        min_bytes_per_s = self.min_copy_bytes_per_s if set(map(type, view.tasks)) == {CopyTask} else 0.0
+        busy_count = sum(other.task is not None for other in self.views.values())
+        min_bytes_per_s = self.min_copy_bytes_per_s if isinstance(view.task, CopyTask) else 0.0
         interval_s = SCAN_INTERVAL_S
-        if any(task.dump_numbers for task in view.tasks) and self._can_lift_rate_limit():
+        if view.task and view.task.dump_numbers and self._can_lift_rate_limit():
             min_bytes_per_s, interval_s = math.inf, _UNLIMITED_POLL_INTERVAL_S
         return PollArchiver(
             session=session,
             max_bytes_per_s=max(min_bytes_per_s, self.max_bytes_per_s / max(1, busy_count)),
             disk_capacity_bytes=view.member.node.server.disk_capacity_bytes,
             task_wait_s=0.0 if view.publish_names else interval_s,
-            new_tasks=view.unsent_tasks,
+            task=None if view.is_task_sent else view.task,
             publish_names=sorted(view.publish_names),
             delete_names=sorted(view.delete_names)[:_MAX_NAMES_PER_POLL],
             release_names=sorted(view.release_names)[:_MAX_NAMES_PER_POLL],

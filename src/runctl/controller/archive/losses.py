@@ -76,7 +76,7 @@ class ArchiveLossRecorder:
         if loss is None and self._copies.is_partly_trimmed(file):
             loss = ArchiveLoss(file.stream, build_file_ranges(self._iterate_trimmed_ranges(file)), GapReason.PENDING)
         is_absent = self._pool.has_all_inventories() and all(
-            view.is_current and name not in view.copies and all(task.name != name for task in view.tasks)
+            view.is_current and name not in view.copies and not (view.task and view.task.name == name)
             for view in self._pool.views.values()
         )
         return replace(loss, reason=GapReason.STORAGE_LOST) if loss and is_absent else loss

@@ -159,7 +159,7 @@ class FilePlanner:
         if dump_pieces:
             self._add_piece(log, spans, *min(dump_pieces))
 
-    def list_due_files(self, task_count: int = 1) -> list[PlannedFile]:
+    def list_due_files(self, archiver_count: int = 1) -> list[PlannedFile]:
         """Return the files that have reached their end or their size: dumps first, then oldest first."""
         files = []
         for key in sorted(self._pieces, key=lambda key: (not key.dump_numbers, key.stop_tick, key)):
@@ -169,7 +169,7 @@ class FilePlanner:
                 part_count = len(pieces) // _MIN_PARALLEL_LOG_COUNT
                 if key.dump_numbers:
                     part_count = max(part_count, int(total_bytes / _MIN_PARALLEL_FILE_BYTES))
-                file_count = max(1, math.floor(total_bytes / self._file_bytes), min(task_count, part_count))
+                file_count = max(1, math.floor(total_bytes / self._file_bytes), min(archiver_count, part_count))
                 files += _split_pieces(key, pieces, total_bytes / file_count)
         return files
 

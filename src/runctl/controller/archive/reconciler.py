@@ -11,7 +11,7 @@ import functools
 import math
 from dataclasses import dataclass
 
-from runctl.controller.archive.archivers import TASKS_PER_ARCHIVER, ArchiverPool
+from runctl.controller.archive.archivers import ArchiverPool
 from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
 from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.archive.finality import FinalityGate
@@ -161,7 +161,7 @@ class ArchiveReconciler:
                 )
                 planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, state.skipped))
         archiver_count = sum(view.is_current and not view.is_draining for view in self._pool.views.values())
-        due_files = planner.list_due_files(TASKS_PER_ARCHIVER * archiver_count)
+        due_files = planner.list_due_files(archiver_count)
         self._assigner.planned_files, awaited_slots = self._gate.select_final_files(due_files)
         if awaited_slots:
             self._table.request_commit(awaited_slots)
@@ -175,7 +175,7 @@ class ArchiveReconciler:
         return [
             *catalogue.list_untrimmed_files(),
             *(view.copies[name].file for name in new_names for view in views if name in view.copies),
-            *(task for view in views for task in view.tasks if isinstance(task, WriteTask)),
+            *(view.task for view in views if isinstance(view.task, WriteTask)),
         ]
 
     async def _commit_trims(self, trims: dict[LogId, Tick]) -> None:

@@ -1,4 +1,4 @@
-"""Gives archivers their next tasks.
+"""Gives idle archivers their next task.
 
 Files at risk come first, because all other data still has its copies underground. Then dumps come before runs, and a
 missing copy before a new file.
@@ -8,7 +8,7 @@ import asyncio
 import itertools
 from collections.abc import Hashable
 
-from runctl.controller.archive.archivers import TASKS_PER_ARCHIVER, ArchiverPool, ArchiverView
+from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.planning import PlannedFile
 from runctl.model.archive import ArchiveFile, expand_slots
 from runctl.protocol.archive import CopyState, CopyTask, WriteTask
@@ -37,44 +37,36 @@ class TaskAssigner:
     ) -> None:
         now = asyncio.get_running_loop().time()
         self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
-        available = self._list_available_archivers()
-        work: list[ArchiveFile | PlannedFile] = [*underreplicated_files, *self.planned_files] if available else []
+        idle = [view for view in self._pool.views.values() if view.is_current and not (view.task or view.is_draining)]
+        idle.sort(key=lambda view: (view.has_failed_recently, -view.free_bytes, view.member.node.name))
+        work: list[ArchiveFile | PlannedFile] = [*underreplicated_files, *self.planned_files] if idle else []
         at_risk_names = {file.name for file in at_risk_files}
         work.sort(key=lambda file: self._compute_sort_key(file, at_risk_names))
         for file in work:
             key = (file.key.stream, file.ranges) if isinstance(file, PlannedFile) else file.name
-            if not available:
+            if not idle:
                 return
             if key in self._retry_times:
                 continue
             if (
-                self._assign_write(file, available, file_bytes)
+                view := self._assign_write(file, idle, file_bytes)
                 if isinstance(file, PlannedFile)
-                else self._assign_copy(file, available)
+                else self._assign_copy(file, idle)
             ):
-                available = self._list_available_archivers()
+                idle.remove(view)
                 self._retry_times[key] = now + _RETRY_DELAY_S
-
-    def _list_available_archivers(self) -> list[ArchiverView]:
-        """Return those that can take another task, in order of preference."""
-        views = [view for view in self._pool.views.values() if view.is_current and not view.is_draining]
-        views.sort(
-            key=lambda view: (view.has_failed_recently, len(view.tasks), -view.free_bytes, view.member.node.name)
-        )
-        return [view for view in views if len(view.tasks) < TASKS_PER_ARCHIVER]
 
     def _compute_sort_key(self, file: ArchiveFile | PlannedFile, at_risk_names: set[str]) -> tuple[bool, bool]:
         is_repair = isinstance(file, ArchiveFile) and file.name in at_risk_names
         dump_numbers = (file.key if isinstance(file, PlannedFile) else file).dump_numbers
         return is_repair != self.is_repair_first, not dump_numbers
 
-    def _assign_write(self, planned: PlannedFile, available: list[ArchiverView], file_bytes: float) -> bool:
+    def _assign_write(self, planned: PlannedFile, idle: list[ArchiverView], file_bytes: float) -> ArchiverView | None:
+        view = idle[0]
         log_count = sum(len(expand_slots(file_range.slot_ranges)) for file_range in planned.ranges)
-        margin_bytes = _READ_MARGIN_BYTES + log_count * _METADATA_BYTES_PER_LOG
-        required_bytes = margin_bytes + min(planned.estimated_bytes, file_bytes)
-        view = next((view for view in available if view.unreserved_bytes > required_bytes), None)
-        if view is None:
-            return False
+        available_bytes = view.free_bytes - _READ_MARGIN_BYTES - log_count * _METADATA_BYTES_PER_LOG
+        if available_bytes <= min(planned.estimated_bytes, file_bytes):
+            return None
         stream, _, run_numbers, dump_numbers = planned.key
         labels = [*(f"dump{number:06d}" for number in dump_numbers), *(f"run{number:06d}" for number in run_numbers)]
         label = labels[0] if labels else "unrequested"
@@ -85,23 +77,23 @@ class TaskAssigner:
             ranges=planned.ranges,
             run_numbers=run_numbers,
             dump_numbers=dump_numbers,
-            max_bytes=int(min(view.unreserved_bytes - margin_bytes, _MAX_SIZE_FACTOR * file_bytes)),
+            max_bytes=int(min(available_bytes, _MAX_SIZE_FACTOR * file_bytes)),
         )
         view.assign_task(task)
         self.planned_files.remove(planned)
-        return True
+        return view
 
-    def _assign_copy(self, file: ArchiveFile, available: list[ArchiverView]) -> bool:
+    def _assign_copy(self, file: ArchiveFile, idle: list[ArchiverView]) -> ArchiverView | None:
         targets = [
             view
-            for view in available
-            if view.unreserved_bytes >= file.size_bytes
+            for view in idle
+            if view.free_bytes >= file.size_bytes
             and (file.name not in view.copies or view.copies[file.name].state is CopyState.DAMAGED)
         ]
         sources = [view for view in self._pool.list_holders(file) if view.is_current] if targets else []
-        if not sources or any(task.name == file.name for view in self._pool.views.values() for task in view.tasks):
-            return False
+        if not sources or any(view.task and view.task.name == file.name for view in self._pool.views.values()):
+            return None
         racks = {view.member.node.server.rack for view in sources}
         target = min(targets, key=lambda view: (view.has_failed_recently, view.member.node.server.rack in racks))
         target.assign_task(CopyTask(file, sources[0].member.node.address))
-        return True
+        return target
