@@ -19,7 +19,7 @@ from runctl.protocol.leases import AssignedSlot, Assignment, ReportProgress
 # A new final tick only lets a writer forget extents, so it is sent up to this many progress intervals later.
 REFRESH_INTERVAL_COUNT = 20
 # The assignments that are built in one iteration of the event loop.
-SLICE_SIZE = 16
+SLICE_SIZE = 4
 
 
 class AssignmentPublisher:

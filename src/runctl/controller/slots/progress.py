@@ -3,11 +3,13 @@
 A reported extent will be in the log (F1), so readers and commands need not wait for its commit.
 """
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
 from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.report_queue import ReportQueue
 from runctl.controller.slots.table import SlotTable
 from runctl.model.blocks import LogId
 from runctl.model.extents import (
@@ -39,8 +41,9 @@ def _rank_progress(progress: SlotProgress, is_owner: bool) -> tuple[bool, bool]:
 
 class WriterReport(NamedTuple):
     message: ReportProgress
-    # On the observer's clock.
+    # When it arrived and when it was applied, on the observer's clock.
     time: float
+    applied_time: float
     slots: dict[SlotId, SlotProgress]
 
     def get_epoch(self, slot: SlotId) -> Epoch:
@@ -52,6 +55,7 @@ class ProgressTable:
         self._table = table
         self._membership = membership
         self._clock = membership.clock
+        self._queue = ReportQueue(self._clock, self._apply_report)
         self._rates: dict[SlotId, float] = {}
         self._state_change_times: dict[SlotId, float] = {}
         self.extents: defaultdict[LogId, list[Extent]] = defaultdict(list)
@@ -110,7 +114,7 @@ class ProgressTable:
 
     def get_expiry_time(self) -> float:
         """Return the time before which a report no longer says what its writer is doing."""
-        return self._clock.time - REPORT_LIFETIME_INTERVALS * self._membership.timing.progress_interval_s
+        return self._queue.get_applied_time() - REPORT_LIFETIME_INTERVALS * self._membership.timing.progress_interval_s
 
     def find_report(self, writer: Writer | None) -> WriterReport | None:
         report = self.writer_reports.get(writer.node) if writer else None
@@ -118,7 +122,9 @@ class ProgressTable:
 
     def find_current_report(self, writer: Writer | None) -> WriterReport | None:
         report = self.find_report(writer)
-        is_current = report and report.time >= self.get_expiry_time() and not self._membership.has_exited(writer)
+        is_current = (
+            report and report.applied_time >= self.get_expiry_time() and not self._membership.has_exited(writer)
+        )
         return report if is_current else None
 
     def list_confirmed_slots(self) -> set[SlotId]:
@@ -149,7 +155,10 @@ class ProgressTable:
         is_connecting = is_recent and progress.state is CaptureState.STORAGE_UNREACHABLE
         return CaptureState.RECOVERING if is_connecting else progress.state
 
-    def handle_report(self, _: Connection, message: ReportProgress) -> None:
+    def handle_report(self, _: Connection, message: ReportProgress) -> asyncio.Future[None]:
+        return self._queue.add_report(message)
+
+    def _apply_report(self, message: ReportProgress, arrival_time: float) -> None:
         previous = self.find_report(message.writer)
         is_outdated = previous is not None and previous.message.sequence >= message.sequence
         # Reports are cumulative. A slow controller gets each again through a peer, which must not slow it further.
@@ -166,7 +175,7 @@ class ProgressTable:
             return
         now = self._clock.time
         self.writer_reports[message.writer.node] = WriterReport(
-            message, now, {progress.slot: progress for progress in message.slots}
+            message, arrival_time, now, {progress.slot: progress for progress in message.slots}
         )
         confirmed = self._confirmed_slots[message.writer.node] = {
             progress.slot

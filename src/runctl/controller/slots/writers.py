@@ -36,7 +36,7 @@ class WriterMonitor:
         expiry_time, version = self._progress.get_expiry_time(), self._requests.schedule.version
         for node, slots in self._table.slots_by_node.items():
             report = self._progress.writer_reports.get(node)
-            if report is None or report.time < expiry_time or report.message.schedule_version != version:
+            if report is None or report.applied_time < expiry_time or report.message.schedule_version != version:
                 suspects |= slots
             else:
                 suspects |= slots.difference(report.slots, report.message.idle_epochs)
@@ -78,7 +78,9 @@ class WriterMonitor:
         progress = report.slots.get(slot)
         state = progress.state if progress else CaptureState.CAPTURING
         # A report that was sent before the latest schedule arrived does not show that the writer misses it.
-        has_schedule = report.message.schedule_version >= self._requests.find_version(self._progress.get_expiry_time())
+        has_schedule = report.message.schedule_version >= self._requests.find_version(
+            self._progress.get_expiry_time() - (report.applied_time - report.time)
+        )
         is_current = report.get_epoch(slot) >= lease.epoch and has_schedule
         # A lease can never save again once too many of its nodes have restarted.
         nodes = [(replica, membership.members.get(replica.node)) for replica in lease.nodeset]
