@@ -23,7 +23,6 @@ from runctl.model.leases import Role
 from runctl.model.outcomes import OutcomeTracker
 from runctl.model.spec import NodeSpec, ServerSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import Tick
-from runctl.model.timing import MIN_PROGRESS_INTERVAL_S
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import (
     GetHealth,
@@ -47,6 +46,7 @@ FIRST_REPORT_TIMEOUT_S = 1.5
 FIRST_REPORT_POLL_INTERVAL_S = 0.05
 # With the election before it, less than the time that `status` waits for a controller.
 FIRST_HEALTH_TIMEOUT_S = 0.6
+ASSESSED_SLOTS_PER_S = 5000
 
 
 def _find_owner(membership: Membership, table: SlotTable, slot: SlotId) -> Member | None:
@@ -84,12 +84,14 @@ class HealthQueries:
         return self._get_health_report()
 
     def _get_health_report(self) -> HealthReport:
-        """Above 200 servers, a report is reused for about half a progress interval, unless a command intervenes."""
+        """A report is reused for a time that grows with its cost, unless a command intervenes."""
         now, timing = self._membership.clock.time, self._membership.timing
         inputs = self._membership.spec, self._store.directives, self._store.control, self._store.is_reachable
         if self._health_report is None or now >= self._health_expiry_time or inputs != self._health_inputs:
             self._health_report, self._health_inputs = self._build_health_report(), inputs
-            self._health_expiry_time = now + (timing.progress_interval_s - MIN_PROGRESS_INTERVAL_S) / 2
+            self._health_expiry_time = now + min(
+                timing.progress_interval_s / 2, len(inputs[0].slots) / ASSESSED_SLOTS_PER_S
+            )
         return replace(self._health_report, present_tick=self._clock.get_present_tick())
 
     def _build_health_report(self) -> HealthReport:

@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 # Longer than an etcd election.
 STORE_PROBE_TIMEOUT_S = 1.0
 SLOW_STORE_TIMEOUT_S = 2.5
+# A commit that is abandoned is decided and sent again, which adds to the load that made it slow.
+COMMIT_TIMEOUT_S = 6.0
 
 
 class TermStore:
@@ -51,7 +53,7 @@ class TermStore:
     async def commit(self, transaction: Transaction) -> TransactionResult:
         """Commit under the guard of this term. The mirror shows the result when this returns."""
         compares = {**transaction.compares, TERM.prefix: self._term_revision}
-        return await self.mirror.commit(Transaction(compares, transaction.puts, transaction.deletes))
+        return await self.mirror.commit(Transaction(compares, transaction.puts, transaction.deletes), COMMIT_TIMEOUT_S)
 
     def record_event(self, kind: str, message: str, *, actor: str | None = None, **subjects: Any) -> None:
         """Add to the event log in the background. `subjects` are the optional fields of Event."""

@@ -32,8 +32,8 @@ logger = logging.getLogger(__name__)
 # Reported extents are committed at least this often, which bounds what writers and controllers hold in memory.
 MAX_COMMIT_INTERVAL_S = 60.0
 COPY_TIMEOUT_S = 30.0
-# The slots that are decided in one iteration of the event loop. An etcd request takes about ten iterations.
-SLICE_SIZE = 16
+# The slots that are decided in one iteration of the event loop.
+SLICE_SIZE = 8
 # A cluster with few slots is scanned more often, so that its holes close sooner.
 SCANNED_SLOTS_PER_S = 200
 
