@@ -1,5 +1,7 @@
 """The state of the storage nodes, as placement and repair see it."""
 
+from msgspec.structs import replace
+
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.nodesets import StorageNode
 from runctl.model.directives import Directives
@@ -7,6 +9,8 @@ from runctl.model.identifiers import NodeKind
 from runctl.protocol.storage import Priority
 
 SLOW_DISK_FACTOR = 8
+# If more racks than this have slow nodes, the cluster is overloaded, and new nodesets would only add to the load.
+MAX_SLOW_RACK_COUNT = 4
 
 
 def list_unreachable_nodes(membership: Membership) -> set[str]:
@@ -48,4 +52,6 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
                 silent_boot_id=member.incarnation if may_return and not member.is_serving_storage else None,
             )
         )
+    if len({node.rack for node in nodes if node.is_slow}) > MAX_SLOW_RACK_COUNT:
+        return [replace(node, is_slow=False) for node in nodes]
     return nodes

@@ -26,7 +26,7 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.node.pacing import measure_iteration
 from runctl.node.signals import Signal
 
-# After a cold start, placement waits for every readout process, or until none has arrived for this long.
+# After a cold start, placement waits for all writers and storage nodes, or until no writer has arrived for this long.
 BOOT_SETTLE_S = 3.0
 # A pass blocks the event loop, and the next one waits this many times as long, so that etcd's replies are read in time.
 PASS_DELAY_FACTOR = 4
@@ -170,11 +170,14 @@ class LeaseReconciler:
                     self._unchecked_slots.add(slot)
 
     def _is_booting(self) -> bool:
-        """Return whether no owner is running and more readout processes are about to arrive."""
+        """Return whether no owner is running and more readout processes or storage nodes are about to arrive."""
         membership = self._membership
         return (
             self._clock.time - self._arrival_time < BOOT_SETTLE_S
-            and any(member.incarnation is None for member in membership.list_members(NodeKind.READOUT))
+            and not (
+                all(member.incarnation is not None for member in membership.list_members(NodeKind.READOUT))
+                and all(member.storage_report for member in membership.list_members(NodeKind.STORAGE))
+            )
             and not any(self._progress.find_report(record.owner) for record in self._table.records.values())
         )
 
