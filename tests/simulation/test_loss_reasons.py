@@ -8,11 +8,13 @@ import pytest
 from runctl.archive.source import DataSource
 from runctl.controller.publisher import DesiredStatePublisher
 from runctl.controller.slots.fences import FenceSender
-from runctl.etcd.keys import LOSSES
+from runctl.etcd.keys import LOSSES, parse_log_key
+from runctl.frontend.client import READ_TIMEOUT_S, FrontendClient
 from runctl.model.blocks import LogRange, mark_requested
 from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.runs.tables import DUMPS, RUNS
+from runctl.transport.errors import UnreachableError
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
 from tests.simulation.health_checks import restart_active_controller
@@ -136,5 +138,32 @@ def test_reason_of_an_uncommitted_loss_outlives_both_writers_and_then_the_contro
             assert not world.read_table(LOSSES)
         await settle_runs(world, operator)
         assert [gap.reason for gap in world.read_table(LOSSES).values()] == [GapReason.FRONTEND_DOWN]
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+@pytest.mark.parametrize("pause_s", [11, 26])
+def test_paused_frontend_costs_one_gap_per_log_with_one_reason(pause_s, monkeypatch):
+    async def play_script(world, operator, _):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        resume_time, send_request = asyncio.get_running_loop().time() + pause_s, FrontendClient._send_request
+
+        async def send_after_pause(client, request):
+            delay_s = max(0.0, resume_time - asyncio.get_running_loop().time())
+            await asyncio.sleep(min(delay_s, READ_TIMEOUT_S))
+            if delay_s > READ_TIMEOUT_S:
+                raise UnreachableError("the read timed out")
+            reply = await send_request(client, request)
+            # A front-end that resumes has the requests of all its readers to answer.
+            await asyncio.sleep(0.5 if delay_s else 0)
+            return reply
+
+        monkeypatch.setattr(FrontendClient, "_send_request", send_after_pause)
+        await asyncio.sleep(pause_s + 3)
+        await settle_runs(world, operator)
+        losses = world.read_table(LOSSES)
+        gaps = merge_gaps(gap for key, gap in losses.items() if parse_log_key(LOSSES, key) == (SLOT, Stream.REDUCED))
+        assert [gap.reason for gap in gaps] == [GapReason.FRONTEND_DOWN]
 
     run_lossy_script(play_script, monkeypatch)

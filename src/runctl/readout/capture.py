@@ -188,14 +188,15 @@ class SlotCapture:
             else:
                 writer.queue_chunks(run, self._requests[stream].get_priority(start_tick, end_tick))
 
-    def record_overruns(self, oldest_tick: Tick) -> None:
-        """Record the requested ticks that have left the ring."""
+    def record_overruns(self, oldest_tick: Tick, was_frontend_down: bool = False) -> None:
+        """Record the requested ticks that have left the ring. The read that ends an outage reveals the last ones."""
+        state = CaptureState.FRONTEND_UNREACHABLE if was_frontend_down else self.state
         self._merge_peer_reports()
         for stream, writer in self.writers.items():
             expired = writer.list_unsaved_ranges(clip_ranges(self._requests[stream].ranges, MIN_TICK, oldest_tick))
             if expired and not self.is_preceded:
                 lost = subtract_ranges(expired, writer.list_queued_ranges())
-                unsavable = self._requests[stream].list_unsavable_ranges(self.state, self.min_priority)
+                unsavable = self._requests[stream].list_unsavable_ranges(state, self.min_priority)
                 overruns = subtract_gaps([Gap(*tick_range, GapReason.RING_OVERRUN) for tick_range in lost], unsavable)
                 writer.add_losses(intersect_gaps(unsavable, lost) + overruns)
 

@@ -5,7 +5,7 @@ import math
 import weakref
 from collections.abc import Callable, Collection
 
-from runctl.frontend.client import FrontendClient
+from runctl.frontend.client import READ_TIMEOUT_S, FrontendClient
 from runctl.log.replication import MAX_MESSAGE_BYTES
 from runctl.log.writer import LogWriter
 from runctl.model.chunks import split_chunks
@@ -14,13 +14,15 @@ from runctl.model.ticks import TickRange, to_seconds
 from runctl.model.timing import JITTER_S
 from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingData, RingRead
-from runctl.readout.capture import MIN_READ_STEP_BYTES, SlotCapture
+from runctl.readout.capture import MAX_READ_TICKS, MIN_READ_STEP_BYTES, SlotCapture
 
 MAX_REPLY_BYTES = 16 * 2**20
 # A backlog that fills replies is striped over this many connections, each with one request in flight.
 CONNECTION_COUNT = 3
 # On a saturated link, reads shrink to this duration, so that the front-end does not seem to have failed.
 TARGET_READ_S = 0.4
+# A request to a front-end that is down can wait until its timeout, and a step of its range must then be in the ring.
+OUTAGE_STEP_COUNT = 1 + READ_TIMEOUT_S / to_seconds(MAX_READ_TICKS)
 MIN_DELAY_S = 0.002
 # An idle standby checks this often that its owner misses nothing, and that its front-end answers.
 STANDBY_POLL_INTERVAL_S = 0.5
@@ -113,6 +115,10 @@ class FrontendPoller:
             self._standby_check_time = now
         else:
             captures = [capture for capture in captures if capture.is_saving or self._has_backlog(capture)]
+        was_frontend_down = frontend.is_down
+        # No tick before the reads may lack its reason when the front-end's return is reported.
+        for capture in captures if was_frontend_down else ():
+            capture.record_overruns(expired_tick, was_frontend_down)
         planned = [
             (capture, stream, tick_range)
             for capture in captures
@@ -121,7 +127,7 @@ class FrontendPoller:
                 expired_tick,
                 self._throttled_writers,
                 self.reads.get(capture.spec.slot, ()),
-                self._step_fraction,
+                self._step_fraction * (OUTAGE_STEP_COUNT if was_frontend_down else 1),
             )
             if is_poll or capture.writers[stream] in self._backlogged_writers
         ]
@@ -165,6 +171,6 @@ class FrontendPoller:
         if not is_standby:
             expired_tick = frontend.get_expired_tick()
             for capture in captures:
-                capture.record_overruns(expired_tick)
+                capture.record_overruns(expired_tick, was_frontend_down)
             self._request_flush()
         return delay_s
