@@ -12,7 +12,7 @@ from runctl.log.writer import Batch, LogWriter
 from runctl.model.extents import Extent, Replica
 from runctl.model.identifiers import Address
 from runctl.model.jitter import JitterEstimator
-from runctl.model.ticks import MIN_TICK, count_ticks, to_seconds
+from runctl.model.ticks import MIN_TICK, TickRange, count_ticks, to_seconds
 from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.protocol.storage import Append, AppendEntry, AppendReply, AppendResult, Priority
 from runctl.transport.errors import RefusedError
@@ -38,7 +38,7 @@ MAX_MESSAGE_BYTES = 4 * 2**20
 MIN_BASE_WINDOW_BYTES = 2 * 2**20
 MAX_BASE_WINDOW_BYTES = 8 * 2**20
 BASE_WINDOW_S = 0.25
-WINDOW_S = 0.1
+WINDOW_S = 0.25
 
 
 @dataclass(eq=False, slots=True)
@@ -117,13 +117,15 @@ class Replicator:
         max_message_bytes = min(max(MAX_MESSAGE_BYTES, window_bytes / 10), 4 * MAX_MESSAGE_BYTES)
         # Later ticks that are in flight count only against this limit, so that earlier ones need not wait for them.
         limit_bytes = 2 * window_bytes - sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
+        awaited_ranges = self._list_awaited_ranges()
         messages: defaultdict[Replica, list[Batch]] = defaultdict(list)
         message_sizes: defaultdict[Replica, int] = defaultdict(int)
         for batch in batches:
             unanswered = self._pending_by_batch.get(batch, ())
             if unanswered:
                 window_bytes -= batch.byte_count
-            elif min(window_bytes, limit_bytes) <= 0:
+            elif min(window_bytes, limit_bytes) <= 0 or (batch.writer, batch.tick_range) in awaited_ranges:
+                window_bytes -= batch.byte_count
                 self.throttled_writers.add(batch.writer)
                 continue
             targets = select_targets(
@@ -140,6 +142,15 @@ class Replicator:
                     self._send_append(replica, messages.pop(replica))
         for replica, message in messages.items():
             self._send_append(replica, message)
+
+    def _list_awaited_ranges(self) -> set[tuple[LogWriter, TickRange]]:
+        """Return the ranges that a large append of an earlier epoch is about to save, so they are not sent again."""
+        return {
+            (batch.writer, batch.tick_range)
+            for batch, appends in self._pending_by_batch.items()
+            if batch.lease.epoch != batch.writer.lease.epoch
+            and all(pending.byte_count >= MIN_PROBED_BYTES and not pending.is_late for pending in appends.values())
+        }
 
     def _is_urgent(self, batch: Batch) -> bool:
         """The oldest data goes first, except that a dump with little headroom precedes every run."""
@@ -200,6 +211,15 @@ class Replicator:
         pending.is_late, node.late_time = True, self._loop.time()
         node.late_count += 1
         self.schedule_flush()
+
+    def _clear_lateness(self, name: str) -> None:
+        """The node has turned out to be busy, so the controller must not replace it."""
+        self.nodes[name].late_count = 0
+        for pending in self._pending_by_node[name]:
+            if pending.is_late:
+                pending.is_late = False
+                pending.timer = self._loop.call_later(PROBE_TIMEOUT_S, self._handle_deadline, pending)
+                self.jitter.record_false_alarm(self._loop.time())
 
     def _handle_reply(self, pending: PendingAppend, call: asyncio.Future[AppendReply]) -> None:
         replica, node, now = pending.replica, self.nodes[pending.replica.node], self._loop.time()
@@ -264,6 +284,7 @@ class Replicator:
             node, reply = self.nodes[name], call.result()
             if reply.is_busy:
                 self._busy_times[name] = self._reply_times[name] = self._loop.time()
+                self._clear_lateness(name)
             if (node.boot_id, node.min_priority) != (reply.boot_id, reply.min_priority):
                 node.boot_id, node.min_priority = reply.boot_id, reply.min_priority
                 self._on_node_change()

@@ -76,8 +76,6 @@ class GroupCommitter:
         # The first includes the second.
         self._queued_bytes = self._writing_bytes = 0
         self._write_limit_bytes: float = MIN_WRITE_LIMIT_BYTES
-        # The part of the latest commit's duration that its size explains.
-        self._transfer_s = 0.0
         self._changed = Signal()
         self._retry_lock = asyncio.Lock()
         # The end time and the duration of the latest commits.
@@ -142,7 +140,10 @@ class GroupCommitter:
         """
         now = self._loop.time()
         durations = [duration_s for end_time, duration_s in self._latencies if now - end_time < LATENCY_WINDOW_S]
-        pending_s = now - self._commits[0].start_time - 2 * self._transfer_s if self._commits else 0.0
+        pending_s = now - self._commits[0].start_time if self._commits else 0.0
+        # On a disk that is known to be fast, no commit is large enough to explain a delay.
+        if self._write_limit_bytes < MAX_COMMIT_BYTES:
+            pending_s -= self._estimate_transfer_time(pending_s)
         end_time, last_s = self._latencies[-1] if self._latencies else (now, 0.0)
         peak_s = max(pending_s, last_s if now - end_time < last_s else 0.0)
         return max(median_low(durations or [0.0]), peak_s if peak_s > SLOW_COMMIT_S else 0.0)
@@ -226,10 +227,13 @@ class GroupCommitter:
         self._record_latency(self._loop.time() - start_time)
         return results
 
-    def _record_latency(self, duration_s: float) -> None:
+    def _estimate_transfer_time(self, duration_s: float) -> float:
+        """Return the part of `duration_s` that the size of the running commits explains."""
         bulk_bytes = max(0, self._writing_bytes - MAX_DEFERRED_BYTES)
-        self._transfer_s = bulk_bytes and bulk_bytes * min(1 / MIN_DISK_BYTES_PER_S, duration_s / self._writing_bytes)
-        self._latencies.append((self._loop.time(), duration_s - self._transfer_s))
+        return bulk_bytes and bulk_bytes * min(1 / MIN_DISK_BYTES_PER_S, duration_s / self._writing_bytes)
+
+    def _record_latency(self, duration_s: float) -> None:
+        self._latencies.append((self._loop.time(), duration_s - self._estimate_transfer_time(duration_s)))
         # A quick commit gives only a lower bound on the disk's rate.
         min_bytes = MIN_WRITE_LIMIT_BYTES if duration_s > JITTER_S else self._write_limit_bytes
         bytes_per_s = self._writing_bytes / max(duration_s, MIN_TIMER_DELAY_S)
