@@ -9,17 +9,18 @@ from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 
 # Up to this many recent false alarms change nothing, so that an occasional one does not slow a failover.
 TOLERATED_ALARM_COUNT = 3
-ALARM_DECAY_S = 10.0
+ALARM_DECAY_S = 20.0
 _MAX_ALARM_COUNT = TOLERATED_ALARM_COUNT + math.log2(STALL_TIMEOUT_S / JITTER_S)
 
 
 class JitterEstimator:
     def __init__(self) -> None:
+        self.min_allowance_s = JITTER_S
         self._alarm_count, self._alarm_time = 0.0, -math.inf
 
     def get_allowance(self, now: float) -> float:
-        """Return a time between JITTER_S and STALL_TIMEOUT_S."""
-        return JITTER_S * math.exp2(max(0.0, self._count_alarms(now) - TOLERATED_ALARM_COUNT))
+        factor = math.exp2(max(0.0, self._count_alarms(now) - TOLERATED_ALARM_COUNT))
+        return min(factor * self.min_allowance_s, STALL_TIMEOUT_S)
 
     def record_false_alarm(self, now: float) -> None:
         """A peer that was overdue has answered. One stall of this process makes all its peers overdue at once."""

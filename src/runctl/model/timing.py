@@ -36,9 +36,14 @@ class Timing(Struct, frozen=True, kw_only=True):
     eviction_timeout_s: float
 
     @property
+    def jitter_s(self) -> float:
+        """With a long flush interval, storage nodes also commit less often."""
+        return max(JITTER_S, 0.4 * self.flush_interval_s)
+
+    @property
     def standby_delay_s(self) -> float:
         """Silence of a slot's owner after which its standby starts."""
-        return self.flush_interval_s + JITTER_S
+        return self.flush_interval_s + self.jitter_s
 
     @property
     def failure_timeout_s(self) -> float:

@@ -13,7 +13,7 @@ from runctl.model.extents import Extent
 from runctl.model.identifiers import Address, Epoch, SlotId
 from runctl.model.leases import Role, Writer
 from runctl.model.schedule import Schedule
-from runctl.model.timing import STALL_TIMEOUT_S
+from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
@@ -69,6 +69,7 @@ class CaptureSet:
 
     def set_desired_state(self, assignment: Assignment, schedule: Schedule) -> None:
         self._addresses |= assignment.addresses
+        self._replicator.jitter.min_allowance_s = self._link.timing.jitter_s
         for slot in assignment.slots:
             self._take_slot(slot)
         omitted_slots = self.captures.keys() - {slot.spec.slot for slot in assignment.slots}
@@ -189,9 +190,9 @@ class CaptureSet:
             present_tick = self.pollers[capture.spec.frontend].frontend.get_present_tick()
             self._replicator.urgent_tick = capture.get_urgent_tick(present_tick)
         self._replicator.schedule_flush()
-        # Writers that share a backlog must know at once what the other has taken.
+        # Writers that share a backlog must know what the other has taken: at once, unless CPU time is short.
         if any(capture.is_shared for capture in self.captures.values()):
-            self.peers.request_report()
+            self.peers.request_report(self._replicator.jitter.get_allowance(self._loop.time()) - JITTER_S)
 
     def _handle_save(self, batch: Batch, extent: Extent) -> None:
         if batch.is_duplicate:

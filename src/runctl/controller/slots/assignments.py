@@ -53,13 +53,14 @@ class AssignmentPublisher:
                 if deadline <= self._membership.clock.time and (member is None or member.is_alive):
                     del self._deadlines[name]
                     if member and member.connection:
+                        member.has_unsent_assignment = False
                         member.connection.send(self._build_assignment(member))
                         if next(sent_counts) % SLICE_SIZE == 0:
                             await asyncio.sleep(0)
 
     def mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
-            self._deadlines[member.node.name] = 0.0
+            self._deadlines[member.node.name], member.has_unsent_assignment = 0.0, True
             self._changed.notify()
 
     def _mark_writers(self, old: SlotRecord, new: SlotRecord) -> None:
@@ -69,9 +70,8 @@ class AssignmentPublisher:
         delay_s = REFRESH_INTERVAL_COUNT * self._membership.timing.progress_interval_s
         for writer in filter(None, new_leases | old_leases):
             self._deadlines.setdefault(writer.node, self._membership.clock.time + delay_s)
-            if old_leases != new_leases:
-                self._deadlines[writer.node] = 0.0
-                self._changed.notify()
+            if old_leases != new_leases and (member := self._membership.members.get(writer.node)):
+                self.mark_member(member)
 
     def _check_report(self, report: ReportProgress) -> None:
         """A standby can report its dead owner's last extents after their nodes are known to be down."""

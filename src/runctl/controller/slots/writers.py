@@ -14,6 +14,10 @@ from runctl.model.leases import Lease, Role, SlotRecord, Writer
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 
+# If more of the live writers than both of these have overdue reports, the cause is an overload, which moves would worsen.
+MAX_OVERDUE_FRACTION = 0.25
+MAX_OVERDUE_COUNT = 6
+
 
 class WriterMonitor:
     def __init__(
@@ -29,20 +33,27 @@ class WriterMonitor:
         self._requests = requests
         self._membership = membership
         self._is_frontend_working = is_frontend_working
+        self._overload_time = 0.0
 
     def list_suspect_slots(self) -> set[SlotId]:
         """Return the slots of the writers whose reports are overdue or show a fault. It costs little per slot."""
         suspects: set[SlotId] = set()
         expiry_time, version = self._progress.get_expiry_time(), self._requests.schedule.version
+        overdue_count = 0
         for node, slots in self._table.slots_by_node.items():
             report = self._progress.writer_reports.get(node)
             if report is None or report.applied_time < expiry_time or report.message.schedule_version != version:
                 suspects |= slots
+                overdue_count += node in self._membership.alive_nodes and bool(
+                    report and report.applied_time < expiry_time
+                )
             else:
                 suspects |= slots.difference(report.slots, report.message.idle_epochs)
                 suspects.update(
                     [progress.slot for progress in report.message.slots if progress.state is not CaptureState.CAPTURING]
                 )
+        if overdue_count > max(MAX_OVERDUE_COUNT, MAX_OVERDUE_FRACTION * len(self._table.slots_by_node)):
+            self._overload_time = self._membership.clock.time
         return suspects
 
     def describe_writers(
@@ -69,6 +80,10 @@ class WriterMonitor:
         timing = membership.timing
         deadline = membership.isolation_end_time + timing.failure_timeout_s
         failure_time = max(member.return_time, deadline - timing.eviction_timeout_s)
+        if member.is_reachable:
+            failure_time = max(
+                failure_time, membership.clock.time if member.has_unsent_assignment else self._overload_time
+            )
         # After a partition, TCP can take as long again to deliver the first report.
         if report is None or not report.get_epoch(slot):
             silence_time = float("inf") if member.is_alive or not member.heartbeat else member.last_heartbeat_time
