@@ -11,8 +11,9 @@ from collections.abc import Callable
 from runctl.controller.servers.detector import ObserverClock
 from runctl.protocol.leases import ReportProgress
 
-# The reports that are applied in one iteration of the event loop.
-SLICE_SIZE = 6
+# One iteration of the event loop applies this fraction of the queue, so that a report waits for few iterations too.
+SLICE_FRACTION = 0.1
+MIN_SLICE_SIZE = 6
 
 
 class ReportQueue:
@@ -34,7 +35,8 @@ class ReportQueue:
         return self._entries[0][0] if self._entries else self._clock.time
 
     def _apply_slice(self) -> None:
-        entries = [self._entries.popleft() for _ in range(min(SLICE_SIZE, len(self._entries)))]
+        slice_size = max(MIN_SLICE_SIZE, round(SLICE_FRACTION * len(self._entries)))
+        entries = [self._entries.popleft() for _ in range(min(slice_size, len(self._entries)))]
         if self._entries:
             self._loop.call_soon(self._apply_slice)
         for arrival_time, message, reply in entries:

@@ -14,7 +14,7 @@ from runctl.model.leases import Lease, Role, SlotRecord, Writer
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 
-# If more of the live writers than both of these have overdue reports, the cause is an overload, which moves would worsen.
+# If more of the live writers than both of these have overdue reports, moves would only worsen the overload.
 MAX_OVERDUE_FRACTION = 0.25
 MAX_OVERDUE_COUNT = 6
 
