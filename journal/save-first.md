@@ -22,7 +22,7 @@ rejected on paper.
 | A replaced lease is `outgoing` until its successor saves, then `retired`. | Fence, then grant | One rule covers failover, moves, drains and new nodesets, and none of them interrupts saving. |
 | Writers report to each other over TCP after each save. | Heartbeat datagrams | A killed owner closes the connection, so its standby starts without a timeout. |
 | An append is hedged after three times the other replica's latency, plus 50 ms. | A fixed timeout | Under overload all replicas are late, and a fixed timeout adds a third copy of everything. |
-| `run stop` waits for the commit. | Returning on the reports, which F1 allows | The run's record states its losses, and only the commit decides them. |
+| `run stop` returns on the reports, unless a tick is missing. | Waiting for the commit | The commit costs the controller about 0.5 ms per slot. Only it decides losses, so a stop with a hole still waits. |
 | A rollback of etcd, and the upgrade, add one retired lease on all storage nodes. | A rebuilder | The ordinary fence lists what the nodes hold, so the migration has no log logic. |
 | A hole stays `pending` until it has left the ring. | Committing a writer's reported loss at once | The other writer may still save it. |
 
@@ -65,12 +65,8 @@ In the second trial on `lab`, no lease commit was confirmed for 28 s of one term
 timed-out log commits were resent faster than a degraded etcd executed them. Commit 2122931 shrinks the window of commits after a
 timeout. Its one trial had a peak unsaved age of 6.3 s, against 10.0 and 16.5 s before.
 
-The controller is the open problem. A slot that loses one storage node costs a grant, a retirement, a fence, a log commit and a
+A slot that loses one storage node costs a grant, a retirement, a fence, a log commit and a
 repair, and a row's loss does that to about a third of all slots. Among 1,080 servers, standbys saved within 0.6 s, but promotion
 took 89 to 111 s, during which those slots had no standby. The profile is flat: receiving messages 33%, of which reports are 23%;
-the log reconciler 8%; heartbeats 7%; health 5%; the lease reconciler 4.5%. Not tried yet:
-
-- Keep only each writer's latest report, and process reports in slices, so that the event loop's iterations stay short.
-- Observe a slot that is keeping up at a lower rate.
-- Commit promotions before changes of nodeset.
-- Let `run stop` return on the reports.
+the log reconciler 8%; heartbeats 7%; health 5%; the lease reconciler 4.5%.
+[Staying stable when CPU time is short](cpu-overload.md) has the causes and the changes.

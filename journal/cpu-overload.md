@@ -1,0 +1,37 @@
+# Staying stable when CPU time is short
+
+## Problem
+
+The first standby design recovered from a row's loss on `large` in none of three trials, took 89 to 111 s to promote standbys
+among 1,080 separate servers, and lost data in chaos on `lab`. The controller's profile was flat, so the first guess was that it
+needed many small speed-ups. That guess was mostly wrong. A line every 2 s with the controller's loop iterations, commit outcomes
+and numbers of extents and leases showed four feedback loops, each of which turned a shortage of CPU time into more work.
+
+| Loop | Evidence |
+|---|---|
+| A late owner started its standby, and a late node changed the copyset. Every change is one more extent. Reports are cumulative, and range operations were quadratic in their length. | On `large` without any fault, readout used 22 cores, a quarter of that in merging peer reports. The controller spent 59% in reports, most of it clipping gaps and extents. |
+| Every iteration of the controller's loop applied every writer's report. An etcd request takes about ten iterations, so commits timed out, and were decided and sent again. | In chaos on `lab`: 5 to 9 timer wake-ups per second, and in one term no commit confirmed for 15 s. |
+| Late reports counted as failures, and late syncs as slow disks, so the controller replaced live writers and nodesets. | `large` went from 12,000 leases to 26,900 without a fault. |
+| Writers that shared a backlog reported to all their peers after every read. | One writer received 6 peer reports per second before an overload, and 75 in it. |
+
+## Changes
+
+Other jobs shared the machine, and each figure is one run. `quarter` is a quarter of `large` with `large`'s timers, and `half` is
+half of `lab`; both ran on 12 cores.
+
+| Change | Gain |
+|---|---|
+| The allowance for lateness doubles with false alarms (`model/jitter.py`). | Alone, in the simulation with 0.15 s of jitter: the standbys' share of batches fell from 17% to 0.2 and 0.8%. |
+| Linear range operations; one report in flight; fewer pings and probes on idle connections; short slices; one decision per round of fences | Measured together. `half` in a dump: 7.5 cores against the release's 8.2, where `lab` had used 14.3 against 10.5. That includes cheaper small frames. |
+| Reports are applied in slices, and commits time out after 6 s, not 2. | Together, in chaos on `lab`: the controller had not finished repairs 107 s after the last fault, and one slot lost data. Afterwards nothing was lost and no healthy slot moved. The later run also had 32 cores instead of 21. |
+| The least allowance is 40% of the flush interval. Storage nodes on `large` commit 0.1 s apart, which exceeded 50 ms. | `quarter`, 15 s into a dump: about 3,500 committed extents instead of 15,000. |
+| No live writer is evicted while a quarter of them report late, or before it has been sent its lease. Slow nodes in more than four racks are not avoided. | `quarter`, overloaded by a row's loss: 5,400 leases and one term, instead of 7,600 and four terms. Measured with the previous row. |
+| A silent writer's failure starts at its last heartbeat. | Promotion no longer waits for the report's expiry, or starts again with a new term. Not measured alone. |
+| `run stop` returns on the reports. | Before it, `half` stopped in 0.36 to 0.80 s, against the release's 0.14 to 0.19 s. |
+
+## What was not done
+
+- Reports grouped by equal slots. Most slots of a process have equal ranges, so this could divide the controller's work by about
+  five, but every per-slot table would need to split its groups.
+- A longer progress interval on `lab`. It halves the reports, but breaks the 3 s bound on health.
+- A flush interval of 1 s for `large`. It equals the stall timeout, so the configuration refuses it.
