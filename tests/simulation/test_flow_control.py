@@ -23,7 +23,7 @@ class SharedLink:
 
     def __init__(self, bytes_per_s, latency_s):
         self.bytes_per_s, self.latency_s = bytes_per_s, latency_s
-        self.idle_time, self.is_closed, self.queued_bytes = 0.0, False, 0
+        self.idle_time, self.is_closed, self.send_delay_s = 0.0, False, 0
 
     async def connect(self, address, router):
         connection = copy.copy(self)

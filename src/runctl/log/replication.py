@@ -30,7 +30,7 @@ MIN_PROBED_BYTES = 2**18
 PROBE_TIMEOUT_S = 2 * JITTER_S
 # The probe waits behind the appends, so it is sent once they have had time to arrive at this rate.
 MIN_LINK_BYTES_PER_S = 20e6
-# A message ends at this size, or at a tenth of the window, because each costs several thread switches.
+# A message ends at this size, or at a third of the window, because each costs several thread switches.
 MAX_MESSAGE_BYTES = 4 * 2**20
 # Limits the bytes that are sent but not saved, so that a backlog waits here, where urgent data can overtake it.
 # The window is a base, plus what is saved in WINDOW_S. The base holds BASE_WINDOW_S of the queued logs' data, so that
@@ -114,7 +114,7 @@ class Replicator:
         batches = [batch for writer in self.writers for batch in writer.queue]
         batches.sort(key=lambda batch: (not self._is_urgent(batch), batch.tick_range[0], -batch.priority))
         window_bytes = self._compute_base_window() + self._add_saved_bytes(0)
-        max_message_bytes = min(max(MAX_MESSAGE_BYTES, window_bytes / 10), 4 * MAX_MESSAGE_BYTES)
+        max_message_bytes = min(max(MAX_MESSAGE_BYTES, window_bytes / 3), 4 * MAX_MESSAGE_BYTES)
         # Later ticks that are in flight count only against this limit, so that earlier ones need not wait for them.
         limit_bytes = 2 * window_bytes - sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
         awaited_ranges = self._list_awaited_ranges()

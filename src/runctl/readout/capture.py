@@ -40,7 +40,7 @@ from runctl.protocol.leases import (
 )
 from runctl.protocol.storage import Priority
 
-# Beyond either limit on the unsaved data of one log, the rest waits in the ring.
+# Beyond either limit on the unsaved data of one log, the rest waits in the ring. A fast slot may hold 0.1 s.
 MAX_QUEUED_BYTES = 64 * 2**20
 MAX_QUEUED_RING_DEPTHS = 2
 MAX_READ_TICKS = TICKS_PER_SECOND
@@ -265,10 +265,9 @@ class SlotCapture:
         return self.state is CaptureState.STORAGE_UNREACHABLE or queued_bytes < MAX_THROTTLED_BYTES
 
     def _is_queue_full(self, writer: LogWriter, queued: list[TickRange]) -> bool:
-        return (
-            count_ticks(queued) >= MAX_QUEUED_RING_DEPTHS * self._ring_depth_ticks
-            or sum([batch.byte_count for batch in writer.queue]) >= MAX_QUEUED_BYTES
-        )
+        max_bytes = max(MAX_QUEUED_BYTES, 0.1 * self.spec.dump_bytes_per_s)
+        queued_bytes = sum([batch.byte_count for batch in writer.queue])
+        return queued_bytes >= max_bytes or count_ticks(queued) >= MAX_QUEUED_RING_DEPTHS * self._ring_depth_ticks
 
     def _sample_lag(self, stream: Stream, unsaved_tick: Tick, present_tick: Tick) -> None:
         age_ticks, headroom_ticks = self._requests[stream].measure_lag(unsaved_tick, present_tick)

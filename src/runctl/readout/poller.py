@@ -17,8 +17,8 @@ from runctl.protocol.frontend import RingData, RingRead
 from runctl.readout.capture import MAX_READ_TICKS, MIN_READ_STEP_BYTES, SlotCapture
 
 MAX_REPLY_BYTES = 16 * 2**20
-# A backlog that fills replies is striped over this many connections, each with one request in flight.
-CONNECTION_COUNT = 3
+# A backlog that fills replies is striped over three connections, and one more per 0.5 GB/s of its slot, up to this.
+CONNECTION_COUNT = 6
 # On a saturated link, reads shrink to this duration, so that the front-end does not seem to have failed.
 TARGET_READ_S = 0.4
 # A request to a front-end that is down can wait until its timeout, and a step of its range must then be in the ring.
@@ -50,8 +50,8 @@ class FrontendPoller:
         self._get_delay = get_delay
         self._request_flush = request_flush
         self._throttled_writers = throttled_writers
-        # The logs whose last read did not reach the ring's newest tick, and whether its size limit ended it.
-        self._backlogged_writers: weakref.WeakKeyDictionary[LogWriter, bool] = weakref.WeakKeyDictionary()
+        # The logs whose last read did not reach the ring's newest tick, and how many parallel connections they need.
+        self._backlogged_writers: weakref.WeakKeyDictionary[LogWriter, int] = weakref.WeakKeyDictionary()
 
     def check_all_slots(self) -> None:
         self._standby_check_time = 0.0
@@ -71,7 +71,7 @@ class FrontendPoller:
     def continue_backlog(self, writer: LogWriter) -> None:
         if writer in self._backlogged_writers:
             self._read_requested.notify()
-            for signal in self._parallel_reads_requested if self._backlogged_writers[writer] else ():
+            for signal in self._parallel_reads_requested[: self._backlogged_writers[writer]]:
                 signal.notify()
 
     async def run(self) -> None:
@@ -159,15 +159,13 @@ class FrontendPoller:
                     capture.add_chunks(stream, group)
                 self._backlogged_writers.pop(writer := capture.writers[stream], None)
                 if (chunks and chunks[-1].end_tick < data.newest_tick) or end_tick <= data.oldest_tick:
-                    self._backlogged_writers[writer] = sum([len(chunk.data) for chunk in chunks or ()]) >= full_bytes
+                    is_full = sum([len(chunk.data) for chunk in chunks or ()]) >= full_bytes
+                    self._backlogged_writers[writer] = 2 + int(capture.spec.dump_bytes_per_s / 0.5e9) if is_full else 0
                     self.continue_backlog(writer)
                 elif end_tick > data.newest_tick:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.
-                    delay_s = min(
-                        delay_s,
-                        max(0.0, to_seconds(end_tick + (data.max_latency_ticks or 0) - data.present_tick))
-                        + MIN_DELAY_S,
-                    )
+                    remaining_s = to_seconds(end_tick + (data.max_latency_ticks or 0) - data.present_tick)
+                    delay_s = min(delay_s, max(0.0, remaining_s) + MIN_DELAY_S)
         if not is_standby:
             expired_tick = frontend.get_expired_tick()
             for capture in captures:

@@ -37,6 +37,8 @@ class SocketChannel:
     ) -> None:
         self.socket = connected_socket
         self.queued_bytes = 0
+        # When the buffers that are being sent reached the head of the queue, and how much of them remains.
+        self.send_start_time, self._started_bytes = 0.0, 0
         self._descriptor = connected_socket.fileno()
         self._threads = threads
         self._on_readable = on_readable
@@ -130,6 +132,8 @@ class SocketChannel:
 
     def _send_queue(self) -> None:
         buffers = list(islice(self._queue, MAX_BUFFERS_PER_CALL))
+        if self._started_bytes <= 0:
+            self.send_start_time, self._started_bytes = self._loop.time(), self.queued_bytes
         if self.queued_bytes >= BULK_BYTES:
             self._run_in_thread(partial(self._send_bulk, buffers), self._finish_send)
         else:
@@ -155,6 +159,7 @@ class SocketChannel:
 
     def _finish_send(self, byte_count: int) -> None:
         self.queued_bytes -= byte_count
+        self._started_bytes -= byte_count
         if not self.queued_bytes:
             self._queue.clear()
             return

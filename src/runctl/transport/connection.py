@@ -70,9 +70,9 @@ class Connection(ABC):
     def _close_channel(self) -> None: ...
 
     @property
-    def queued_bytes(self) -> int:
-        """The size of the frames that the kernel has not taken yet."""
-        return 0
+    def send_delay_s(self) -> float:
+        """For how long the kernel has been taking the oldest frames that it does not have yet."""
+        return 0.0
 
     async def wait_closed(self) -> None:
         await self._closed.wait()

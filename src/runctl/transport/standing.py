@@ -12,6 +12,8 @@ from runctl.transport.peers import PeerPool
 
 REDIAL_INTERVAL_S = 0.25
 MAX_STRIPE_COUNT = 4
+# A quicker connection is limited by CPU time, and more threads would only compete for the GIL.
+MIN_STRIPING_DELAY_S = 0.025
 
 
 class StandingConnections:
@@ -36,13 +38,15 @@ class StandingConnections:
         return connection if connection and not connection.is_closed else None
 
     def select_stripe(self, name: str, byte_count: int) -> Connection | None:
-        """Like `get_connection`, but a bulk message that would have to wait takes a parallel connection."""
+        """Like `get_connection`, but a bulk message avoids a slow connection for a parallel one."""
         selected = self.get_connection(name)
         if selected and byte_count >= BULK_BYTES:
             peers, address = self._stripes[selected]
             for index in range(1, MAX_STRIPE_COUNT):
-                if selected.queued_bytes and (stripe := peers.get_parallel_pool(index).get_connection(address)):
-                    selected = stripe if stripe.queued_bytes < selected.queued_bytes else selected
+                if selected.send_delay_s > MIN_STRIPING_DELAY_S and (
+                    stripe := peers.get_parallel_pool(index).get_connection(address)
+                ):
+                    selected = stripe if stripe.send_delay_s < selected.send_delay_s else selected
         return selected
 
     async def _maintain_connection(self, name: str, address: Address) -> None:

@@ -110,8 +110,8 @@ class TcpConnection(Connection):
             raise self._error_type(f"cannot connect to {address}: {self.close_reason}")
 
     @property
-    def queued_bytes(self) -> int:
-        return self._channel.queued_bytes
+    def send_delay_s(self) -> float:
+        return self._loop.time() - self._channel.send_start_time if self._channel.queued_bytes else 0.0
 
     def _handle_readable(self) -> None:
         reader, channel = self._reader, self._channel

@@ -120,25 +120,27 @@ async def test_closing_during_a_bulk_transfer_fails_the_call_and_releases_the_so
 
 
 @run_in_loop
-async def test_only_waiting_bulk_messages_are_striped_and_the_stripes_close_with_their_connection():
+async def test_only_bulk_messages_leave_a_slow_connection_and_the_stripes_close_with_it():
     router, changed = Router(), asyncio.Event()
     router.add(LogData, lambda *_: None)
     listener = await TcpNetwork([KEY]).listen(Address("127.0.0.1", 0), router)
     standing = StandingConnections(TcpNetwork([KEY]), lambda _: changed.set())
     standing.set_addresses({"node": listener.address})
     await changed.wait()
-    first, message, stripes = standing.get_connection("node"), LogData([build_chunk(0, 1, 2**21)]), set()
+    first, message, stripes = standing.get_connection("node"), LogData([build_chunk(0, 1, 2**20)] * 50), set()
     async with asyncio.timeout(20):
         while len(stripes) < MAX_STRIPE_COUNT:
-            calls = []
-            for _ in range(MAX_STRIPE_COUNT + 1):
-                stripes.add(stripe := standing.select_stripe("node", 2**21))
-                calls.append(stripe.call(message, 20))
-                assert standing.select_stripe("node", 100) is first
-            await asyncio.gather(*calls)
+            if (stripe := standing.select_stripe("node", 2**21)) not in stripes:
+                stripes.add(stripe)
+                for server in listener._connections:
+                    if server._channel.socket.getpeername() == stripe._channel.socket.getsockname():
+                        asyncio.get_running_loop().remove_reader(server._channel.socket.fileno())
+                stripe.send(message)
+            await asyncio.sleep(0.03)
+            assert standing.select_stripe("node", 100) is first
         first.close()
         await asyncio.gather(*(stripe.wait_closed() for stripe in stripes))
-    assert len(stripes) == MAX_STRIPE_COUNT
+    assert {stripe.close_reason for stripe in stripes} == {first.close_reason}
 
 
 def test_reset_behind_unread_data_closes_the_connection_on_uvloop():
