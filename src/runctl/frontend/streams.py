@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from crc32c import crc32c
 
-from runctl.frontend.checksums import combine_checksums
+from runctl.model.checksums import MIN_COMBINED_BYTES, combine_checksums
 from runctl.model.chunks import INDEX_ENTRY, Chunk
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import GapReason
@@ -15,8 +15,6 @@ from runctl.model.ticks import Tick
 LINK_DOWN_S = 0.5
 # A fault that leaves the data readable is reported for this long, so that a single occurrence raises an alarm.
 FAULT_HOLD_S = 5.0
-# The mean fragment size from which combining a checksum is cheaper than computing it.
-MIN_COMBINED_BYTES = 2**17
 
 
 @dataclass(slots=True)

@@ -3,8 +3,10 @@
 from typing import TypeVar
 
 import msgspec
+from crc32c import crc32c
 
-from runctl.model.chunks import Blob
+from runctl.model.checksums import MIN_COMBINED_BYTES, combine_checksums
+from runctl.model.chunks import Blob, Chunk
 from runctl.transport.errors import FrameError
 
 ValueT = TypeVar("ValueT")
@@ -28,18 +30,41 @@ def decode_value(
 ) -> ValueT:
     """Decode a value whose Blobs are views of `body`. Raise FrameError if it is malformed."""
     offset = 0
+    blobs: list[Blob] = []
 
     def attach_blob(_: type, size: object) -> Blob:
         nonlocal offset
         if type(size) is not int or not 0 <= size <= len(body) - offset:
             raise ValueError(f"blob size={size!r} does not fit in the {len(body) - offset} remaining body bytes")
         offset += size
-        blob = Blob(body[offset - size : offset])
-        if with_checksums:
-            blob.checksum = blob.compute_checksum()
-        return blob
+        blobs.append(Blob(body[offset - size : offset]))
+        return blobs[-1]
 
     try:
-        return msgspec.msgpack.decode(header, type=value_type, dec_hook=attach_blob)
+        value = msgspec.msgpack.decode(header, type=value_type, dec_hook=attach_blob)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise FrameError(f"malformed {value_type.__name__}: {error}") from error
+    if with_checksums:
+        if len(body) >= MIN_COMBINED_BYTES * len(blobs) > 0:
+            confirm_checksums(list_chunks(value), body)
+        for blob in blobs:
+            blob.checksum = blob.compute_checksum()
+    return value
+
+
+def list_chunks(value: object) -> list[Chunk]:
+    if isinstance(value, Chunk):
+        return [value] if value.data else []
+    fields = msgspec.structs.astuple(value) if isinstance(value, msgspec.Struct) else value
+    return [chunk for field in fields for chunk in list_chunks(field)] if isinstance(fields, list | tuple) else []
+
+
+def confirm_checksums(chunks: list[Chunk], body: memoryview) -> None:
+    """Accept the checksums of `chunks` if they combine to that of `body`, which releases the GIL only once."""
+    combined_checksum = size = 0
+    for chunk in chunks:
+        combined_checksum = combine_checksums(combined_checksum, chunk.checksum % 2**32, len(chunk.data))
+        size += len(chunk.data)
+    if size == len(body) and combined_checksum == crc32c(body):
+        for chunk in chunks:
+            chunk.data.checksum = chunk.checksum % 2**32

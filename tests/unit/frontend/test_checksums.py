@@ -3,8 +3,8 @@ import random
 import pytest
 from crc32c import crc32c
 
-from runctl.frontend.checksums import combine_checksums
 from runctl.frontend.streams import find_chunk_fault
+from runctl.model.checksums import combine_checksums
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.frontend_faults import FrontendFault
 

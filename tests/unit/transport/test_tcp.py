@@ -105,6 +105,19 @@ async def test_damaged_bulk_chunk_is_not_intact():
     assert not is_chunk_intact(reply.chunks[0])
 
 
+@pytest.mark.parametrize("damaged_indexes", [(), (0,), (2,), (0, 1), (0, 1, 2)])
+@run_in_loop
+async def test_only_the_damaged_chunks_of_a_bulk_frame_are_not_intact(damaged_indexes):
+    chunks = [build_chunk(tick, tick + 1, 2**20) for tick in range(3)]
+    for index in damaged_indexes:
+        data = bytearray(chunks[index].data.view)
+        data[1000] ^= 1
+        chunks[index] = replace(chunks[index], data=Blob(data))
+    listener = await start_server(lambda: LogData(chunks))
+    reply = await PeerPool(TcpNetwork([KEY])).call(listener.address, GetHealth(), 20)
+    assert list(map(is_chunk_intact, reply.chunks)) == [index not in damaged_indexes for index in range(3)]
+
+
 @run_in_loop
 async def test_closing_during_a_bulk_transfer_fails_the_call_and_releases_the_socket():
     listener = await start_server(Done)

@@ -12,8 +12,7 @@ from functools import cache
 from crc32c import crc32c
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from runctl.frontend.checksums import combine_checksums
-from runctl.frontend.streams import MIN_COMBINED_BYTES
+from runctl.model.checksums import MIN_COMBINED_BYTES, combine_checksums
 from runctl.model.chunks import INDEX_ENTRY, NO_EPOCH, Blob, Chunk
 from runctl.model.ticks import Tick, to_seconds
 from runctl.sim.frontend.settings import StreamTraffic

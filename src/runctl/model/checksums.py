@@ -7,6 +7,9 @@ from functools import cache
 
 from crc32c import crc32c
 
+# The mean size of the parts from which combining a checksum is cheaper than computing it.
+MIN_COMBINED_BYTES = 2**17
+
 
 def combine_checksums(first_checksum: int, second_checksum: int, second_size: int) -> int:
     for exponent in range(second_size.bit_length()):
