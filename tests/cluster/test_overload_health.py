@@ -4,6 +4,7 @@ import pytest
 
 from runctl.api.errors import CommandRefusedError
 from runctl.model.identifiers import NodeKind
+from tests.support.cli import run_cli_json
 from tests.support.progress import wait_for_capture
 from tests.support.waiting import wait_until
 
@@ -28,3 +29,12 @@ def test_slot_that_storage_cannot_keep_up_with_is_at_risk_and_then_degraded_befo
         client.next_run()
     assert [health for health, _ in groupby(status.health for status in statuses)][-2:] == ["at_risk", "degraded"]
     assert "healthy" not in {status.health for status in statuses if status.min_ring_headroom_s < 6}
+
+
+def test_overload_benchmark_finishes_with_an_announced_and_correctly_recorded_loss(tmp_path):
+    options = ["--profile", "small", "--roofline", 60_000_000, "--trials", 1, "--seed", 1, "--directory", tmp_path]
+    [trial] = run_cli_json(None, "bench", "overload", *options, "--set", "dump.duration_s=4", timeout_s=300)["trials"]
+    assert int(trial["lost_ticks"]) > 0 and trial["degraded_before_loss_s"] > 0
+    assert (trial["audit_ok"], trial["healthy_moves"]) == (True, 0)
+    assert 0 < trial["saved_bytes_per_s"] < trial["roofline_bytes_per_s"] == 60e6
+    assert max(trial["peak_readout_memory_bytes"], trial["peak_storage_memory_bytes"]) < 300e6
