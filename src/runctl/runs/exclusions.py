@@ -63,11 +63,18 @@ def is_later_exclusion(exclusion: Exclusion, alert: Alert, grid_ticks: int) -> b
 def defer_later_exclusions(change: ControlChange, alert: Alert) -> None:
     """Make the exclusions that began between the acceptance of `alert` and its recording wait for its dump."""
     exclusions, deferred = [], []
+    alerts = [other for dump in change.control.dumps.values() for other in dump.alerts]
+    passed_tick = max([change.control.last_tick, *(other.accepted_tick for other in alerts)])
     for exclusion in change.control.exclusions:
         is_later = is_later_exclusion(exclusion, alert, change.spec.grid_ticks)
         shortens_dump = (
             is_later and exclusion.operator and exclusion.applies_to_dumps and exclusion.start_tick < alert.stop_tick
         )
+        # After the window of `alert`, writers were right to skip the slots, and those ticks may have left the ring.
+        if shortens_dump and alert.stop_tick < min(passed_tick, exclusion.stop_tick):
+            exclusions.append(replace(exclusion, applies_to_dumps=False, stop_tick=alert.stop_tick))
+            exclusions.append(replace(exclusion, start_tick=alert.stop_tick))
+            continue
         exclusions.append(replace(exclusion, applies_to_dumps=False) if shortens_dump else exclusion)
         if shortens_dump and exclusion.stop_tick == MAX_TICK:
             deferred.append(replace(exclusion, start_tick=MAX_TICK))

@@ -91,3 +91,11 @@ def test_exclusion_that_overtakes_the_recording_of_an_alert_waits_for_its_dump(s
     assert describe_coverage(scenario.get_dump(1), 0) == [(995, 1100, "requested")]
     assert describe_coverage(scenario.get_dump(1), 1) == [(995, 999, "requested"), (999, 1100, "excluded")]
     assert describe_coverage(scenario.send_alert(1200), 0) == [(1195, 1300, "excluded")]
+
+
+def test_alert_that_is_recorded_after_its_window_lifts_an_exclusion_only_for_that_window(scenario):
+    alert = dumps.build_alert(scenario.spec, "burst", "source", None, to_ticks(1000), False)
+    scenario.apply_transition(1002, exclusions.exclude_slots, frozenset({0}), True, "noisy")
+    scenario.send_alert(1102)
+    scenario.apply_transition(1150, dumps.record_alert, alert)
+    assert describe_coverage(scenario.get_dump(1), 0) == [(995, 1100, "requested"), (1100, 1202, "excluded")]
