@@ -202,3 +202,7 @@ Its logs were not kept. Each mechanism below has a test, but none is proven to b
 `noise` changes controllers 4 to 8 times in 2 minutes. A tenth to a sixth of its 100 stalls hit the active controller, and half of
 those exceed the failure timeout, which predicts 5 to 8. A timeout above 2 s would avoid them, but would delay commands and status after
 every real failure, so it is unchanged.
+
+After these changes, 15 of 16 finished trials of 100 faults passed on `small`, with peak unsaved ages of 2.0 to 4.6 s. In the other,
+etcd never regained its quorum: one voter's log was corrupt, and a learner without a log answered `/members` with null, which the
+damaged voter took for no answer. It now counts as an empty list.

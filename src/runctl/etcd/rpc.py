@@ -138,7 +138,9 @@ class RpcClient:
 
     async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[EtcdMember]:
         """Return the members, without IDs. Unlike the client port, the peer port answers before there is a quorum."""
-        return await self._fetch_json(f"{peer_url}/members", list[EtcdMember], timeout_s)
+        # A learner that stopped before it had received the log knows no members, and answers null.
+        response_type: Any = list[EtcdMember] | None
+        return await self._fetch_json(f"{peer_url}/members", response_type, timeout_s) or []
 
     async def fetch_cluster_version(self, url: str, timeout_s: float) -> tuple[int, ...]:
         """Return the major and minor version. `url` is a member's client or peer URL."""

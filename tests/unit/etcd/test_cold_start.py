@@ -1,9 +1,14 @@
+import asyncio
 import itertools
+from functools import partial
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start
-from runctl.etcd.members import explain_unsafe_member_change
+from runctl.etcd.members import explain_unsafe_member_change, lacks_running_voters
+from runctl.etcd.rpc import RpcClient
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
 from runctl.protocol.store_members import MemberReport, MemberState, RaftPosition
@@ -93,3 +98,14 @@ def test_member_change_must_leave_a_working_quorum(old, new, voting, voter_count
         return ClusterSpec(name="test", servers=tuple(servers))
 
     assert (explain_unsafe_member_change(build_spec(old), build_spec(new), voting, voter_count) is None) == is_safe
+
+
+def test_learner_without_a_log_does_not_block_a_damaged_voter():
+    async def fetch_json(_url, response_type, _timeout_s):
+        return msgspec.json.decode(b"null", type=response_type)
+
+    list_members = partial(RpcClient.list_peer_members, SimpleNamespace(_fetch_json=fetch_json))
+    store = SimpleNamespace(rpc=SimpleNamespace(list_peer_members=list_members))
+    assert asyncio.run(lacks_running_voters(store, ["learner"]))
+    others = [build_report("b", 0, MemberState.STARTING), build_report("c", 9, MemberState.VOTER)]
+    assert decide_start(build_report("a", 9, is_damaged=True), others, "abc", is_stalled=True) == StartEmpty("c")
