@@ -10,32 +10,32 @@ from runctl.model.identifiers import NodeKind
 from tests.simulation.store import RemoteStore
 
 
-def start_dispatchers(world):
+def start_dispatchers(cluster):
     """Network faults and power losses cut them off, but nothing kills them."""
-    patch("time.monotonic", world.loop.time).start()
-    return [start_dispatcher(world, node) for node in world.spec.list_nodes(NodeKind.CONTROLLER)]
+    patch("time.monotonic", cluster.loop.time).start()
+    return [start_dispatcher(cluster, node) for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
 
 
-def list_relay_nodes(world):
-    return [agent for agent in world.spec.list_nodes(NodeKind.AGENT) if agent.server.slot_capacity]
+def list_relay_nodes(cluster):
+    return [agent for agent in cluster.spec.list_nodes(NodeKind.AGENT) if agent.server.slot_capacity]
 
 
-def start_service(world, coroutine):
-    task = world.loop.create_task(coroutine)
-    task.add_done_callback(lambda _: world.errors.append(task.exception()))
+def start_service(cluster, coroutine):
+    task = cluster.loop.create_task(coroutine)
+    task.add_done_callback(lambda _: cluster.errors.append(task.exception()))
 
 
-def start_dispatcher(world, node):
-    mirror = Mirror(RemoteStore(world.store, world.fabric, node.address.host), STATE_PREFIX)
+def start_dispatcher(cluster, node):
+    mirror = Mirror(RemoteStore(cluster.store, cluster.fabric, node.address.host), STATE_PREFIX)
     context = SimpleNamespace(
-        spec=world.spec,
+        spec=cluster.spec,
         mirror=mirror,
-        clock=world,
-        node_context=SimpleNamespace(node=node, network=world.create_network(node.address.host)),
+        clock=cluster,
+        node_context=SimpleNamespace(node=node, network=cluster.create_network(node.address.host)),
         # The store guard matters only after a rollback of the store, which no seed has.
         get_service=lambda _: SimpleNamespace(commit_verified=mirror.commit),
     )
     dispatcher = AlertDispatcher(context)
-    start_service(world, mirror.run())
-    start_service(world, dispatcher.run())
+    start_service(cluster, mirror.run())
+    start_service(cluster, dispatcher.run())
     return dispatcher

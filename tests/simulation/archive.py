@@ -10,7 +10,7 @@ from runctl.log.reader import LogReader, UnreadableRangeError
 from runctl.model.chunks import iterate_fragments
 from runctl.protocol.queries import GetLogLayouts
 from runctl.transport.errors import TransportError
-from tests.simulation.world import build_payload
+from tests.simulation.virtual_cluster import build_payload
 
 
 async def read_fragments(reader, layouts, layout, position, end_tick):
@@ -27,17 +27,17 @@ async def read_fragments(reader, layouts, layout, position, end_tick):
 
 
 class SimulatedArchive:
-    def __init__(self, world):
-        self._world = world
+    def __init__(self, cluster):
+        self._cluster = cluster
         # Both are keyed by log.
         self.end_ticks, self.fragments = defaultdict(int), defaultdict(dict)
 
     async def archive_logs(self, operator):
         reader = LogReader(operator.peers)
         while True:
-            await asyncio.sleep(self._world.spec.archive.file_duration_s)
+            await asyncio.sleep(self._cluster.spec.archive.file_duration_s)
             # As for real files, the controller's final ticks apply. Beyond them, its layouts have provisional epochs.
-            controller = self._world.daemons[self._world.read_table(TERM)[TERM.prefix].node]
+            controller = self._cluster.daemons[self._cluster.read_table(TERM)[TERM.prefix].node]
             records = dict(controller.active.slots.records) if controller.active else {}
             with contextlib.suppress(TransportError, UnreadableRangeError):
                 layouts = await operator.controller.call(GetLogLayouts())
@@ -52,4 +52,4 @@ class SimulatedArchive:
             self.fragments[log] |= await read_fragments(reader, layouts, layout, self.end_ticks[log], final_tick)
             self.end_ticks[log] = final_tick
             puts = {TRIMS.build_key(*log): TRIMS.encode(final_tick)}
-            self._world.store.apply_transaction(Transaction({}, puts))
+            self._cluster.store.apply_transaction(Transaction({}, puts))

@@ -70,21 +70,21 @@ class LimitedConnection(network.SimulatedConnection):
             self._send_segment()
 
 
-def limit_rates(world, links, disks):
+def limit_rates(cluster, links, disks):
     """Patch this process. `links` has a RateLimiter by host, and `disks` by storage node."""
     for module in SCALED_MODULES:
         for name in filter(re.compile(r"[A-Z_]+_BYTES(_PER_S)?").fullmatch, vars(module)):
             if getattr(module, name) > 16 * BYTE_SCALE:
                 patch.object(module, name, getattr(module, name) // BYTE_SCALE).start()
     patch.object(generator, "SPARSE_FRAGMENT_BYTES", generator.MIN_PAYLOAD_BYTES).start()
-    world.fabric.links = defaultdict(RateLimiter, links)
+    cluster.fabric.links = defaultdict(RateLimiter, links)
     patch.object(network, "SimulatedConnection", LimitedConnection).start()
-    limiters, write_commit = {world.disks[name]: disk for name, disk in disks.items()}, LogFiles.write_commit
+    limiters, write_commit = {cluster.disks[name]: disk for name, disk in disks.items()}, LogFiles.write_commit
 
     async def write_slowly(log, records):
         sizes = [count_payload_bytes(record.chunks) for record in records if isinstance(record, DataRecord)]
         for remaining_bytes in range(BYTE_SCALE * sum(sizes), 0, -SEGMENT_BYTES):
-            await asyncio.sleep(limiters[log.disk].reserve_bytes(min(remaining_bytes, SEGMENT_BYTES), world.loop.now))
+            await asyncio.sleep(limiters[log.disk].reserve_bytes(min(remaining_bytes, SEGMENT_BYTES), cluster.loop.now))
         await write_commit(log, records)
 
     patch.object(LogFiles, "write_commit", write_slowly).start()

@@ -16,15 +16,15 @@ from runctl.sim.properties.health import HealthClaim
 from runctl.transport.errors import TransportError
 from tests.simulation.alert_path import list_relay_nodes, start_dispatchers
 from tests.simulation.commands import MAX_TRIGGER_AGE_S, Operator
-from tests.simulation.world import PARTITION
+from tests.simulation.virtual_cluster import PARTITION
 
 POLL_INTERVAL_S = 0.1
 
 
 class RecordingClients:
-    def __init__(self, world, recorder, is_tolerated=False):
-        self._world, self._recorder, self._is_tolerated = world, recorder, is_tolerated
-        self._operator = Operator(world)
+    def __init__(self, cluster, recorder, is_tolerated=False):
+        self._cluster, self._recorder, self._is_tolerated = cluster, recorder, is_tolerated
+        self._operator = Operator(cluster)
         self._dispatchers = []
         # The tick of the request that first tried to exclude each slot.
         self._exclusion_ticks = {}
@@ -32,7 +32,7 @@ class RecordingClients:
     async def poll_health(self):
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            request_tick = self._world.get_present_tick()
+            request_tick = self._cluster.get_present_tick()
             with contextlib.suppress(TransportError):
                 health = compute_health((await self._operator.controller.call(GetHealth())).conditions)
                 if health is not Health.DEGRADED:
@@ -40,8 +40,8 @@ class RecordingClients:
 
     async def send_commands(self, injection):
         """Send overlapping commands until the task `injection` is done."""
-        random = self._world.random
-        self._dispatchers = start_dispatchers(self._world)
+        random = self._cluster.random
+        self._dispatchers = start_dispatchers(self._cluster)
         commands = [self.start_run, self.start_run, self.send_alert, self.send_alert, self.exclude_slot]
         async with asyncio.TaskGroup() as group:
             while not (await asyncio.wait([injection], timeout=random.expovariate(1.0)))[0]:
@@ -56,7 +56,7 @@ class RecordingClients:
             else:
                 transitions.start_run(change, PARTITION, RunSettings(), conditions)
 
-        request_tick = self._world.get_present_tick()
+        request_tick = self._cluster.get_present_tick()
         with contextlib.suppress(TransportError):
             conditions = (await self._operator.controller.call(GetHealth())).conditions
             if await self._operator.commit_change(open_run) is Outcome.APPLIED:
@@ -64,13 +64,13 @@ class RecordingClients:
 
     async def send_alert(self):
         """Send one alert to every API server, or to some. Each acknowledgement is binding."""
-        world, random = self._world, self._world.random
+        cluster, random = self._cluster, self._cluster.random
         alert = self._operator.build_alert(random.choice([0, random.uniform(0, MAX_TRIGGER_AGE_S)]))
 
         async def call_dispatcher(dispatcher):
             with contextlib.suppress(OutcomeUnknownError):
                 accepted = (await dispatcher.dispatch_alert(alert)).alert
-                ticks = alert.trigger_tick, alert.accepted_tick, world.get_present_tick()
+                ticks = alert.trigger_tick, alert.accepted_tick, cluster.get_present_tick()
                 self._recorder.alerts.append(
                     AcknowledgedAlert(alert.id, *ticks, (accepted.start_tick, accepted.stop_tick))
                 )
@@ -81,31 +81,31 @@ class RecordingClients:
 
     async def exclude_slot(self):
         """Slot 1, which most faults hit, stays included."""
-        slot = self._world.random.choice([0, 2])
-        self._exclusion_ticks.setdefault(slot, self._world.get_present_tick())
+        slot = self._cluster.random.choice([0, 2])
+        self._exclusion_ticks.setdefault(slot, self._cluster.get_present_tick())
         with contextlib.suppress(StoreUnavailableError):
-            await self._world.random.choice(self._dispatchers).record_held_alerts()
+            await self._cluster.random.choice(self._dispatchers).record_held_alerts()
             await self._operator.commit_change(
                 lambda change: exclusions.exclude_slots(change, frozenset([slot]), True, "simulation")
             )
 
     async def finish_commands(self):
         """After the faults, include the slots again and wait until etcd records every alert that an agent holds."""
-        world, slots = self._world, frozenset(self._exclusion_ticks)
-        for agent in list_relay_nodes(world) if self._dispatchers else ():
+        cluster, slots = self._cluster, frozenset(self._exclusion_ticks)
+        for agent in list_relay_nodes(cluster) if self._dispatchers else ():
             while (await self._operator.peers.call(agent.address, GetUnrecordedAlerts(), 1.0)).alerts:
                 await asyncio.sleep(POLL_INTERVAL_S)
         while slots and self._has_exclusions():
             await self._operator.commit_change(lambda change: exclusions.include_slots(change, slots, ""))
         for slot, request_tick in self._exclusion_ticks.items():
-            self._recorder.exclusions[slot] = [(request_tick, world.get_present_tick())]
+            self._recorder.exclusions[slot] = [(request_tick, cluster.get_present_tick())]
 
     def _has_exclusions(self):
-        control = self._world.read_table(CONTROL)[CONTROL.prefix]
+        control = self._cluster.read_table(CONTROL)[CONTROL.prefix]
         return control.deferred_exclusions or exclusions.list_active_exclusions(control)
 
     def _record_claim(self, description, request_tick):
-        world = self._world
+        cluster = self._cluster
         self._recorder.claims.append(
-            HealthClaim(description, world.spec.slots_by_id, request_tick, world.get_present_tick())
+            HealthClaim(description, cluster.spec.slots_by_id, request_tick, cluster.get_present_tick())
         )

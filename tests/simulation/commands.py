@@ -22,27 +22,27 @@ from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 from tests.simulation.alert_path import list_relay_nodes
 from tests.simulation.store import RemoteStore
-from tests.simulation.world import PARTITION
+from tests.simulation.virtual_cluster import PARTITION
 
 OPERATOR_HOST = "operator"
 # Leaves a look-back at least 2.5 s of a 10 s ring, and often reaches beyond a 3 s ring.
 MAX_TRIGGER_AGE_S = 2.5
 
 
-def update_directives(world, **fields):
-    directives = world.read_table(DIRECTIVES).get(DIRECTIVES.prefix, Directives())
-    world.store.apply_transaction(
+def update_directives(cluster, **fields):
+    directives = cluster.read_table(DIRECTIVES).get(DIRECTIVES.prefix, Directives())
+    cluster.store.apply_transaction(
         Transaction({}, {DIRECTIVES.prefix: DIRECTIVES.encode(replace(directives, **fields))})
     )
 
 
 class Operator:
-    def __init__(self, world):
-        self._world = world
-        self._store = RemoteStore(world.store, world.fabric, OPERATOR_HOST)
-        self.peers = PeerPool(world.create_network(OPERATOR_HOST))
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._store = RemoteStore(cluster.store, cluster.fabric, OPERATOR_HOST)
+        self.peers = PeerPool(cluster.create_network(OPERATOR_HOST))
         self.controller = ControllerClient(
-            self.peers, [node.address for node in world.spec.list_nodes(NodeKind.CONTROLLER)]
+            self.peers, [node.address for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
         )
         self.started_run_numbers = []
 
@@ -63,7 +63,7 @@ class Operator:
 
     async def deliver_alert(self, alert):
         """Give `alert` to the agents that can be reached, without etcd."""
-        agents = list_relay_nodes(self._world)
+        agents = list_relay_nodes(self._cluster)
         calls = [self.peers.call(agent.address, DeliverAlert(alert), 1.0) for agent in agents]
         await asyncio.gather(*calls, return_exceptions=True)
 
@@ -74,14 +74,16 @@ class Operator:
         await asyncio.gather(self.deliver_alert(alert), recording)
 
     def build_alert(self, trigger_age_s, is_drill=False):
-        tick = self._world.get_present_tick()
-        return dumps.build_alert(self._world.spec, str(tick), "source", tick - to_ticks(trigger_age_s), tick, is_drill)
+        tick = self._cluster.get_present_tick()
+        return dumps.build_alert(
+            self._cluster.spec, str(tick), "source", tick - to_ticks(trigger_age_s), tick, is_drill
+        )
 
     async def rebalance_slots(self):
         await self.controller.call(RebalanceSlots("operator"), 0.5)
 
     async def send_commands(self, end_time):
-        world, random = self._world, self._world.random
+        cluster, random = self._cluster, self._cluster.random
         run_transitions = [
             transitions.start_next_run,
             transitions.pause_run,
@@ -98,10 +100,10 @@ class Operator:
                 lambda step=step: self.commit_change(lambda change: self._apply_step(step, change))
                 for step in run_transitions
             ],
-            lambda: self.controller.call(MoveSlots([random.choice(world.spec.slots).slot], None, "operator"), 0.5),
+            lambda: self.controller.call(MoveSlots([random.choice(cluster.spec.slots).slot], None, "operator"), 0.5),
             self.rebalance_slots,
         ]
-        while world.loop.time() + (delay_s := random.expovariate(0.7)) < end_time:
+        while cluster.loop.time() + (delay_s := random.expovariate(0.7)) < end_time:
             await asyncio.sleep(delay_s)
             with contextlib.suppress(TransportError):
                 await random.choice(commands)()
@@ -111,7 +113,7 @@ class Operator:
 
     async def _send_earlier_alert(self):
         """Send an alert with a trigger in the past, usually just after a dump or drill has begun."""
-        random = self._world.random
+        random = self._cluster.random
         if random.random() < 0.7:
             await self.send_alert_by_both_paths(is_drill=random.random() < 0.5)
             await asyncio.sleep(random.choice([0.02, 0.5, 2.0]) * random.random())
@@ -121,7 +123,7 @@ class Operator:
         with contextlib.suppress(TransportError, StoreUnavailableError):
             [entry], _ = await self._store.get_keys([CONTROL.prefix])
             control = CONTROL.decode(entry.value) if entry.value else None
-            change = ControlChange(control, self._world.spec, self._world.get_present_tick(), "operator")
+            change = ControlChange(control, self._cluster.spec, self._cluster.get_present_tick(), "operator")
             edit(change)
             result = await self._store.commit(change.build_transaction(entry.revision))
             if result.outcome is Outcome.APPLIED and change.control.last_run_number != change.original.last_run_number:

@@ -14,8 +14,8 @@ from runctl.sim.properties.health import iterate_health_violations, list_outages
 
 
 class EvidenceRecorder:
-    def __init__(self, world):
-        self._world = world
+    def __init__(self, cluster):
+        self._cluster = cluster
         # What the clients sent and were told.
         self.claims, self.alerts, self.exclusions = [], [], {}
         # For each slot and stream, the fragments that the oracle has read back.
@@ -23,25 +23,25 @@ class EvidenceRecorder:
         self._saves = []
         # Each is the tick of a commit and its control record.
         self._commits = []
-        apply_transaction = world.store.apply_transaction
+        apply_transaction = cluster.store.apply_transaction
 
         def observe_transaction(transaction):
             result = apply_transaction(transaction)
             if result.outcome is Outcome.APPLIED and CONTROL.prefix in transaction.puts:
-                self._commits.append((world.get_present_tick(), CONTROL.decode(transaction.puts[CONTROL.prefix])))
+                self._commits.append((cluster.get_present_tick(), CONTROL.decode(transaction.puts[CONTROL.prefix])))
             return result
 
-        world.store.apply_transaction = observe_transaction
+        cluster.store.apply_transaction = observe_transaction
 
     def record_save(self, slot, stream, start_tick, end_tick):
         """Storage has just acknowledged fragments, and no gap record, for [start_tick, end_tick)."""
-        self._saves.append(((slot, stream), RangeEvent(start_tick, end_tick, self._world.get_present_tick())))
+        self._saves.append(((slot, stream), RangeEvent(start_tick, end_tick, self._cluster.get_present_tick())))
 
     def collect_evidence(self):
-        evidence = CaptureEvidence(self._world.spec)
+        evidence = CaptureEvidence(self._cluster.spec)
         for log, save in self._saves:
             evidence.acknowledgements[log].append(save)
-        for key, gap in self._world.read_table(LOSSES).items():
+        for key, gap in self._cluster.read_table(LOSSES).items():
             evidence.losses[parse_log_key(LOSSES, key)].append(gap)
         for log, request in self._iterate_requests():
             evidence.requests[log].append(request)
@@ -66,7 +66,7 @@ class EvidenceRecorder:
 
     def _iterate_requests(self):
         """A tick is requested from the first commit in which a run or dump has it, if it has it in the end."""
-        records = [*self._world.read_table(RUNS).values(), *self._world.read_table(DUMPS).values()]
+        records = [*self._cluster.read_table(RUNS).values(), *self._cluster.read_table(DUMPS).values()]
         final_records = {(type(record), record.number): record for record in records}
         for commit_tick, control in self._commits:
             for record in control.list_records():

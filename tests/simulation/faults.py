@@ -11,70 +11,70 @@ from runctl.sim.bench.chaos.schedule import FRONTEND_CLOCK_OPTIONS
 from runctl.sim.faults import FaultKind
 from tests.simulation.commands import OPERATOR_HOST, update_directives
 from tests.simulation.store import STORE_HOST
-from tests.simulation.world import FRONTEND
+from tests.simulation.virtual_cluster import FRONTEND
 
 logger = logging.getLogger(__name__)
 
 
-def list_slot_nodes(world, slot=1):
+def list_slot_nodes(cluster, slot=1):
     """Return the owner of `slot` and the storage nodes that it prefers."""
-    lease = world.read_slot_record(slot).find_lease(Role.OWNER)
+    lease = cluster.read_slot_record(slot).find_lease(Role.OWNER)
     return [lease.writer.node, *(replica.node for replica in lease.nodeset[: lease.replica_count])] if lease else []
 
 
-def choose_node(world, *kinds):
+def choose_node(cluster, *kinds):
     """Prefer the nodes that serve slot 1, so that successive faults hit the same log."""
-    kind = world.random.choice(kinds or [NodeKind.READOUT, NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER])
-    involved = [*list_slot_nodes(world), world.read_table(TERM)[TERM.prefix].node]
-    names = world.list_names(kind)
-    name = world.random.choices(names, [6 if name in involved else 1 for name in names])[0]
+    kind = cluster.random.choice(kinds or [NodeKind.READOUT, NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER])
+    involved = [*list_slot_nodes(cluster), cluster.read_table(TERM)[TERM.prefix].node]
+    names = cluster.list_names(kind)
+    name = cluster.random.choices(names, [6 if name in involved else 1 for name in names])[0]
     logger.info("the fault's target is %s", name)
     return name
 
 
-def get_host(world, name):
-    return world.nodes[name].address.host
+def get_host(cluster, name):
+    return cluster.nodes[name].address.host
 
 
-def list_hosts(world):
-    return [server.host for server in world.spec.servers] + [STORE_HOST, FRONTEND.host, OPERATOR_HOST]
+def list_hosts(cluster):
+    return [server.host for server in cluster.spec.servers] + [STORE_HOST, FRONTEND.host, OPERATOR_HOST]
 
 
-def cut_links(world, hosts, other_hosts, is_one_way=False):
+def cut_links(cluster, hosts, other_hosts, is_one_way=False):
     links = list(itertools.product(hosts, other_hosts))
     reverse_links = [(target, source) for source, target in links]
-    links = world.random.choice([links, reverse_links]) if is_one_way else links + reverse_links
-    world.fabric.cut_counts.update(links)
+    links = cluster.random.choice([links, reverse_links]) if is_one_way else links + reverse_links
+    cluster.fabric.cut_counts.update(links)
     yield
-    world.fabric.cut_counts.subtract(links)
+    cluster.fabric.cut_counts.subtract(links)
 
 
-def cut_power(world, names):
-    cut = cut_links(world, [get_host(world, name) for name in names], list_hosts(world))
+def cut_power(cluster, names):
+    cut = cut_links(cluster, [get_host(cluster, name) for name in names], list_hosts(cluster))
     next(cut)
     for name in names:
-        world.kill_server(name)
-        if name in world.disks:
-            world.disks[name].lose_power(world.random)
+        cluster.kill_server(name)
+        if name in cluster.disks:
+            cluster.disks[name].lose_power(cluster.random)
     yield
     next(cut, None)
     for name in names:
-        world.start_node(name)
+        cluster.start_node(name)
 
 
-def kill_nodes(world, names):
+def kill_nodes(cluster, names):
     """An agent usually reports the exit, but it may be restarting too."""
     for name in names:
-        world.kill_node(name)
-        if world.random.random() < 0.7:
-            world.report_exit(name)
+        cluster.kill_node(name)
+        if cluster.random.random() < 0.7:
+            cluster.report_exit(name)
     yield
     for name in names:
-        world.start_node(name)
+        cluster.start_node(name)
 
 
-def pause_nodes(world, names):
-    processes = [world.processes[name] for name in names]
+def pause_nodes(cluster, names):
+    processes = [cluster.processes[name] for name in names]
     for process in processes:
         process.is_paused = True
     yield
@@ -82,50 +82,50 @@ def pause_nodes(world, names):
         process.resume()
 
 
-def kill_process(world, *kinds):
-    return kill_nodes(world, [choose_node(world, *kinds)])
+def kill_process(cluster, *kinds):
+    return kill_nodes(cluster, [choose_node(cluster, *kinds)])
 
 
-def kill_owner(world):
-    return kill_process(world, NodeKind.READOUT)
+def kill_owner(cluster):
+    return kill_process(cluster, NodeKind.READOUT)
 
 
-def pause_process(world, *kinds):
-    return pause_nodes(world, [choose_node(world, *kinds)])
+def pause_process(cluster, *kinds):
+    return pause_nodes(cluster, [choose_node(cluster, *kinds)])
 
 
-def list_writers(world, *roles):
-    return [writer.node for writer in map(world.read_slot_record(1).find_writer, roles) if writer]
+def list_writers(cluster, *roles):
+    return [writer.node for writer in map(cluster.read_slot_record(1).find_writer, roles) if writer]
 
 
-def fail_standby(world):
-    return world.random.choice([kill_nodes, pause_nodes, cut_power])(world, list_writers(world, Role.STANDBY))
+def fail_standby(cluster):
+    return cluster.random.choice([kill_nodes, pause_nodes, cut_power])(cluster, list_writers(cluster, Role.STANDBY))
 
 
-def fail_both_writers(world):
-    names = list_writers(world, Role.OWNER, Role.STANDBY)
-    return world.random.choice([kill_nodes, pause_nodes, cut_power])(world, names)
+def fail_both_writers(cluster):
+    names = list_writers(cluster, Role.OWNER, Role.STANDBY)
+    return cluster.random.choice([kill_nodes, pause_nodes, cut_power])(cluster, names)
 
 
-def cut_owner_from_standby(world):
-    sides = ([get_host(world, name) for name in list_writers(world, role)] for role in (Role.OWNER, Role.STANDBY))
-    return cut_links(world, *sides, world.random.random() < 0.5)
+def cut_owner_from_standby(cluster):
+    sides = ([get_host(cluster, name) for name in list_writers(cluster, role)] for role in (Role.OWNER, Role.STANDBY))
+    return cut_links(cluster, *sides, cluster.random.random() < 0.5)
 
 
-def pause_control_plane(world):
-    start_tick, pause = world.get_present_tick(), pause_nodes(world, world.list_names(NodeKind.CONTROLLER))
-    yield from zip(pause, cut_links(world, [STORE_HOST], list_hosts(world)), strict=True)
-    world.control_outages.append((start_tick, world.get_present_tick()))
+def pause_control_plane(cluster):
+    start_tick, pause = cluster.get_present_tick(), pause_nodes(cluster, cluster.list_names(NodeKind.CONTROLLER))
+    yield from zip(pause, cut_links(cluster, [STORE_HOST], list_hosts(cluster)), strict=True)
+    cluster.control_outages.append((start_tick, cluster.get_present_tick()))
 
 
-def fail_rack_without_control_plane(world):
-    fault = world.random.choice([lose_rack_power, lose_rack_power, isolate_server, kill_owner, fail_syncs])
-    return zip(fault(world), pause_control_plane(world), strict=True)
+def fail_rack_without_control_plane(cluster):
+    fault = cluster.random.choice([lose_rack_power, lose_rack_power, isolate_server, kill_owner, fail_syncs])
+    return zip(fault(cluster), pause_control_plane(cluster), strict=True)
 
 
-def slow_down_cpu(world):
+def slow_down_cpu(cluster):
     """As with `sim fault slow-cpu`, the process runs for only a share of every 100 ms."""
-    process, running_s = world.processes[choose_node(world)], world.random.choice([0.002, 0.01, 0.03])
+    process, running_s = cluster.processes[choose_node(cluster)], cluster.random.choice([0.002, 0.01, 0.03])
 
     async def throttle_process():
         while True:
@@ -134,137 +134,142 @@ def slow_down_cpu(world):
             process.resume()
             await asyncio.sleep(running_s)
 
-    throttle = world.loop.create_task(throttle_process())
+    throttle = cluster.loop.create_task(throttle_process())
     yield
     throttle.cancel()
     process.resume()
 
 
-def hold_frontend_fault(world, kind, **options):
+def hold_frontend_fault(cluster, kind, **options):
     logger.info("the fault's options are %s", options)
-    period = world.inject_frontend_fault(kind, **options)
+    period = cluster.inject_frontend_fault(kind, **options)
     yield
-    world.end_frontend_fault(period)
+    cluster.end_frontend_fault(period)
 
 
-def disturb_frontend_clock(world):
-    return hold_frontend_fault(world, FaultKind.FRONTEND_CLOCK, **world.random.choice(FRONTEND_CLOCK_OPTIONS))
+def disturb_frontend_clock(cluster):
+    return hold_frontend_fault(cluster, FaultKind.FRONTEND_CLOCK, **cluster.random.choice(FRONTEND_CLOCK_OPTIONS))
 
 
-def cut_frontend_links(world):
-    slots = world.random.sample(list(world.spec.slots_by_id), world.random.randint(1, 2))
-    return hold_frontend_fault(world, FaultKind.FRONTEND_LINK_DOWN, slots=slots)
+def cut_frontend_links(cluster):
+    slots = cluster.random.sample(list(cluster.spec.slots_by_id), cluster.random.randint(1, 2))
+    return hold_frontend_fault(cluster, FaultKind.FRONTEND_LINK_DOWN, slots=slots)
 
 
-def pause_controller_and_kill_owner(world):
+def pause_controller_and_kill_owner(cluster):
     """The woken controller gives orders until it learns of its successor."""
-    return zip(pause_process(world, NodeKind.CONTROLLER), kill_owner(world), strict=True)
+    return zip(pause_process(cluster, NodeKind.CONTROLLER), kill_owner(cluster), strict=True)
 
 
-def reset_connections(world):
-    process = world.processes[choose_node(world)]
-    for connection in world.fabric.connections:
+def reset_connections(cluster):
+    process = cluster.processes[choose_node(cluster)]
+    for connection in cluster.fabric.connections:
         if connection.process is process:
-            world.loop.call_soon(connection.close, "injected reset", context=process.context)
+            cluster.loop.call_soon(connection.close, "injected reset", context=process.context)
     yield
 
 
-def lose_server_power(world):
-    return cut_power(world, [choose_node(world)])
+def lose_server_power(cluster):
+    return cut_power(cluster, [choose_node(cluster)])
 
 
-def lose_rack_power(world):
-    rack = world.nodes[choose_node(world)].server.rack
-    return cut_power(world, [name for name, node in world.nodes.items() if node.server.rack == rack])
+def lose_rack_power(cluster):
+    rack = cluster.nodes[choose_node(cluster)].server.rack
+    return cut_power(cluster, [name for name, node in cluster.nodes.items() if node.server.rack == rack])
 
 
-def lose_owner_and_replicas(world):
-    return cut_power(world, list_slot_nodes(world))
+def lose_owner_and_replicas(cluster):
+    return cut_power(cluster, list_slot_nodes(cluster))
 
 
-def isolate_owner_with_replicas(world):
+def isolate_owner_with_replicas(cluster):
     """The owner keeps saving, while its standby lacks a copyset and no controller can fence either."""
-    hosts = [get_host(world, name) for name in list_slot_nodes(world)]
-    return cut_links(world, hosts, [host for host in list_hosts(world) if host not in [*hosts, FRONTEND.host]])
+    hosts = [get_host(cluster, name) for name in list_slot_nodes(cluster)]
+    return cut_links(cluster, hosts, [host for host in list_hosts(cluster) if host not in [*hosts, FRONTEND.host]])
 
 
-def lose_all_power(world):
-    return cut_power(world, list(world.nodes))
+def lose_all_power(cluster):
+    return cut_power(cluster, list(cluster.nodes))
 
 
-def isolate_server(world):
-    return cut_links(world, [get_host(world, choose_node(world))], list_hosts(world), world.random.random() < 0.5)
+def isolate_server(cluster):
+    return cut_links(
+        cluster, [get_host(cluster, choose_node(cluster))], list_hosts(cluster), cluster.random.random() < 0.5
+    )
 
 
-def cut_owner_from_one_role(world):
+def cut_owner_from_one_role(cluster):
     roles = [
-        [get_host(world, name) for name in world.list_names(kind)] for kind in (NodeKind.STORAGE, NodeKind.CONTROLLER)
+        [get_host(cluster, name) for name in cluster.list_names(kind)]
+        for kind in (NodeKind.STORAGE, NodeKind.CONTROLLER)
     ]
-    hosts = world.random.choice([*roles, [FRONTEND.host]])
-    return cut_links(world, [get_host(world, choose_node(world, NodeKind.READOUT))], hosts, world.random.random() < 0.5)
+    hosts = cluster.random.choice([*roles, [FRONTEND.host]])
+    return cut_links(
+        cluster, [get_host(cluster, choose_node(cluster, NodeKind.READOUT))], hosts, cluster.random.random() < 0.5
+    )
 
 
-def cut_one_link(world):
-    other_host = world.random.choice(list_hosts(world))
+def cut_one_link(cluster):
+    other_host = cluster.random.choice(list_hosts(cluster))
     logger.info("the link's other host is %s", other_host)
-    return cut_links(world, [get_host(world, choose_node(world))], [other_host], world.random.random() < 0.5)
+    return cut_links(cluster, [get_host(cluster, choose_node(cluster))], [other_host], cluster.random.random() < 0.5)
 
 
-def lose_store_quorum(world):
-    return cut_links(world, [STORE_HOST], list_hosts(world), world.random.random() < 0.5)
+def lose_store_quorum(cluster):
+    return cut_links(cluster, [STORE_HOST], list_hosts(cluster), cluster.random.random() < 0.5)
 
 
-def cut_controller_from_store(world):
-    host = get_host(world, choose_node(world, NodeKind.CONTROLLER))
-    return cut_links(world, [host], [STORE_HOST], world.random.random() < 0.5)
+def cut_controller_from_store(cluster):
+    host = get_host(cluster, choose_node(cluster, NodeKind.CONTROLLER))
+    return cut_links(cluster, [host], [STORE_HOST], cluster.random.random() < 0.5)
 
 
-def delay_packets(world):
-    host = world.random.choice([STORE_HOST, get_host(world, choose_node(world))])
-    links = [link for other in list_hosts(world) for link in ((host, other), (other, host))]
-    world.fabric.extra_delays_s.update({link: world.random.choice([0.05, 0.3, 1.0]) for link in links})
+def delay_packets(cluster):
+    host = cluster.random.choice([STORE_HOST, get_host(cluster, choose_node(cluster))])
+    links = [link for other in list_hosts(cluster) for link in ((host, other), (other, host))]
+    cluster.fabric.extra_delays_s.update({link: cluster.random.choice([0.05, 0.3, 1.0]) for link in links})
     yield
     for link in links:
-        world.fabric.extra_delays_s.pop(link, None)
+        cluster.fabric.extra_delays_s.pop(link, None)
 
 
-def drop_packets(world):
-    world.fabric.loss_rate = world.random.choice([0.01, 0.1, 0.4])
+def drop_packets(cluster):
+    cluster.fabric.loss_rate = cluster.random.choice([0.01, 0.1, 0.4])
     yield
-    world.fabric.loss_rate = 0.0
+    cluster.fabric.loss_rate = 0.0
 
 
-def drop_store_replies(world):
-    world.store.lost_reply_count = world.random.randint(1, 10)
+def drop_store_replies(cluster):
+    cluster.store.lost_reply_count = cluster.random.randint(1, 10)
     yield
-    world.store.lost_reply_count = 0
+    cluster.store.lost_reply_count = 0
 
 
-def slow_down_disk(world):
-    name = choose_node(world, NodeKind.STORAGE)
-    world.disk_latencies_s[name] = world.random.choice([0.1, 0.3, 1.0])
+def slow_down_disk(cluster):
+    name = choose_node(cluster, NodeKind.STORAGE)
+    cluster.disk_latencies_s[name] = cluster.random.choice([0.1, 0.3, 1.0])
     yield
-    world.disk_latencies_s[name] = 0.004
+    cluster.disk_latencies_s[name] = 0.004
 
 
-def slow_down_all_disks(world):
-    world.disk_latencies_s.update(dict.fromkeys(world.disks, world.random.choice([0.1, 0.5])))
+def slow_down_all_disks(cluster):
+    cluster.disk_latencies_s.update(dict.fromkeys(cluster.disks, cluster.random.choice([0.1, 0.5])))
     yield
-    world.disk_latencies_s.update(dict.fromkeys(world.disks, 0.004))
+    cluster.disk_latencies_s.update(dict.fromkeys(cluster.disks, 0.004))
 
 
-def fail_syncs(world):
-    name = choose_node(world, NodeKind.STORAGE)
-    world.disks[name].is_sync_failing = True
+def fail_syncs(cluster):
+    name = choose_node(cluster, NodeKind.STORAGE)
+    cluster.disks[name].is_sync_failing = True
     yield
-    world.kill_node(name)
-    world.disks[name].is_sync_failing = False
-    world.disks[name].lose_power(world.random)
-    world.start_node(name)
+    cluster.kill_node(name)
+    cluster.disks[name].is_sync_failing = False
+    cluster.disks[name].lose_power(cluster.random)
+    cluster.start_node(name)
 
 
-def fill_disks(world, count=None):
-    disks = world.random.sample(list(world.disks.values()), count or world.random.randint(2, len(world.disks)))
+def fill_disks(cluster, count=None):
+    disks = cluster.random.sample(list(cluster.disks.values()), count or cluster.random.randint(2, len(cluster.disks)))
     for disk in disks:
         disk.total_bytes = disk.used_bytes
     yield
@@ -272,66 +277,66 @@ def fill_disks(world, count=None):
         disk.total_bytes = 2**30
 
 
-def fill_one_disk(world):
-    return fill_disks(world, 1)
+def fill_one_disk(cluster):
+    return fill_disks(cluster, 1)
 
 
-def drain_server(world, *kinds):
-    update_directives(world, draining_servers=(world.nodes[choose_node(world, *kinds)].server.name,))
+def drain_server(cluster, *kinds):
+    update_directives(cluster, draining_servers=(cluster.nodes[choose_node(cluster, *kinds)].server.name,))
     yield
-    update_directives(world, draining_servers=())
+    update_directives(cluster, draining_servers=())
 
 
-def drain_storage_server(world):
-    return drain_server(world, NodeKind.STORAGE)
+def drain_storage_server(cluster):
+    return drain_server(cluster, NodeKind.STORAGE)
 
 
-def choose_damaged_node(world):
-    name = choose_node(world, NodeKind.STORAGE)
-    if name not in world.damaged_nodes and len(world.damaged_nodes) < world.spec.replica_count - 1:
-        world.damaged_nodes.append(name)
-    return name if name in world.damaged_nodes else world.damaged_nodes[0]
+def choose_damaged_node(cluster):
+    name = choose_node(cluster, NodeKind.STORAGE)
+    if name not in cluster.damaged_nodes and len(cluster.damaged_nodes) < cluster.spec.replica_count - 1:
+        cluster.damaged_nodes.append(name)
+    return name if name in cluster.damaged_nodes else cluster.damaged_nodes[0]
 
 
-def roll_back_disk(world):
+def roll_back_disk(cluster):
     """The node restarts with an empty or older disk, perhaps just as the owner dies."""
-    name = choose_damaged_node(world)
-    snapshot = world.random.choice([{}, world.disks[name].take_snapshot()])
+    name = choose_damaged_node(cluster)
+    snapshot = cluster.random.choice([{}, cluster.disks[name].take_snapshot()])
     yield
-    restarted = [name, *[choose_node(world, NodeKind.READOUT)] * world.random.randint(0, 1)]
+    restarted = [name, *[choose_node(cluster, NodeKind.READOUT)] * cluster.random.randint(0, 1)]
     for node in restarted:
-        world.kill_node(node)
-    world.disks[name].restore_snapshot(snapshot)
+        cluster.kill_node(node)
+    cluster.disks[name].restore_snapshot(snapshot)
     for node in restarted:
-        world.start_node(node)
+        cluster.start_node(node)
 
 
-def corrupt_tail_and_kill_owner(world):
-    disk = world.disks[choose_damaged_node(world)]
+def corrupt_tail_and_kill_owner(cluster):
+    disk = cluster.disks[choose_damaged_node(cluster)]
     for file_name, data in disk.files.items():
         if (offset := data.rfind(b"data")) >= 0:
-            disk.flip_byte(file_name, world.random.choice([offset, offset, world.random.randrange(len(data))]))
-    return kill_owner(world)
+            disk.flip_byte(file_name, cluster.random.choice([offset, offset, cluster.random.randrange(len(data))]))
+    return kill_owner(cluster)
 
 
-def truncate_log_and_kill_storage(world):
+def truncate_log_and_kill_storage(cluster):
     """Repair may find only a part of an extent until the killed node returns."""
-    name = choose_damaged_node(world)
-    world.kill_node(name)
-    disk, fraction = world.disks[name], world.random.random()
+    name = choose_damaged_node(cluster)
+    cluster.kill_node(name)
+    disk, fraction = cluster.disks[name], cluster.random.random()
     disk.restore_snapshot({key: data[: int(fraction * len(data))] for key, data in disk.take_snapshot().items()})
-    world.start_node(name)
-    return world.random.choice([fail_syncs(world), kill_process(world, NodeKind.STORAGE)])
+    cluster.start_node(name)
+    return cluster.random.choice([fail_syncs(cluster), kill_process(cluster, NodeKind.STORAGE)])
 
 
-def wipe_disk_and_declare_lost(world):
+def wipe_disk_and_declare_lost(cluster):
     """The declaration must not turn data into a gap while another replica is merely down."""
-    name = choose_damaged_node(world)
-    world.kill_node(name)
-    world.disks[name].restore_snapshot({})
-    update_directives(world, lost_nodes=(name,))
+    name = choose_damaged_node(cluster)
+    cluster.kill_node(name)
+    cluster.disks[name].restore_snapshot({})
+    update_directives(cluster, lost_nodes=(name,))
     yield
-    world.start_node(name)
+    cluster.start_node(name)
 
 
 # One of these at a time must cost no data.

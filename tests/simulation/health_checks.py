@@ -22,14 +22,14 @@ class HealthSample(NamedTuple):
 
 
 def run_health_script(play_script, seed=1):
-    """Await `play_script(world, operator)` on an idle, healthy cluster with a 10 s ring. No oracle checks it."""
+    """Await `play_script(cluster, operator)` on an idle, healthy cluster with a 10 s ring. No oracle checks it."""
 
-    async def play_scenario(world, *_):
-        operator = Operator(world)
-        await world.boot()
-        await scenario.wait_until_capturing(world, operator)
+    async def play_scenario(cluster, *_):
+        operator = Operator(cluster)
+        await cluster.boot()
+        await scenario.wait_until_capturing(cluster, operator)
         await asyncio.sleep(1)
-        await play_script(world, operator)
+        await play_script(cluster, operator)
 
     replacement = patch.multiple(
         scenario, play_and_check_properties=play_scenario, Oracle=lambda _: SimpleNamespace(counts={})
@@ -38,12 +38,12 @@ def run_health_script(play_script, seed=1):
     assert not result.failure, result.failure
 
 
-async def sample_health(world, operator, duration_s):
-    start_time, samples = world.loop.time(), []
-    while world.loop.time() < start_time + duration_s:
+async def sample_health(cluster, operator, duration_s):
+    start_time, samples = cluster.loop.time(), []
+    while cluster.loop.time() < start_time + duration_s:
         with contextlib.suppress(TransportError):
             conditions = (await operator.controller.call(GetHealth())).conditions
-            samples.append(HealthSample(world.loop.time() - start_time, compute_health(conditions), conditions))
+            samples.append(HealthSample(cluster.loop.time() - start_time, compute_health(conditions), conditions))
         await asyncio.sleep(0.02)
     return samples
 
@@ -52,11 +52,11 @@ def list_health_changes(samples, after_s=0.0):
     return [health for health, _ in groupby(sample.health for sample in samples if sample.elapsed_s >= after_s)]
 
 
-def read_alarms(world):
-    return {alarm.condition.key: alarm for alarm in world.read_table(ALARMS).values()}
+def read_alarms(cluster):
+    return {alarm.condition.key: alarm for alarm in cluster.read_table(ALARMS).values()}
 
 
-async def restart_active_controller(world, operator):
+async def restart_active_controller(cluster, operator):
     name = f"controller-{(await operator.controller.call(GetHealth())).controller_server}"
-    world.kill_node(name)
-    world.start_node(name)
+    cluster.kill_node(name)
+    cluster.start_node(name)

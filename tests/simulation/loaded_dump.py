@@ -32,8 +32,8 @@ from tests.simulation.bandwidth import BYTE_SCALE, RateLimiter, limit_rates
 from tests.simulation.commands import Operator
 from tests.simulation.faults import cut_power
 from tests.simulation.scenario import SEED_OFFSET, wait_until_capturing
+from tests.simulation.virtual_cluster import GRID_TICKS, VirtualCluster, build_spec
 from tests.simulation.virtual_loop import VirtualLoop
-from tests.simulation.world import GRID_TICKS, World, build_spec
 
 RING_DEPTH_S = 10.0
 # After scaling, the index is a large part of a chunk, so it counts as payload.
@@ -115,7 +115,7 @@ def build_loaded_spec(load, random):
     return replace(build_spec(2, RING_DEPTH_S), servers=tuple(servers), slots=tuple(slots), dump=dump)
 
 
-class LoadedWorld(World):
+class LoadedWorld(VirtualCluster):
     def __init__(self, load, ledger_directory):
         random = Random(load.seed + SEED_OFFSET)
         super().__init__(build_loaded_spec(load, random), random)

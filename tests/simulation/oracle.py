@@ -30,28 +30,28 @@ from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.sim.frontend.faults import list_dropped_ranges
 from tests.simulation.archive import SimulatedArchive, read_fragments
 from tests.simulation.evidence import EvidenceRecorder
-from tests.simulation.world import GRID_TICKS, build_payload
+from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
 
 
 class Oracle:
     """It patches classes, so each scenario runs in its own process."""
 
-    def __init__(self, world):
-        self._world = world
+    def __init__(self, cluster):
+        self._cluster = cluster
         # For each log, the ticks that some writer has counted as saved.
         self._saved_ranges = defaultdict(list)
         self._saved_ranges_by_epoch = defaultdict(dict)
         self._values = {}
         self._lost_nodes = set()
-        self.archive = SimulatedArchive(world)
+        self.archive = SimulatedArchive(cluster)
         # The checks of single transactions assume one history. Those of the stored data apply in any case.
         self.is_store_rolled_back = False
         # For each table and log, every key that was ever written.
         self._log_keys = defaultdict(set)
         self.counts = Counter()
         self.peak_age_s = 0.0
-        self.recorder = EvidenceRecorder(world)
-        record_sync, apply_transaction = LogWriter.record_sync, world.store.apply_transaction
+        self.recorder = EvidenceRecorder(cluster)
+        record_sync, apply_transaction = LogWriter.record_sync, cluster.store.apply_transaction
 
         def observe_sync(writer, batch, replica):
             if extent := record_sync(writer, batch, replica):
@@ -59,33 +59,33 @@ class Oracle:
             return extent
 
         def observe_transaction(transaction):
-            old_entries = list(filter(None, map(world.store.entries.get, [*transaction.puts, *transaction.deletes])))
+            old_entries = list(filter(None, map(cluster.store.entries.get, [*transaction.puts, *transaction.deletes])))
             result = apply_transaction(transaction)
             if result.outcome is Outcome.APPLIED and not self.is_store_rolled_back:
                 self._run_check(self._check_transaction, transaction, old_entries)
             return result
 
-        LogWriter.record_sync, world.store.apply_transaction = observe_sync, observe_transaction
+        LogWriter.record_sync, cluster.store.apply_transaction = observe_sync, observe_transaction
 
     def _run_check(self, check, *arguments):
         try:
             check(*arguments)
         except AssertionError as error:
-            self._world.errors.append(error)
+            self._cluster.errors.append(error)
 
     def _list_values(self, table, log):
-        entries = self._world.store.entries
+        entries = self._cluster.store.entries
         return [table.decode(entries[key].value) for key in sorted(self._log_keys[table, log] & entries.keys())]
 
     def _get_trimmed_tick(self, log):
-        entry = self._world.store.entries.get(TRIMS.build_key(*log))
+        entry = self._cluster.store.entries.get(TRIMS.build_key(*log))
         return TRIMS.decode(entry.value) if entry else MIN_TICK
 
     def _list_committed_data(self, log):
         """Include the trimmed ticks, and the `storage_lost` ones once `replica_count` disks are gone (F1)."""
-        world = self._world
+        cluster = self._cluster
         ranges = [(MIN_TICK, self._get_trimmed_tick(log)), *list_extent_ranges(self._list_values(EXTENTS, log))]
-        if len(self._lost_nodes.union(world.damaged_nodes)) >= world.spec.replica_count:
+        if len(self._lost_nodes.union(cluster.damaged_nodes)) >= cluster.spec.replica_count:
             ranges += list_gap_ranges(
                 gap for gap in self._list_values(LOSSES, log) if gap.reason is GapReason.STORAGE_LOST
             )
@@ -95,14 +95,14 @@ class Oracle:
         return self._list_committed_data(log) + list_gap_ranges(self._list_values(LOSSES, log))
 
     def _check_copies(self, log, extent):
-        world = self._world
-        racks = {world.nodes[replica.node].server.rack for replica in extent.replicas}
-        assert len(racks) >= world.spec.replica_count, f"F7: {extent} of {log} is in too few racks"
+        cluster = self._cluster
+        racks = {cluster.nodes[replica.node].server.rack for replica in extent.replicas}
+        assert len(racks) >= cluster.spec.replica_count, f"F7: {extent} of {log} is in too few racks"
         start_tick = max(extent.start_tick, self._get_trimmed_tick(log))
         for replica in extent.replicas if start_tick < extent.end_tick else ():
             for tick in (start_tick, extent.end_tick - GRID_TICKS):
-                is_synced = world.disks[replica.node].has_synced(build_payload(*log, tick))
-                assert is_synced or replica.node in world.damaged_nodes, f"F1: {replica.node} lacks {tick} of {log}"
+                is_synced = cluster.disks[replica.node].has_synced(build_payload(*log, tick))
+                assert is_synced or replica.node in cluster.damaged_nodes, f"F1: {replica.node} lacks {tick} of {log}"
 
     def _check_save(self, log, extent):
         self._check_copies(log, extent)
@@ -125,16 +125,16 @@ class Oracle:
             self._check_dropped_epoch(log, extent.epoch)
 
     def _compute_age(self, ranges):
-        return to_seconds(self._world.get_present_tick() - self._find_due_tick(ranges[0][0])) if ranges else 0.0
+        return to_seconds(self._cluster.get_present_tick() - self._find_due_tick(ranges[0][0])) if ranges else 0.0
 
     def _list_run_ranges(self, slot, stream):
-        coverages = [compute_coverage(run, slot).get(stream) for run in self._world.read_table(RUNS).values()]
+        coverages = [compute_coverage(run, slot).get(stream) for run in self._cluster.read_table(RUNS).values()]
         return merge_ranges([tick_range for coverage in coverages if coverage for tick_range in coverage.requested])
 
     def _find_due_tick(self, tick):
         """A run that starts or resumes as the control plane fails reaches the writers only when that returns."""
-        for start_tick, end_tick in self._world.control_outages:
-            runs = self._world.read_table(RUNS).values() if tick < end_tick else ()
+        for start_tick, end_tick in self._cluster.control_outages:
+            runs = self._cluster.read_table(RUNS).values() if tick < end_tick else ()
             # After `next`, the writers' old schedule still requests the ticks.
             resume_ticks = {run.start_tick for run in runs} - {run.stop_tick for run in runs}
             resume_ticks.update(end for run in runs for _, end in run.pauses)
@@ -157,9 +157,9 @@ class Oracle:
 
     def _is_readable(self, slot, gap):
         """Return whether the ring holds a fragment in `gap`. A link fault drops each fragment that it overlaps."""
-        world = self._world
-        dropped = list_dropped_ranges(world.frontend_fault_periods[world.spec.slots_by_id[slot].frontend], slot)
-        ticks = range(max(gap.start_tick, world.find_overwritten_tick(slot)), gap.end_tick, GRID_TICKS)
+        cluster = self._cluster
+        dropped = list_dropped_ranges(cluster.frontend_fault_periods[cluster.spec.slots_by_id[slot].frontend], slot)
+        ticks = range(max(gap.start_tick, cluster.find_overwritten_tick(slot)), gap.end_tick, GRID_TICKS)
         return any(not clip_ranges(dropped, tick, tick + GRID_TICKS) for tick in ticks)
 
     def _check_transaction(self, transaction, old_entries):
@@ -195,7 +195,7 @@ class Oracle:
             if intersect_gaps(self._list_values(LOSSES, log), list_extent_ranges([extent])):
                 survivors = {replica.node for replica in extent.replicas} - {
                     *self._lost_nodes,
-                    *self._world.damaged_nodes,
+                    *self._cluster.damaged_nodes,
                 }
                 assert not survivors, f"F1: {extent} of {log} became a loss, but {survivors} hold it"
         elif entry.key.startswith(LOSSES.prefix):
@@ -248,12 +248,12 @@ class Oracle:
 
     async def check_stored_logs(self, operator):
         """Return the number of lost ticks."""
-        world = self._world
+        cluster = self._cluster
         numbers = operator.started_run_numbers
         assert len(set(numbers)) == len(numbers), f"P3: run numbers were reused: {numbers}"
-        records = [*world.read_table(RUNS).values(), *world.read_table(DUMPS).values()]
+        records = [*cluster.read_table(RUNS).values(), *cluster.read_table(DUMPS).values()]
         layouts = await operator.controller.call(GetLogLayouts())
-        assert len(layouts.layouts) == sum(len(slot.streams) for slot in world.spec.slots)
+        assert len(layouts.layouts) == sum(len(slot.streams) for slot in cluster.spec.slots)
         await asyncio.gather(*(self._check_all_replicas(operator, layout) for layout in layouts.layouts))
         reads = [self._check_stored_log(operator, layouts, layout) for layout in layouts.layouts]
         for layout, stored in zip(layouts.layouts, await asyncio.gather(*reads), strict=True):
@@ -285,21 +285,21 @@ class Oracle:
 
     async def _check_all_replicas(self, operator, layout):
         """Every replica that no fault has damaged must return its whole extent."""
-        world, log = self._world, (layout.slot, layout.stream)
+        cluster, log = self._cluster, (layout.slot, layout.stream)
         for extent in layout.extents:
-            for node in [replica.node for replica in extent.replicas if replica.node not in world.damaged_nodes]:
+            for node in [replica.node for replica in extent.replicas if replica.node not in cluster.damaged_nodes]:
                 position = max(extent.start_tick, self.archive.end_ticks[log])
                 while position < extent.end_tick:
                     request = ReadLog(*log, position, extent.end_tick)
-                    chunks = (await operator.peers.call(world.nodes[node].address, request, 5.0)).chunks
+                    chunks = (await operator.peers.call(cluster.nodes[node].address, request, 5.0)).chunks
                     assert chunks, f"P1: {node} lacks tick {position} of {extent} in {log}"
                     position = chunks[-1].end_tick
 
     def _list_timely_ranges(self, layout, include_excluded=False):
         """Return the ticks that a run requested, or that an alert requested while the ring held them."""
-        reach_ticks = to_ticks(self._world.spec.ring_depth_s * (1 - LATE_FRACTION))
+        reach_ticks = to_ticks(self._cluster.spec.ring_depth_s * (1 - LATE_FRACTION))
         timely = self._list_run_ranges(layout.slot, layout.stream)
-        for dump in self._world.read_table(DUMPS).values() if layout.stream.code else ():
+        for dump in self._cluster.read_table(DUMPS).values() if layout.stream.code else ():
             coverage = compute_coverage(dump, layout.slot).get(layout.stream)
             requested = coverage.requested if coverage else []
             for request in (*dump.windows, *dump.alerts):
@@ -315,15 +315,15 @@ class Oracle:
 
     def list_unrepaired_extents(self):
         """Return the committed extents that do not list exactly `replica_count` nodes with complete copies."""
-        world = self._world
+        cluster = self._cluster
 
         def is_complete(key, extent, replica):
-            held = world.daemons[replica.node].service.log.index.describe_log(parse_log_key(EXTENTS, key)).held
+            held = cluster.daemons[replica.node].service.log.index.describe_log(parse_log_key(EXTENTS, key)).held
             archived = MIN_TICK, self.archive.end_ticks[parse_log_key(EXTENTS, key)]
             return not subtract_ranges([(extent.start_tick, extent.end_tick)], [archived, *list_extent_ranges(held)])
 
         return [
             (key, extent)
-            for key, extent in world.read_table(EXTENTS).items()
-            if [is_complete(key, extent, replica) for replica in extent.replicas] != [True] * world.spec.replica_count
+            for key, extent in cluster.read_table(EXTENTS).items()
+            if [is_complete(key, extent, replica) for replica in extent.replicas] != [True] * cluster.spec.replica_count
         ]

@@ -31,8 +31,8 @@ from tests.simulation.clients import RecordingClients
 from tests.simulation.commands import Operator
 from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS
 from tests.simulation.oracle import Oracle
+from tests.simulation.virtual_cluster import VirtualCluster, build_spec, scale_spec
 from tests.simulation.virtual_loop import CURRENT_PROCESS, VirtualLoop
-from tests.simulation.world import World, build_spec, scale_spec
 from tests.support.headroom import assert_ring_headroom
 
 logger = logging.getLogger(__name__)
@@ -55,22 +55,22 @@ class Result(NamedTuple):
     fingerprint: float
 
 
-async def hold_fault(world, fault, duration_s):
+async def hold_fault(cluster, fault, duration_s):
     logger.info("fault %s begins, for %.2f s", fault.__name__, duration_s)
-    for _ in fault(world):
+    for _ in fault(cluster):
         await asyncio.sleep(duration_s)
     logger.info("fault %s ends", fault.__name__)
 
 
-async def inject_single_faults(world, operator, faults):
-    for duration_s in (world.random.uniform(0.1, 2.0), world.random.choice([1.0, 6.0])):
-        await asyncio.sleep(world.random.uniform(0.2, 1.0))
-        await hold_fault(world, world.random.choice(faults), duration_s)
-        await wait_until_capturing(world, operator)
+async def inject_single_faults(cluster, operator, faults):
+    for duration_s in (cluster.random.uniform(0.1, 2.0), cluster.random.choice([1.0, 6.0])):
+        await asyncio.sleep(cluster.random.uniform(0.2, 1.0))
+        await hold_fault(cluster, cluster.random.choice(faults), duration_s)
+        await wait_until_capturing(cluster, operator)
 
 
-async def inject_overlapping_faults(world, faults):
-    random = world.random
+async def inject_overlapping_faults(cluster, faults):
+    random = cluster.random
     async with asyncio.TaskGroup() as group:
         for _ in range(random.randint(2, 8)):
             # A takeover starts about 0.34 s after a fault, so many faults are timed to interrupt one.
@@ -78,15 +78,15 @@ async def inject_overlapping_faults(world, faults):
                 random.choice([random.uniform(0.32, 0.37), random.uniform(0, 0.1), random.uniform(0, 2)])
             )
             group.create_task(
-                hold_fault(world, random.choice(faults), random.choice([0.1, 1, 2.5, 5]) * random.random())
+                hold_fault(cluster, random.choice(faults), random.choice([0.1, 1, 2.5, 5]) * random.random())
             )
 
 
-async def wait_until_capturing(world, operator):
-    deadline = world.loop.time() + SETTLE_TIMEOUT_S
+async def wait_until_capturing(cluster, operator):
+    deadline = cluster.loop.time() + SETTLE_TIMEOUT_S
     states = None
     while states != {CaptureState.CAPTURING}:
-        assert world.loop.time() < deadline, f"P5: the slots are {states} although every fault has ended"
+        assert cluster.loop.time() < deadline, f"P5: the slots are {states} although every fault has ended"
         await asyncio.sleep(0.3)
         try:
             states = {slot.state for slot in (await operator.controller.call(GetSlots())).slots}
@@ -94,53 +94,53 @@ async def wait_until_capturing(world, operator):
             states = None
 
 
-async def settle_runs(world, operator):
-    deadline = world.loop.time() + SETTLE_TIMEOUT_S
-    while records := world.read_table(CONTROL)[CONTROL.prefix].list_records():
-        assert world.loop.time() < deadline, f"P6: {records} never settled"
+async def settle_runs(cluster, operator):
+    deadline = cluster.loop.time() + SETTLE_TIMEOUT_S
+    while records := cluster.read_table(CONTROL)[CONTROL.prefix].list_records():
+        assert cluster.loop.time() < deadline, f"P6: {records} never settled"
         await operator.stop_run()
         await asyncio.sleep(0.1)
 
 
-async def wait_until_repaired(world, oracle):
-    deadline = world.loop.time() + SETTLE_TIMEOUT_S
+async def wait_until_repaired(cluster, oracle):
+    deadline = cluster.loop.time() + SETTLE_TIMEOUT_S
     while extents := oracle.list_unrepaired_extents():
-        assert world.loop.time() < deadline, f"P1: {extents[0]} is not repaired although every fault has ended"
+        assert cluster.loop.time() < deadline, f"P1: {extents[0]} is not repaired although every fault has ended"
         await asyncio.sleep(0.1)
 
 
-async def play_scenario(world, oracle, faults, is_tolerated):
-    operator, clients = Operator(world), RecordingClients(world, oracle.recorder, is_tolerated)
-    await world.boot()
-    await wait_until_capturing(world, operator)
+async def play_scenario(cluster, oracle, faults, is_tolerated):
+    operator, clients = Operator(cluster), RecordingClients(cluster, oracle.recorder, is_tolerated)
+    await cluster.boot()
+    await wait_until_capturing(cluster, operator)
     await operator.start_run()
     injection = asyncio.ensure_future(
-        inject_single_faults(world, operator, faults) if is_tolerated else inject_overlapping_faults(world, faults)
+        inject_single_faults(cluster, operator, faults) if is_tolerated else inject_overlapping_faults(cluster, faults)
     )
-    commands = [operator.send_commands(world.loop.time() + 5) for _ in range(2)]
+    commands = [operator.send_commands(cluster.loop.time() + 5) for _ in range(2)]
     archiving = asyncio.create_task(oracle.archive.archive_logs(operator))
     await asyncio.gather(injection, clients.send_commands(injection), *commands)
     if not archiving.cancel():
         archiving.result()
     # Delayed requests take up to this long to arrive.
     await asyncio.sleep(1.0)
-    await wait_until_capturing(world, operator)
+    await wait_until_capturing(cluster, operator)
     await asyncio.wait_for(clients.finish_commands(), SETTLE_TIMEOUT_S)
-    await settle_runs(world, operator)
+    await settle_runs(cluster, operator)
     # Owners may have saved past the last window. The controller learns that from their next periodic report.
     await asyncio.sleep(0.5)
     lost_ticks = await oracle.check_stored_logs(operator)
-    await wait_until_repaired(world, oracle)
+    await wait_until_repaired(cluster, oracle)
     oracle.counts["scenarios_with_recorded_loss"] += lost_ticks > 0
     if is_tolerated:
         assert lost_ticks == 0, f"P1: {lost_ticks} ticks were lost to single faults"
         assert oracle.peak_age_s < MAX_TOLERATED_AGE_S, f"P5: a fragment was unsaved for {oracle.peak_age_s:.2f} s"
 
 
-async def play_and_check_properties(world, oracle, faults, is_tolerated, headroom_exemption):
+async def play_and_check_properties(cluster, oracle, faults, is_tolerated, headroom_exemption):
     """These checks also apply to the tests that replace `play_scenario`."""
-    start_service(world, RecordingClients(world, oracle.recorder).poll_health())
-    await play_scenario(world, oracle, faults, is_tolerated)
+    start_service(cluster, RecordingClients(cluster, oracle.recorder).poll_health())
+    await play_scenario(cluster, oracle, faults, is_tolerated)
     evidence = oracle.recorder.collect_evidence()
     oracle.recorder.check_replies(evidence, oracle.counts)
     if is_tolerated:
@@ -152,14 +152,14 @@ async def run_scenario(seed, faults, is_tolerated, headroom_exemption, edit_spec
     is_tolerated = seed % 4 == 0 if is_tolerated is None else is_tolerated
     # A random subset of the fault kinds reaches deeper states than an even mixture of all.
     faults = faults or (TOLERATED_FAULTS if is_tolerated else random.sample(ALL_FAULTS, random.randint(2, 8)))
-    world = World(edit_spec(build_spec(random.choice([2, 2, 2, 3]), 10.0 if is_tolerated else 3.0)), random)
-    loop.set_exception_handler(lambda _, event: world.errors.append(event.get("exception") or Exception(event)))
-    logging.getLogger("runctl.transport.connection").addFilter(lambda record: world.errors.append(record.exc_info[1]))
-    oracle = Oracle(world)
-    scenario = asyncio.create_task(play_and_check_properties(world, oracle, faults, is_tolerated, headroom_exemption))
-    while not scenario.done() and not world.errors:
+    cluster = VirtualCluster(edit_spec(build_spec(random.choice([2, 2, 2, 3]), 10.0 if is_tolerated else 3.0)), random)
+    loop.set_exception_handler(lambda _, event: cluster.errors.append(event.get("exception") or Exception(event)))
+    logging.getLogger("runctl.transport.connection").addFilter(lambda record: cluster.errors.append(record.exc_info[1]))
+    oracle = Oracle(cluster)
+    scenario = asyncio.create_task(play_and_check_properties(cluster, oracle, faults, is_tolerated, headroom_exemption))
+    while not scenario.done() and not cluster.errors:
         await asyncio.sleep(0.1)
-    error = world.errors[0] if world.errors else scenario.exception()
+    error = cluster.errors[0] if cluster.errors else scenario.exception()
     return Result(seed, "".join(traceback.format_exception(error)) if error else "", oracle.counts, random.random())
 
 
@@ -201,16 +201,16 @@ def run_random_seed(seed, **options):
 def run_script(
     play_script, seed=1, headroom_exemption=None, max_age_s=MAX_TOLERATED_AGE_S, is_tolerated=True, **options
 ):
-    """Await `play_script(world, operator)` during a run, without random commands. `is_tolerated` forbids losses."""
+    """Await `play_script(cluster, operator)` during a run, without random commands. `is_tolerated` forbids losses."""
 
-    async def inject_outage(world, _):
+    async def inject_outage(cluster, _):
         await asyncio.sleep(1)
-        await play_script(world, Operator(world))
+        await play_script(cluster, Operator(cluster))
 
     def install_script():
         patch.multiple(
             __name__,
-            inject_single_faults=lambda world, operator, _: play_script(world, operator),
+            inject_single_faults=lambda cluster, operator, _: play_script(cluster, operator),
             inject_overlapping_faults=inject_outage,
             MAX_TOLERATED_AGE_S=max_age_s,
         ).start()

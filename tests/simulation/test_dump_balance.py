@@ -15,10 +15,10 @@ from tests.simulation.commands import Operator
 DISK_BYTES = 2**30
 
 
-async def play_dump_on_reserve(world, oracle, _faults, _is_tolerated, *, is_raw):
+async def play_dump_on_reserve(cluster, oracle, _faults, _is_tolerated, *, is_raw):
     # Simulated payloads fill no disk, so a disk that is made smaller consists of its dump reserve alone.
     SpaceAccount.dump_reserve_bytes = property(lambda space: space.capacity_bytes % DISK_BYTES)
-    operator, record_sync, copysets = Operator(world), LogWriter.record_sync, {}
+    operator, record_sync, copysets = Operator(cluster), LogWriter.record_sync, {}
 
     def observe_sync(writer, batch, replica):
         if (extent := record_sync(writer, batch, replica)) and writer.stream is Stream.RAW:
@@ -32,31 +32,31 @@ async def play_dump_on_reserve(world, oracle, _faults, _is_tolerated, *, is_raw)
         return counts
 
     LogWriter.record_sync = observe_sync
-    await world.boot()
-    await scenario.wait_until_capturing(world, operator)
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
     await operator.rebalance_slots()
     await operator.send_alert()
-    balanced_counts = await count_raw_writers(world.spec.dump.duration_s + 1)
-    assert len(balanced_counts) > world.spec.replica_count
+    balanced_counts = await count_raw_writers(cluster.spec.dump.duration_s + 1)
+    assert len(balanced_counts) > cluster.spec.replica_count
     await operator.start_run(is_raw=is_raw)
-    run_nodes = set(sorted(world.disks, key=balanced_counts.__getitem__)[: world.spec.replica_count])
-    for name in world.disks.keys() - run_nodes:
-        world.disks[name].total_bytes = DISK_BYTES // 2
+    run_nodes = set(sorted(cluster.disks, key=balanced_counts.__getitem__)[: cluster.spec.replica_count])
+    for name in cluster.disks.keys() - run_nodes:
+        cluster.disks[name].total_bytes = DISK_BYTES // 2
     # The run needs the raw stream of slot 0, which has no other, or of all slots.
     assert set(await count_raw_writers(3)) == run_nodes
 
     await operator.send_alert()
     assert sorted((await count_raw_writers(0.5)).values()) == sorted(balanced_counts.values())
-    await count_raw_writers(world.spec.dump.duration_s)
+    await count_raw_writers(cluster.spec.dump.duration_s)
     assert set(await count_raw_writers(0.5)) == run_nodes
-    await asyncio.sleep(world.spec.ring_depth_s + 1)
+    await asyncio.sleep(cluster.spec.ring_depth_s + 1)
 
-    for disk in world.disks.values():
+    for disk in cluster.disks.values():
         disk.total_bytes = DISK_BYTES
     await asyncio.sleep(2.5)
     await operator.send_alert()
     assert sorted((await count_raw_writers(0.5)).values()) == sorted(balanced_counts.values())
-    await scenario.settle_runs(world, operator)
+    await scenario.settle_runs(cluster, operator)
     await asyncio.sleep(0.5)
     assert await oracle.check_stored_logs(operator) == 0
 

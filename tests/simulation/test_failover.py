@@ -14,7 +14,7 @@ from tests.simulation import faults, scenario
 from tests.simulation.scenario import MAX_FAILOVER_AGE_S, run_script
 from tests.simulation.test_fencing_rules import cut_nodes, cut_power, is_listed
 from tests.simulation.test_rack_detection import get_active_controller, list_move_counts, list_rack_nodes
-from tests.simulation.world import build_spec, scale_spec
+from tests.simulation.virtual_cluster import build_spec, scale_spec
 from tests.support.headroom import HeadroomExemption
 
 DUMP_DURATION_S = 30
@@ -34,36 +34,36 @@ def lengthen_dumps(monkeypatch):
     monkeypatch.setattr(scenario, "SETTLE_TIMEOUT_S", DUMP_DURATION_S)
 
 
-def get_writer(world, role=Role.OWNER):
-    return world.read_slot_record(1).find_writer(role).node
+def get_writer(cluster, role=Role.OWNER):
+    return cluster.read_slot_record(1).find_writer(role).node
 
 
-def list_owner_rack(world):
-    return list_rack_nodes(world, world.nodes[get_writer(world)].server.rack)
+def list_owner_rack(cluster):
+    return list_rack_nodes(cluster, cluster.nodes[get_writer(cluster)].server.rack)
 
 
-async def begin_dump(world, operator):
+async def begin_dump(cluster, operator):
     await asyncio.sleep(1)
     await operator.send_alert()
-    await asyncio.sleep(world.random.uniform(0.02, 1))
+    await asyncio.sleep(cluster.random.uniform(0.02, 1))
 
 
 def test_rack_loss_while_the_control_plane_is_paused(seed):
-    async def play_script(world, operator):
-        await begin_dump(world, operator)
-        with pause_control_plane(world), cut_power(world, list_owner_rack(world)):
+    async def play_script(cluster, operator):
+        await begin_dump(cluster, operator)
+        with pause_control_plane(cluster), cut_power(cluster, list_owner_rack(cluster)):
             await asyncio.sleep(25)
 
     run_script(play_script, seed, max_age_s=MAX_FAILOVER_AGE_S)
 
 
 def test_two_etcd_servers_that_read_slots_fail_3_s_apart(seed):
-    async def play_script(world, operator):
-        await begin_dump(world, operator)
-        first, second = world.random.sample(["readout-r0-0", "readout-r1-0"], 2)
-        with cut_power(world, [first]):
+    async def play_script(cluster, operator):
+        await begin_dump(cluster, operator)
+        first, second = cluster.random.sample(["readout-r0-0", "readout-r1-0"], 2)
+        with cut_power(cluster, [first]):
             await asyncio.sleep(3)
-            with pause_control_plane(world), cut_power(world, [second]):
+            with pause_control_plane(cluster), cut_power(cluster, [second]):
                 await asyncio.sleep(15)
 
     def add_etcd_roles(spec):
@@ -77,11 +77,11 @@ def test_two_etcd_servers_that_read_slots_fail_3_s_apart(seed):
 
 
 def test_rack_loss_while_the_controller_is_starved(seed):
-    async def play_script(world, operator):
-        await begin_dump(world, operator)
-        with cut_power(world, list_owner_rack(world)):
+    async def play_script(cluster, operator):
+        await begin_dump(cluster, operator)
+        with cut_power(cluster, list_owner_rack(cluster)):
             for _ in range(50):
-                with pause_nodes(world, [get_active_controller(world)]):
+                with pause_nodes(cluster, [get_active_controller(cluster)]):
                     await asyncio.sleep(0.3)
                 await asyncio.sleep(0.001)
 
@@ -89,9 +89,9 @@ def test_rack_loss_while_the_controller_is_starved(seed):
 
 
 def test_syncs_of_7_s_on_every_disk_move_and_lose_nothing(seed):
-    async def play_script(world, operator):
+    async def play_script(cluster, operator):
         await asyncio.sleep(1)
-        patches = [patch.object(disk, "get_latency", lambda: 3.5) for disk in world.disks.values()]
+        patches = [patch.object(disk, "get_latency", lambda: 3.5) for disk in cluster.disks.values()]
         for replacement in patches:
             replacement.start()
         await asyncio.sleep(30)
@@ -100,31 +100,31 @@ def test_syncs_of_7_s_on_every_disk_move_and_lose_nothing(seed):
         for replacement in patches:
             replacement.stop()
         await asyncio.sleep(7)
-        assert list_move_counts(world) == [0, 0, 0]
+        assert list_move_counts(cluster) == [0, 0, 0]
 
     # An append waits for the commit in progress and for its own.
     run_script(play_script, seed, HeadroomExemption.TESTS_QUEUE, max_age_s=2 * 7 + MAX_FAILOVER_AGE_S)
 
 
 def test_storage_failure_while_the_controllers_are_paused_moves_nothing(seed):
-    async def play_script(world, operator):
-        await begin_dump(world, operator)
-        with cut_power(world, faults.list_slot_nodes(world)[1:2]):
-            with pause_nodes(world, world.list_names(NodeKind.CONTROLLER)):
+    async def play_script(cluster, operator):
+        await begin_dump(cluster, operator)
+        with cut_power(cluster, faults.list_slot_nodes(cluster)[1:2]):
+            with pause_nodes(cluster, cluster.list_names(NodeKind.CONTROLLER)):
                 await asyncio.sleep(15)
             await asyncio.sleep(10)
-        assert list_move_counts(world) == [0, 0, 0]
+        assert list_move_counts(cluster) == [0, 0, 0]
 
     run_script(play_script, seed, max_age_s=MAX_FAILOVER_AGE_S)
 
 
 @pytest.mark.parametrize("delay_s", [0, 2.5, 5])
 def test_owner_loss_after_a_silent_loss_of_its_standby(delay_s, seed):
-    async def play_script(world, operator):
-        await begin_dump(world, operator)
-        with cut_power(world, [get_writer(world, Role.STANDBY)]):
+    async def play_script(cluster, operator):
+        await begin_dump(cluster, operator)
+        with cut_power(cluster, [get_writer(cluster, Role.STANDBY)]):
             await asyncio.sleep(delay_s)
-            with cut_power(world, [get_writer(world)]):
+            with cut_power(cluster, [get_writer(cluster)]):
                 await asyncio.sleep(15)
 
     # Until a new standby is leased, the slot waits for the eviction of the first one.
@@ -133,11 +133,11 @@ def test_owner_loss_after_a_silent_loss_of_its_standby(delay_s, seed):
 
 
 def test_standby_that_is_cut_off_from_its_owner_for_a_whole_dump_moves_nothing(seed):
-    async def play_script(world, operator):
-        with cut_nodes(world, [get_writer(world)], [get_writer(world, Role.STANDBY)]):
-            await begin_dump(world, operator)
+    async def play_script(cluster, operator):
+        with cut_nodes(cluster, [get_writer(cluster)], [get_writer(cluster, Role.STANDBY)]):
+            await begin_dump(cluster, operator)
             await asyncio.sleep(DUMP_DURATION_S + 1)
-        assert list_move_counts(world) == [0, 0, 0]
+        assert list_move_counts(cluster) == [0, 0, 0]
 
     assert run_script(play_script, seed, max_age_s=MAX_FAILOVER_AGE_S)["duplicate_saves"] > 0
 
@@ -148,51 +148,51 @@ def test_rack_loss_in_the_same_second_as_an_alert_that_etcd_does_not_see(alert_d
         await asyncio.sleep(1 + alert_delay_s)
         await operator.deliver_alert(operator.build_alert(0))
 
-    async def play_script(world, operator):
+    async def play_script(cluster, operator):
         await asyncio.sleep(1)
-        with pause_control_plane(world):
+        with pause_control_plane(cluster):
             delivery = asyncio.create_task(deliver_alert(operator))
             await asyncio.sleep(1)
-            with cut_power(world, list_owner_rack(world)):
-                await asyncio.gather(delivery, asyncio.sleep(DUMP_DURATION_S + world.spec.ring_depth_s + 1))
+            with cut_power(cluster, list_owner_rack(cluster)):
+                await asyncio.gather(delivery, asyncio.sleep(DUMP_DURATION_S + cluster.spec.ring_depth_s + 1))
         await asyncio.sleep(5)
-        assert len(world.read_table(DUMPS)) == 1
+        assert len(cluster.read_table(DUMPS)) == 1
 
     run_script(play_script, seed, max_age_s=MAX_FAILOVER_AGE_S)
 
 
 def test_acknowledged_ticks_survive_a_blackout_just_after_a_failover_without_a_control_plane(seed):
-    async def play_script(world, operator):
-        await begin_dump(world, operator)
-        with pause_control_plane(world), cut_power(world, list_owner_rack(world)):
-            await asyncio.sleep(world.random.uniform(0.1, 0.5))
-            with cut_power(world, list(world.nodes)):
-                await asyncio.sleep(world.spec.ring_depth_s + 1)
+    async def play_script(cluster, operator):
+        await begin_dump(cluster, operator)
+        with pause_control_plane(cluster), cut_power(cluster, list_owner_rack(cluster)):
+            await asyncio.sleep(cluster.random.uniform(0.1, 0.5))
+            with cut_power(cluster, list(cluster.nodes)):
+                await asyncio.sleep(cluster.spec.ring_depth_s + 1)
 
     assert run_script(play_script, seed, is_tolerated=False)["scenarios_with_recorded_loss"]
 
 
 def test_owner_that_is_paused_for_15_s_is_replaced_and_rejected(seed):
-    async def play_script(world, operator):
-        await begin_dump(world, operator)
-        lease = world.read_slot_record(1).find_lease(Role.OWNER)
-        with pause_nodes(world, [lease.writer.node]):
+    async def play_script(cluster, operator):
+        await begin_dump(cluster, operator)
+        lease = cluster.read_slot_record(1).find_lease(Role.OWNER)
+        with pause_nodes(cluster, [lease.writer.node]):
             await asyncio.sleep(15)
-        assert not is_listed(world, lease)
+        assert not is_listed(cluster, lease)
         await asyncio.sleep(2)
-        assert any(world.daemons[name].service.stale_write_count for name in world.disks)
+        assert any(cluster.daemons[name].service.stale_write_count for name in cluster.disks)
 
     run_script(play_script, seed, max_age_s=MAX_FAILOVER_AGE_S)
 
 
 def test_paused_owner_that_no_controller_replaced_changes_nothing_for_readers(seed):
-    async def play_script(world, operator):
-        await begin_dump(world, operator)
-        with pause_control_plane(world):
-            with pause_nodes(world, [get_writer(world)]):
+    async def play_script(cluster, operator):
+        await begin_dump(cluster, operator)
+        with pause_control_plane(cluster):
+            with pause_nodes(cluster, [get_writer(cluster)]):
                 await asyncio.sleep(15)
             await asyncio.sleep(2)
         await asyncio.sleep(5)
-        assert list_move_counts(world) == [0, 0, 0]
+        assert list_move_counts(cluster) == [0, 0, 0]
 
     run_script(play_script, seed, max_age_s=MAX_FAILOVER_AGE_S)

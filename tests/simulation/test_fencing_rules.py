@@ -17,30 +17,30 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, floor_to_grid, to_ticks
 from runctl.protocol.membership import SetAlertWindows
 from runctl.protocol.storage import Fence, FenceEntry, ReadLog
 from tests.simulation import faults, scenario
-from tests.simulation.world import GRID_TICKS, build_payload
+from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
 
 cut_power = contextmanager(faults.cut_power)
 
 
 @contextmanager
-def cut_nodes(world, names, other_names):
+def cut_nodes(cluster, names, other_names):
     yield from faults.cut_links(
-        world, *([faults.get_host(world, name) for name in side] for side in (names, other_names))
+        cluster, *([faults.get_host(cluster, name) for name in side] for side in (names, other_names))
     )
 
 
-def cut_writers(world, kind):
-    return cut_nodes(world, world.list_names(NodeKind.READOUT), world.list_names(kind))
+def cut_writers(cluster, kind):
+    return cut_nodes(cluster, cluster.list_names(NodeKind.READOUT), cluster.list_names(kind))
 
 
-def restart_nodes(world, names):
+def restart_nodes(cluster, names):
     for name in names:
-        world.kill_node(name)
-        world.start_node(name)
+        cluster.kill_node(name)
+        cluster.start_node(name)
 
 
-def is_listed(world, lease):
-    return lease.epoch in [other.epoch for other in world.read_slot_record(1).leases]
+def is_listed(cluster, lease):
+    return lease.epoch in [other.epoch for other in cluster.read_slot_record(1).leases]
 
 
 async def wait_until(condition, timeout_s=15):
@@ -49,117 +49,117 @@ async def wait_until(condition, timeout_s=15):
             await asyncio.sleep(0.01)
 
 
-async def deliver_appends_after_their_loss_is_committed(world, operator):
+async def deliver_appends_after_their_loss_is_committed(cluster, operator):
     """No writer can be replaced, so only the fence's tick refuses the appends."""
-    with cut_writers(world, NodeKind.CONTROLLER):
-        with cut_writers(world, NodeKind.STORAGE):
-            await wait_until(lambda: world.read_table(LOSSES))
+    with cut_writers(cluster, NodeKind.CONTROLLER):
+        with cut_writers(cluster, NodeKind.STORAGE):
+            await wait_until(lambda: cluster.read_table(LOSSES))
         await asyncio.sleep(4)
 
 
-async def grant_new_epoch_to_writer_that_holds_lost_ticks(world, operator):
+async def grant_new_epoch_to_writer_that_holds_lost_ticks(cluster, operator):
     """The restarted nodes have forgotten the fence, so only the epoch's first tick keeps the ticks from being saved."""
-    with cut_writers(world, NodeKind.CONTROLLER), cut_writers(world, NodeKind.STORAGE):
+    with cut_writers(cluster, NodeKind.CONTROLLER), cut_writers(cluster, NodeKind.STORAGE):
         await asyncio.sleep(0.5)
         await operator.stop_run()
-        await asyncio.sleep(world.spec.ring_depth_s + 3)
-        assert world.read_table(LOSSES)
-        restart_nodes(world, world.disks)
+        await asyncio.sleep(cluster.spec.ring_depth_s + 3)
+        assert cluster.read_table(LOSSES)
+        restart_nodes(cluster, cluster.disks)
     await asyncio.sleep(4)
 
 
-async def deliver_old_fence_before_retired_owner_returns(world, operator):
-    record = world.read_slot_record(1)
+async def deliver_old_fence_before_retired_owner_returns(cluster, operator):
+    record = cluster.read_slot_record(1)
     lease, ticks = record.find_lease(Role.OWNER), dict.fromkeys(record.logs, MIN_TICK)
-    with cut_nodes(world, [record.owner.node], [name for name in world.nodes if name not in world.disks]):
-        with cut_nodes(world, [record.owner.node], world.disks):
-            await wait_until(lambda: not is_listed(world, lease))
-            for name in world.disks:
+    with cut_nodes(cluster, [record.owner.node], [name for name in cluster.nodes if name not in cluster.disks]):
+        with cut_nodes(cluster, [record.owner.node], cluster.disks):
+            await wait_until(lambda: not is_listed(cluster, lease))
+            for name in cluster.disks:
                 fence = Fence([FenceEntry(1, record.list_retired_epochs(), ticks, ticks)])
-                await operator.peers.call(world.nodes[name].address, fence, 1.0)
+                await operator.peers.call(cluster.nodes[name].address, fence, 1.0)
         await asyncio.sleep(4)
-    assert any(world.daemons[name].service.stale_write_count for name in world.disks)
+    assert any(cluster.daemons[name].service.stale_write_count for name in cluster.disks)
 
 
-async def fence_owner_during_its_syncs(world, operator):
-    lease = world.read_slot_record(1).find_lease(Role.OWNER)
-    with cut_nodes(world, [lease.writer.node], [name for name in world.nodes if name not in world.disks]):
-        with patch.dict(world.disk_latencies_s, dict.fromkeys(world.disks, 0.3)):
-            await wait_until(lambda: not is_listed(world, lease))
+async def fence_owner_during_its_syncs(cluster, operator):
+    lease = cluster.read_slot_record(1).find_lease(Role.OWNER)
+    with cut_nodes(cluster, [lease.writer.node], [name for name in cluster.nodes if name not in cluster.disks]):
+        with patch.dict(cluster.disk_latencies_s, dict.fromkeys(cluster.disks, 0.3)):
+            await wait_until(lambda: not is_listed(cluster, lease))
         await asyncio.sleep(1)
 
 
-async def recover_unreported_ticks(world, disturb_replicas):
+async def recover_unreported_ticks(cluster, disturb_replicas):
     """Writers save ticks that they never report, and exit. `disturb_replicas` returns the nodes that then fail."""
-    _, *replicas = faults.list_slot_nodes(world)
-    with cut_writers(world, NodeKind.CONTROLLER):
+    _, *replicas = faults.list_slot_nodes(cluster)
+    with cut_writers(cluster, NodeKind.CONTROLLER):
         await asyncio.sleep(0.3)
-        saved_tick = floor_to_grid(world.get_present_tick(), GRID_TICKS)
+        saved_tick = floor_to_grid(cluster.get_present_tick(), GRID_TICKS)
         await asyncio.sleep(0.3)
         with (
-            cut_nodes(world, world.disks, world.list_names(NodeKind.CONTROLLER)),
-            cut_power(world, world.list_names(NodeKind.READOUT)),
+            cut_nodes(cluster, cluster.disks, cluster.list_names(NodeKind.CONTROLLER)),
+            cut_power(cluster, cluster.list_names(NodeKind.READOUT)),
         ):
-            await asyncio.sleep(world.spec.ring_depth_s + 1)
+            await asyncio.sleep(cluster.spec.ring_depth_s + 1)
             failed_nodes = await disturb_replicas(replicas, saved_tick)
-    with cut_power(world, failed_nodes):
+    with cut_power(cluster, failed_nodes):
         await asyncio.sleep(6)
 
 
-async def recover_ticks_from_one_replica(world, operator):
+async def recover_ticks_from_one_replica(cluster, operator):
     """The fence must not wait for the others, and the ticks must be copied before they are committed."""
 
     async def fail_other_replicas(replicas, _):
         return replicas[1:]
 
-    lease = world.read_slot_record(1).find_lease(Role.OWNER)
-    await recover_unreported_ticks(world, fail_other_replicas)
-    assert world.spec.replica_count > 2 or not is_listed(world, lease), "P5: the fence waits for a failed node"
+    lease = cluster.read_slot_record(1).find_lease(Role.OWNER)
+    await recover_unreported_ticks(cluster, fail_other_replicas)
+    assert cluster.spec.replica_count > 2 or not is_listed(cluster, lease), "P5: the fence waits for a failed node"
 
 
-async def recover_ticks_while_all_replicas_are_down(world, operator):
+async def recover_ticks_while_all_replicas_are_down(cluster, operator):
     async def fail_all_replicas(replicas, _):
         return replicas
 
-    await recover_unreported_ticks(world, fail_all_replicas)
+    await recover_unreported_ticks(cluster, fail_all_replicas)
 
 
-async def recover_ticks_while_only_a_wiped_replica_answers(world, operator):
+async def recover_ticks_while_only_a_wiped_replica_answers(cluster, operator):
     async def wipe_first_replica(replicas, _):
-        world.damaged_nodes.append(replicas[0])
-        world.disks[replicas[0]].restore_snapshot({})
-        restart_nodes(world, replicas[:1])
+        cluster.damaged_nodes.append(replicas[0])
+        cluster.disks[replicas[0]].restore_snapshot({})
+        restart_nodes(cluster, replicas[:1])
         return replicas[1:]
 
-    await recover_unreported_ticks(world, wipe_first_replica)
+    await recover_unreported_ticks(cluster, wipe_first_replica)
 
 
-async def recover_ticks_while_only_a_damaged_replica_answers(world, operator):
+async def recover_ticks_while_only_a_damaged_replica_answers(cluster, operator):
     async def damage_first_replica(replicas, saved_tick):
-        disk, payload = world.disks[replicas[0]], build_payload(1, Stream.REDUCED, saved_tick)
+        disk, payload = cluster.disks[replicas[0]], build_payload(1, Stream.REDUCED, saved_tick)
         [(file_name, data)] = [item for item in disk.files.items() if payload in item[1]]
         disk.flip_byte(file_name, data.index(payload))
-        world.damaged_nodes.append(replicas[0])
+        cluster.damaged_nodes.append(replicas[0])
         request = ReadLog(1, Stream.REDUCED, saved_tick, MAX_TICK)
-        assert not (await operator.peers.call(world.nodes[replicas[0]].address, request, 1.0)).chunks
+        assert not (await operator.peers.call(cluster.nodes[replicas[0]].address, request, 1.0)).chunks
         return replicas[1:]
 
-    await recover_unreported_ticks(world, damage_first_replica)
+    await recover_unreported_ticks(cluster, damage_first_replica)
 
 
-async def save_window_that_etcd_never_records(world, operator):
+async def save_window_that_etcd_never_records(cluster, operator):
     """A later dump makes the controller decide the window's ticks, of which it has had no report."""
-    tick = floor_to_grid(world.get_present_tick(), GRID_TICKS)
+    tick = floor_to_grid(cluster.get_present_tick(), GRID_TICKS)
     window = Window(stream=Stream.RAW, start_tick=tick, stop_tick=tick + to_ticks(1), accepted_tick=tick, is_dump=True)
     await operator.stop_run()
     await asyncio.sleep(1)
-    with cut_writers(world, NodeKind.CONTROLLER):
-        for name in world.list_names(NodeKind.READOUT):
-            await operator.peers.call(world.nodes[name].address, SetAlertWindows([window]), 1.0)
+    with cut_writers(cluster, NodeKind.CONTROLLER):
+        for name in cluster.list_names(NodeKind.READOUT):
+            await operator.peers.call(cluster.nodes[name].address, SetAlertWindows([window]), 1.0)
         await asyncio.sleep(3)
         await operator.send_alert()
-        await asyncio.sleep(2 * world.spec.ring_depth_s)
-        assert world.read_table(EXTENTS)[EXTENTS.build_key(1, Stream.RAW, tick)]
+        await asyncio.sleep(2 * cluster.spec.ring_depth_s)
+        assert cluster.read_table(EXTENTS)[EXTENTS.build_key(1, Stream.RAW, tick)]
 
 
 @pytest.mark.parametrize("seed", [1, 5])

@@ -11,13 +11,13 @@ from runctl.model.leases import Role
 from tests.simulation.scenario import run_script
 
 
-async def delay_packets_between_servers(world, _operator):
-    hosts = [server.host for server in world.spec.servers]
-    world.fabric.extra_delays_s.update(dict.fromkeys(product(hosts, hosts), 0.15))
+async def delay_packets_between_servers(cluster, _operator):
+    hosts = [server.host for server in cluster.spec.servers]
+    cluster.fabric.extra_delays_s.update(dict.fromkeys(product(hosts, hosts), 0.15))
     await asyncio.sleep(10)
     with patch.object(LogWriter, "queue_chunks", autospec=True, side_effect=LogWriter.queue_chunks) as queue_chunks:
         await asyncio.sleep(20)
-    world.fabric.extra_delays_s.clear()
+    cluster.fabric.extra_delays_s.clear()
     roles = [call.args[0].lease.role for call in queue_chunks.call_args_list]
     assert roles.count(Role.STANDBY) < 0.1 * roles.count(Role.OWNER), (roles.count(Role.STANDBY), len(roles))
 

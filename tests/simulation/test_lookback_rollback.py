@@ -13,25 +13,25 @@ from tests.simulation.faults import cut_power
 from tests.simulation.test_store_rollback import roll_back_store
 
 
-async def play_rollback_during_lookback(world, oracle, _faults, _is_tolerated):
+async def play_rollback_during_lookback(cluster, oracle, _faults, _is_tolerated):
     """The controllers, an owner and its replica lose power for 1 s, while a look-back has 5 s of headroom."""
-    operator = Operator(world)
-    await world.boot()
-    await scenario.wait_until_capturing(world, operator)
-    snapshot = world.store.take_snapshot()
+    operator = Operator(cluster)
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
+    snapshot = cluster.store.take_snapshot()
     await operator.start_run()
     await asyncio.sleep(1)
     await operator.send_alert()
     await asyncio.sleep(0.01)
-    record = world.read_slot_record(1)
+    record = cluster.read_slot_record(1)
     replica = record.find_lease(Role.OWNER).nodeset[0]
-    for _ in cut_power(world, [*world.list_names(NodeKind.CONTROLLER), record.owner.node, replica.node]):
-        roll_back_store(world, oracle, snapshot)
+    for _ in cut_power(cluster, [*cluster.list_names(NodeKind.CONTROLLER), record.owner.node, replica.node]):
+        roll_back_store(cluster, oracle, snapshot)
         await asyncio.sleep(1)
-    await scenario.wait_until_capturing(world, operator)
-    await scenario.settle_runs(world, operator)
+    await scenario.wait_until_capturing(cluster, operator)
+    await scenario.settle_runs(cluster, operator)
     await asyncio.sleep(0.5)
-    assert len(world.read_table(DUMPS)) == 1
+    assert len(cluster.read_table(DUMPS)) == 1
     assert await oracle.check_stored_logs(operator) == 0
     assert oracle.peak_age_s < scenario.MAX_TOLERATED_AGE_S, oracle.peak_age_s
 

@@ -24,11 +24,11 @@ from tests.simulation.test_store_rollback import roll_back_store
 
 
 def run_lossy_script(play_script, monkeypatch):
-    async def play_scenario(world, oracle, *_):
-        operator = Operator(world)
-        await world.boot()
-        await wait_until_capturing(world, operator)
-        await play_script(world, operator, oracle)
+    async def play_scenario(cluster, oracle, *_):
+        operator = Operator(cluster)
+        await cluster.boot()
+        await wait_until_capturing(cluster, operator)
+        await play_script(cluster, operator, oracle)
         await asyncio.sleep(0.5)
         await oracle.check_stored_logs(operator)
 
@@ -37,9 +37,9 @@ def run_lossy_script(play_script, monkeypatch):
     assert not result.failure, result.failure
 
 
-async def check_losses(world, operator, record, expected_losses):
+async def check_losses(cluster, operator, record, expected_losses):
     """Check the losses of SLOT as `get gaps` lists them, and as `export` reads them."""
-    listed_gaps = await list_dump_gaps(world, operator, record, [Stream.RAW])
+    listed_gaps = await list_dump_gaps(cluster, operator, record, [Stream.RAW])
     assert [gap for gap in listed_gaps if gap.reason.is_loss] == expected_losses
     position, end_tick = record.start_tick, expected_losses[-1].end_tick
     source = DataSource(operator.controller, operator.peers)
@@ -55,7 +55,7 @@ async def check_losses(world, operator, record, expected_losses):
 @pytest.mark.parametrize("has_later_data", [False, True])
 @pytest.mark.parametrize("is_same_dump", [False, True])
 def test_delayed_alert_has_an_overrun_where_another_alert_was_late(is_same_dump, has_later_data, monkeypatch):
-    async def play_script(world, operator, _oracle):
+    async def play_script(cluster, operator, _oracle):
         delayed_alert = operator.build_alert(3.9)
         await asyncio.sleep(1.5)
         if has_later_data:
@@ -63,88 +63,88 @@ def test_delayed_alert_has_an_overrun_where_another_alert_was_late(is_same_dump,
         await asyncio.sleep(0.5)
         await operator.send_alert(8.0, is_drill=not is_same_dump)
         await asyncio.sleep(1)
-        late_gap = (await list_dump_gaps(world, operator, read_last_dump(world), [Stream.RAW]))[0]
+        late_gap = (await list_dump_gaps(cluster, operator, read_last_dump(cluster), [Stream.RAW]))[0]
         assert late_gap.reason is GapReason.ALERT_LATE
 
         await operator.record_alert(delayed_alert)
         # This alert keeps the dump open, so that the first check precedes its settlement.
         await operator.send_alert()
         await asyncio.sleep(0.1)
-        [dump] = [dump for dump in world.read_table(DUMPS).values() if delayed_alert in dump.alerts]
+        [dump] = [dump for dump in cluster.read_table(DUMPS).values() if delayed_alert in dump.alerts]
         expected_losses = [Gap(delayed_alert.start_tick, late_gap.end_tick, GapReason.RING_OVERRUN)]
         if is_same_dump:
             expected_losses.insert(0, Gap(late_gap.start_tick, delayed_alert.start_tick, GapReason.ALERT_LATE))
-        await check_losses(world, operator, dump, expected_losses)
-        await settle_runs(world, operator)
-        await check_losses(world, operator, world.read_table(DUMPS)[DUMPS.build_key(dump.number)], expected_losses)
+        await check_losses(cluster, operator, dump, expected_losses)
+        await settle_runs(cluster, operator)
+        await check_losses(cluster, operator, cluster.read_table(DUMPS)[DUMPS.build_key(dump.number)], expected_losses)
 
     run_lossy_script(play_script, monkeypatch)
 
 
 def test_raw_run_has_an_overrun_where_an_owner_knew_only_of_an_alert(monkeypatch):
-    async def play_script(world, operator, _oracle):
+    async def play_script(cluster, operator, _oracle):
         with monkeypatch.context() as patch:
             patch.setattr(DesiredStatePublisher, "broadcast", lambda *_: None)
             await operator.start_run(is_raw=True)
             await asyncio.sleep(7)
             alert = operator.build_alert(0.0)
-            await send_alert_to_owners(world, operator, alert)
+            await send_alert_to_owners(cluster, operator, alert)
             await asyncio.sleep(6)
         await operator.record_alert(alert)
-        await settle_runs(world, operator)
-        [run] = world.read_table(RUNS).values()
-        await check_losses(world, operator, run, [Gap(run.start_tick, alert.start_tick, GapReason.RING_OVERRUN)])
+        await settle_runs(cluster, operator)
+        [run] = cluster.read_table(RUNS).values()
+        await check_losses(cluster, operator, run, [Gap(run.start_tick, alert.start_tick, GapReason.RING_OVERRUN)])
 
     run_lossy_script(play_script, monkeypatch)
 
 
 def test_settled_dump_keeps_its_overrun_when_the_store_and_the_controllers_forget_it(monkeypatch):
-    async def play_script(world, operator, oracle):
-        snapshot = world.store.take_snapshot()
+    async def play_script(cluster, operator, oracle):
+        snapshot = cluster.store.take_snapshot()
         await operator.send_alert()
-        first_dump, delayed_alert = read_last_dump(world), operator.build_alert(2.0)
+        first_dump, delayed_alert = read_last_dump(cluster), operator.build_alert(2.0)
         await asyncio.sleep(6)
         await operator.record_alert(delayed_alert)
-        await settle_runs(world, operator)
+        await settle_runs(cluster, operator)
         await asyncio.sleep(0.5)
-        roll_back_store(world, oracle, snapshot)
-        for name in world.list_names(NodeKind.CONTROLLER):
-            world.kill_node(name)
-            world.start_node(name)
+        roll_back_store(cluster, oracle, snapshot)
+        for name in cluster.list_names(NodeKind.CONTROLLER):
+            cluster.kill_node(name)
+            cluster.start_node(name)
         # The writers capture under their old leases until the recovery ends.
-        while world.read_slot_record(SLOT).epoch == 1:
-            await wait_until_capturing(world, operator)
+        while cluster.read_slot_record(SLOT).epoch == 1:
+            await wait_until_capturing(cluster, operator)
         async with asyncio.timeout(3):
-            while world.read_slot_record(SLOT).leases[0].writer is None:
+            while cluster.read_slot_record(SLOT).leases[0].writer is None:
                 await asyncio.sleep(0.01)
         expected_loss = Gap(delayed_alert.start_tick, first_dump.start_tick, GapReason.RING_OVERRUN)
-        await check_losses(world, operator, read_last_dump(world), [expected_loss])
+        await check_losses(cluster, operator, read_last_dump(cluster), [expected_loss])
 
     run_lossy_script(play_script, monkeypatch)
 
 
 def test_reason_of_an_uncommitted_loss_outlives_both_writers_and_then_the_controller(monkeypatch):
-    async def play_script(world, operator, _):
+    async def play_script(cluster, operator, _):
         await operator.start_run()
         with patch.object(FenceSender, "send_fences"):
             await asyncio.sleep(1)
-            world.inject_frontend_fault("frontend-link-down", slots=[SLOT], duration_s=0.3)
-            await asyncio.sleep(world.spec.ring_depth_s + 1)
-            for change_node in (world.kill_node, world.start_node):
-                for name in world.list_names(NodeKind.READOUT):
+            cluster.inject_frontend_fault("frontend-link-down", slots=[SLOT], duration_s=0.3)
+            await asyncio.sleep(cluster.spec.ring_depth_s + 1)
+            for change_node in (cluster.kill_node, cluster.start_node):
+                for name in cluster.list_names(NodeKind.READOUT):
                     change_node(name)
             await asyncio.sleep(2)
-            await restart_active_controller(world, operator)
-            assert not world.read_table(LOSSES)
-        await settle_runs(world, operator)
-        assert [gap.reason for gap in world.read_table(LOSSES).values()] == [GapReason.FRONTEND_DOWN]
+            await restart_active_controller(cluster, operator)
+            assert not cluster.read_table(LOSSES)
+        await settle_runs(cluster, operator)
+        assert [gap.reason for gap in cluster.read_table(LOSSES).values()] == [GapReason.FRONTEND_DOWN]
 
     run_lossy_script(play_script, monkeypatch)
 
 
 @pytest.mark.parametrize("pause_s", [11, 26])
 def test_paused_frontend_costs_one_gap_per_log_with_one_reason(pause_s, monkeypatch):
-    async def play_script(world, operator, _):
+    async def play_script(cluster, operator, _):
         await operator.start_run()
         await asyncio.sleep(1)
         resume_time, send_request = asyncio.get_running_loop().time() + pause_s, FrontendClient._send_request
@@ -161,8 +161,8 @@ def test_paused_frontend_costs_one_gap_per_log_with_one_reason(pause_s, monkeypa
 
         monkeypatch.setattr(FrontendClient, "_send_request", send_after_pause)
         await asyncio.sleep(pause_s + 3)
-        await settle_runs(world, operator)
-        losses = world.read_table(LOSSES)
+        await settle_runs(cluster, operator)
+        losses = cluster.read_table(LOSSES)
         gaps = merge_gaps(gap for key, gap in losses.items() if parse_log_key(LOSSES, key) == (SLOT, Stream.REDUCED))
         assert [gap.reason for gap in gaps] == [GapReason.FRONTEND_DOWN]
 

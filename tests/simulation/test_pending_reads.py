@@ -13,22 +13,22 @@ from runctl.model.blocks import LogRange
 from runctl.model.ticks import count_ticks, subtract_ranges
 from runctl.runs.tables import DUMPS
 from tests.simulation.scenario import run_script, settle_runs
-from tests.simulation.world import GRID_TICKS
+from tests.simulation.virtual_cluster import GRID_TICKS
 from tests.support.archive import assert_tiling, read_records
 
 SELECTION = DataSelection(dump=1)
 
 
-def read_last_dump(world):
-    return list(world.read_table(DUMPS).values())[-1]
+def read_last_dump(cluster):
+    return list(cluster.read_table(DUMPS).values())[-1]
 
 
-def build_api_context(world, operator):
+def build_api_context(cluster, operator):
     async def read_record(table, number):
-        return world.read_table(table)[table.build_key(number)], None
+        return cluster.read_table(table)[table.build_key(number)], None
 
     context = SimpleNamespace(
-        spec=world.spec, controller=operator.controller, peers=operator.peers, read_record=read_record
+        spec=cluster.spec, controller=operator.controller, peers=operator.peers, read_record=read_record
     )
     context.get_service = lambda service_type: service_type(context)
     return context
@@ -44,8 +44,8 @@ async def export_dump(context, output_directory):
     return Export(plan, None, lambda ranges: pages[ranges[0]], None).write_files(SELECTION, output_directory)
 
 
-async def check_reports(world, operator, output_directory, pending_ranges):
-    context, dump, slot_count = build_api_context(world, operator), read_last_dump(world), len(world.spec.slots)
+async def check_reports(cluster, operator, output_directory, pending_ranges):
+    context, dump, slot_count = build_api_context(cluster, operator), read_last_dump(cluster), len(cluster.spec.slots)
     pending_ticks = slot_count * count_ticks(pending_ranges)
     verification = await data.verify_data(context, None, SELECTION)
     assert (verification.violations, verification.lost_ticks, verification.pending_ticks) == ([], 0, pending_ticks)
@@ -65,20 +65,20 @@ async def check_reports(world, operator, output_directory, pending_ranges):
 def test_verify_and_export_report_an_unsaved_lookback_as_pending(saved_ticks, tmp_path, monkeypatch):
     list_unsaved_ranges = LogWriter.list_unsaved_ranges
 
-    async def play_script(world, operator):
+    async def play_script(cluster, operator):
         def list_other_ranges(writer, requested):
             return list_unsaved_ranges(writer, subtract_ranges(requested, [(pending_tick, first_start_tick)]))
 
         await operator.send_alert()
         await asyncio.sleep(0.5)
-        first_start_tick, alert = read_last_dump(world).start_tick, operator.build_alert(1.5)
+        first_start_tick, alert = read_last_dump(cluster).start_tick, operator.build_alert(1.5)
         pending_tick = alert.start_tick + saved_ticks
         with monkeypatch.context() as patch:
             patch.setattr(LogWriter, "list_unsaved_ranges", list_other_ranges)
             await operator.record_alert(alert)
             await asyncio.sleep(2.5)
-            await check_reports(world, operator, tmp_path, [(pending_tick, first_start_tick)])
-        await settle_runs(world, operator)
-        await check_reports(world, operator, tmp_path, [])
+            await check_reports(cluster, operator, tmp_path, [(pending_tick, first_start_tick)])
+        await settle_runs(cluster, operator)
+        await check_reports(cluster, operator, tmp_path, [])
 
     assert run_script(play_script)["fragments"] > 0

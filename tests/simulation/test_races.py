@@ -14,68 +14,68 @@ from runctl.runs.tables import CONTROL, DUMPS
 from tests.simulation import faults
 from tests.simulation.scenario import hold_fault, run_script
 from tests.simulation.store import STORE_HOST
-from tests.simulation.world import FRONTEND, GRID_TICKS, build_payload
+from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
 
 COMMIT_DELAY_S = 0.6
 
 
-async def lose_power_when_retired_lease_is_dropped(world, operator):
+async def lose_power_when_retired_lease_is_dropped(cluster, operator):
     await asyncio.sleep(1)
-    world.kill_node(world.read_slot_record(1).owner.node)
-    with patch.dict(world.disk_latencies_s, dict.fromkeys(world.disks, 0.1)):
+    cluster.kill_node(cluster.read_slot_record(1).owner.node)
+    with patch.dict(cluster.disk_latencies_s, dict.fromkeys(cluster.disks, 0.1)):
         async with asyncio.timeout(5):
-            while world.read_slot_record(1).leases[0].epoch == 1:
+            while cluster.read_slot_record(1).leases[0].epoch == 1:
                 await asyncio.sleep(0.001)
-    await hold_fault(world, faults.lose_all_power, 0.1)
+    await hold_fault(cluster, faults.lose_all_power, 0.1)
 
 
-async def deliver_alert_to_agents_only(world, operator):
+async def deliver_alert_to_agents_only(cluster, operator):
     await operator.deliver_alert(alert := operator.build_alert(0))
     await asyncio.sleep(3)
-    recorded = [dump.alerts for dump in world.read_table(DUMPS).values()]
+    recorded = [dump.alerts for dump in cluster.read_table(DUMPS).values()]
     assert recorded == [(alert,)], f"P6: alert {alert.id} is in no dump"
 
 
-async def race_grant_and_log_commit(world, operator, grant_delay_s, log_delay_s):
+async def race_grant_and_log_commit(cluster, operator, grant_delay_s, log_delay_s):
     """Without the slot table's care, both would be built from the same revision of slot 1's record."""
-    commit, table = world.store.commit, world.daemons[world.read_table(TERM)[TERM.prefix].node].active.slots
+    commit, table = cluster.store.commit, cluster.daemons[cluster.read_table(TERM)[TERM.prefix].node].active.slots
 
     async def commit_slowly(*arguments):
         await asyncio.sleep(COMMIT_DELAY_S)
         return await commit(*arguments)
 
     await asyncio.sleep(2)
-    record = world.read_slot_record(1)
-    with patch.object(world.store, "commit", commit_slowly):
-        world.loop.call_later(log_delay_s, table.request_commit, [1])
+    record = cluster.read_slot_record(1)
+    with patch.object(cluster.store, "commit", commit_slowly):
+        cluster.loop.call_later(log_delay_s, table.request_commit, [1])
         await asyncio.sleep(grant_delay_s)
         await operator.controller.call(MoveSlots([1], None, "operator"))
         await asyncio.sleep(2 * COMMIT_DELAY_S)
-    assert world.read_slot_record(1).owner != record.owner
+    assert cluster.read_slot_record(1).owner != record.owner
     # The log's commit can be behind the one that retires the old lease.
     await asyncio.sleep(COMMIT_DELAY_S)
-    assert world.read_slot_record(1).logs[Stream.REDUCED].final_tick > record.logs[Stream.REDUCED].final_tick
+    assert cluster.read_slot_record(1).logs[Stream.REDUCED].final_tick > record.logs[Stream.REDUCED].final_tick
 
 
-async def grant_during_log_commit(world, operator):
-    await race_grant_and_log_commit(world, operator, grant_delay_s=0.3, log_delay_s=0)
+async def grant_during_log_commit(cluster, operator):
+    await race_grant_and_log_commit(cluster, operator, grant_delay_s=0.3, log_delay_s=0)
 
 
-async def commit_log_during_grant(world, operator):
-    await race_grant_and_log_commit(world, operator, grant_delay_s=0, log_delay_s=0.1)
+async def commit_log_during_grant(cluster, operator):
+    await race_grant_and_log_commit(cluster, operator, grant_delay_s=0, log_delay_s=0.1)
 
 
-async def start_run_while_stop_is_unanswered(world, operator):
-    commit = world.store.commit
+async def start_run_while_stop_is_unanswered(cluster, operator):
+    commit = cluster.store.commit
 
     async def commit_with_late_reply(*arguments):
-        world.store.commit = commit
+        cluster.store.commit = commit
         result = await commit(*arguments)
         await asyncio.sleep(2 * DEFAULT_TIMEOUT_S)
         return result
 
     await asyncio.sleep(0.7)
-    world.store.commit = commit_with_late_reply
+    cluster.store.commit = commit_with_late_reply
     stop = asyncio.create_task(operator.stop_run())
     await asyncio.sleep(0.5)
     await operator.start_run()
@@ -83,63 +83,67 @@ async def start_run_while_stop_is_unanswered(world, operator):
     await stop
 
 
-async def lose_reply_to_term_commit(world, operator):
+async def lose_reply_to_term_commit(cluster, operator):
     """The winner's mirror then lags its peers' marks, which is no evidence of an older store."""
-    apply_transaction, winner = world.store.apply_transaction, world.loop.create_future()
+    apply_transaction, winner = cluster.store.apply_transaction, cluster.loop.create_future()
 
     def apply_and_cut_replies(transaction):
         result = apply_transaction(transaction)
         if TERM.prefix in transaction.puts and not winner.done():
-            winner.set_result(world.read_table(TERM)[TERM.prefix].node)
-            world.fabric.cut_counts[STORE_HOST, faults.get_host(world, winner.result())] = 1
+            winner.set_result(cluster.read_table(TERM)[TERM.prefix].node)
+            cluster.fabric.cut_counts[STORE_HOST, faults.get_host(cluster, winner.result())] = 1
         return result
 
     await asyncio.sleep(1)
-    with patch.object(world.store, "apply_transaction", apply_and_cut_replies):
-        world.kill_node(world.read_table(TERM)[TERM.prefix].node)
-        rollback_detector = world.daemons[await winner].rollback_detector
+    with patch.object(cluster.store, "apply_transaction", apply_and_cut_replies):
+        cluster.kill_node(cluster.read_table(TERM)[TERM.prefix].node)
+        rollback_detector = cluster.daemons[await winner].rollback_detector
     for _ in range(3):
         await operator.send_alert()
     rollback_detector.add_marks(
-        [HighWaterMarks(schedule_version=world.read_table(CONTROL)[CONTROL.prefix].schedule_version)]
+        [HighWaterMarks(schedule_version=cluster.read_table(CONTROL)[CONTROL.prefix].schedule_version)]
     )
-    world.fabric.cut_counts.clear()
+    cluster.fabric.cut_counts.clear()
     await asyncio.sleep(2)
-    assert "store_older" not in {event.kind for event in world.read_table(EVENTS).values()}
+    assert "store_older" not in {event.kind for event in cluster.read_table(EVENTS).values()}
 
 
-async def cut_owner_from_frontend_before_late_alert(world, operator):
+async def cut_owner_from_frontend_before_late_alert(cluster, operator):
     """The look-back has 2.3 s of headroom."""
     await asyncio.sleep(1)
-    for _ in faults.cut_links(world, [faults.get_host(world, world.read_slot_record(1).owner.node)], [FRONTEND.host]):
+    for _ in faults.cut_links(
+        cluster, [faults.get_host(cluster, cluster.read_slot_record(1).owner.node)], [FRONTEND.host]
+    ):
         await operator.send_alert(trigger_age_s=2.7)
         await asyncio.sleep(4)
 
 
-async def take_over_idle_log_with_damaged_end(world, operator):
+async def take_over_idle_log_with_damaged_end(cluster, operator):
     """Damage below the final tick does not keep a node from proving that a lease is fenced."""
     await asyncio.sleep(1)
     await operator.stop_run()
     await asyncio.sleep(1)
-    _, damaged_node, down_node, *_ = faults.list_slot_nodes(world)
-    end_tick = world.read_slot_record(1).logs[Stream.REDUCED].final_tick
-    disk, payload = world.disks[damaged_node], build_payload(1, Stream.REDUCED, end_tick - GRID_TICKS)
+    _, damaged_node, down_node, *_ = faults.list_slot_nodes(cluster)
+    end_tick = cluster.read_slot_record(1).logs[Stream.REDUCED].final_tick
+    disk, payload = cluster.disks[damaged_node], build_payload(1, Stream.REDUCED, end_tick - GRID_TICKS)
     [(file_name, data)] = [item for item in disk.files.items() if payload in item[1]]
     disk.flip_byte(file_name, data.index(payload))
-    world.damaged_nodes.append(damaged_node)
-    for _ in faults.cut_power(world, [world.read_slot_record(1).owner.node, down_node]):
+    cluster.damaged_nodes.append(damaged_node)
+    for _ in faults.cut_power(cluster, [cluster.read_slot_record(1).owner.node, down_node]):
         await asyncio.sleep(5)
-        assert world.read_slot_record(1).leases[0].epoch > 1
+        assert cluster.read_slot_record(1).leases[0].epoch > 1
 
 
-async def deliver_heartbeat_of_ended_process(world, operator):
+async def deliver_heartbeat_of_ended_process(cluster, operator):
     """The process ran so briefly that no controller heard of it before its successor."""
-    name = faults.list_slot_nodes(world)[1]
-    addresses = [node.address for node in world.spec.list_nodes(NodeKind.CONTROLLER)]
-    world.create_network(faults.get_host(world, name)).send_datagram(addresses, Heartbeat(name, 12345, 1))
+    name = faults.list_slot_nodes(cluster)[1]
+    addresses = [node.address for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
+    cluster.create_network(faults.get_host(cluster, name)).send_datagram(addresses, Heartbeat(name, 12345, 1))
     await asyncio.sleep(2)
-    for controller in world.list_names(NodeKind.CONTROLLER):
-        assert world.daemons[controller]._membership.members[name].incarnation == world.daemons[name].service.boot_id
+    for controller in cluster.list_names(NodeKind.CONTROLLER):
+        assert (
+            cluster.daemons[controller]._membership.members[name].incarnation == cluster.daemons[name].service.boot_id
+        )
 
 
 @pytest.mark.parametrize(

@@ -10,23 +10,23 @@ from runctl.protocol.queries import GetLogLayouts
 from tests.simulation.scenario import run_script, settle_runs
 
 
-async def remove_slot_and_replace_controller(world, operator):
+async def remove_slot_and_replace_controller(cluster, operator):
     await operator.send_alert()
     await asyncio.sleep(0.5)
     await operator.send_alert(2.0)
-    await settle_runs(world, operator)
-    spec = replace(world.spec, generation=2, slots=world.spec.slots[:2])
-    world.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
+    await settle_runs(cluster, operator)
+    spec = replace(cluster.spec, generation=2, slots=cluster.spec.slots[:2])
+    cluster.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
     await asyncio.sleep(5)
     expected_layouts = (await operator.controller.call(GetLogLayouts(slots=[2]))).layouts
-    world.kill_node(world.read_table(TERM)[TERM.prefix].node)
+    cluster.kill_node(cluster.read_table(TERM)[TERM.prefix].node)
     await asyncio.sleep(5)
     assert (await operator.controller.call(GetLogLayouts(slots=[2]))).layouts == expected_layouts
 
 
-async def remove_slot_and_add_it_again(world, operator):
-    await remove_slot_and_replace_controller(world, operator)
-    world.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(replace(world.spec, generation=3))}))
+async def remove_slot_and_add_it_again(cluster, operator):
+    await remove_slot_and_replace_controller(cluster, operator)
+    cluster.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(replace(cluster.spec, generation=3))}))
     await operator.send_alert()
 
 

@@ -14,22 +14,22 @@ TRIGGER_AGE_S = 3.0
 OUTAGE_S = 3.0
 
 
-async def pause_all_storage_during_lookback(world, operator):
-    for name in world.disks:
-        world.processes[name].is_paused = True
+async def pause_all_storage_during_lookback(cluster, operator):
+    for name in cluster.disks:
+        cluster.processes[name].is_paused = True
     await operator.send_alert(TRIGGER_AGE_S)
     await asyncio.sleep(OUTAGE_S)
-    for name in world.disks:
-        world.processes[name].resume()
+    for name in cluster.disks:
+        cluster.processes[name].resume()
 
 
-async def lose_replica_and_store_quorum_during_lookback(world, operator):
+async def lose_replica_and_store_quorum_during_lookback(cluster, operator):
     [slot] = (await operator.controller.call(GetSlots(1))).slots
-    for _ in faults.cut_power(world, [f"storage-{slot.storage_servers[0]}"]):
+    for _ in faults.cut_power(cluster, [f"storage-{slot.storage_servers[0]}"]):
         await operator.send_alert(TRIGGER_AGE_S)
         # The schedule reaches the owners before they miss the replica.
         await asyncio.sleep(0.02)
-        for _ in faults.lose_store_quorum(world):
+        for _ in faults.lose_store_quorum(cluster):
             await asyncio.sleep(OUTAGE_S)
 
 

@@ -13,28 +13,28 @@ from tests.simulation.scenario import run_script
 
 @pytest.mark.parametrize("heartbeats_before_expiry", [0.25, 0.5, 0.75, 1.0])
 def test_server_that_is_removed_as_it_expires_loses_its_slots(heartbeats_before_expiry):
-    async def play_script(world, operator):
-        timing, owner = derive_timing(world.spec), world.read_slot_record(1).owner
-        world.processes[owner.node].is_paused = True
+    async def play_script(cluster, operator):
+        timing, owner = derive_timing(cluster.spec), cluster.read_slot_record(1).owner
+        cluster.processes[owner.node].is_paused = True
         await asyncio.sleep(timing.failure_timeout_s - (heartbeats_before_expiry + 0.5) * timing.heartbeat_interval_s)
-        servers = tuple(server for server in world.spec.servers if server != world.nodes[owner.node].server)
-        for spec in (replace(world.spec, generation=2), replace(world.spec, generation=3, servers=servers)):
-            world.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
+        servers = tuple(server for server in cluster.spec.servers if server != cluster.nodes[owner.node].server)
+        for spec in (replace(cluster.spec, generation=2), replace(cluster.spec, generation=3, servers=servers)):
+            cluster.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
             await asyncio.sleep(0.004)
         await asyncio.sleep(2)
-        assert world.read_slot_record(1).owner not in (owner, None)
+        assert cluster.read_slot_record(1).owner not in (owner, None)
 
     run_script(play_script)
 
 
 def test_stalled_reconciler_ends_its_term():
-    async def play_script(world, operator):
-        term, owner = world.read_table(TERM)[TERM.prefix], world.read_slot_record(1).owner
-        batches = world.daemons[term.node].active.store.batches
-        batches.submit = lambda *_, **__: world.loop.create_future()
-        world.kill_node(owner.node)
+    async def play_script(cluster, operator):
+        term, owner = cluster.read_table(TERM)[TERM.prefix], cluster.read_slot_record(1).owner
+        batches = cluster.daemons[term.node].active.store.batches
+        batches.submit = lambda *_, **__: cluster.loop.create_future()
+        cluster.kill_node(owner.node)
         await asyncio.sleep(45)
-        assert world.read_table(TERM)[TERM.prefix].term > term.term
-        assert world.read_slot_record(1).owner not in (owner, None)
+        assert cluster.read_table(TERM)[TERM.prefix].term > term.term
+        assert cluster.read_slot_record(1).owner not in (owner, None)
 
     run_script(play_script)

@@ -18,7 +18,7 @@ from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
 from tests.simulation.commands import Operator, update_directives
-from tests.simulation.world import FRONTEND, build_payload, use_two_replicas
+from tests.simulation.virtual_cluster import FRONTEND, build_payload, use_two_replicas
 
 LOG = (0, Stream.RAW)
 
@@ -27,39 +27,39 @@ def list_nodes(extent):
     return [replica.node for replica in extent.replicas]
 
 
-def read_values(world, table, log=LOG):
-    return [value for key, value in world.read_table(table).items() if key.startswith(table.build_key(*log))]
+def read_values(cluster, table, log=LOG):
+    return [value for key, value in cluster.read_table(table).items() if key.startswith(table.build_key(*log))]
 
 
-def read_parts(world, extent):
-    return clip_extents(read_values(world, EXTENTS), extent.start_tick, extent.end_tick)
+def read_parts(cluster, extent):
+    return clip_extents(read_values(cluster, EXTENTS), extent.start_tick, extent.end_tick)
 
 
-def read_listed_nodes(world, extent):
-    return {node for part in read_parts(world, extent) for node in list_nodes(part)}
+def read_listed_nodes(cluster, extent):
+    return {node for part in read_parts(cluster, extent) for node in list_nodes(part)}
 
 
-def list_held_ranges(world, node, extent):
-    held = world.daemons[node].service.log.index.describe_log(LOG).held
+def list_held_ranges(cluster, node, extent):
+    held = cluster.daemons[node].service.log.index.describe_log(LOG).held
     return clip_ranges(list_extent_ranges(held), extent.start_tick, extent.end_tick)
 
 
-def remove_duplicated_tail(world, extent):
+def remove_duplicated_tail(cluster, extent):
     """During a move, the new owner may also save the last ticks of `extent`, on other nodes."""
-    other_nodes = world.disks.keys() - list_nodes(extent)
-    start_ticks = [start_tick for node in other_nodes for start_tick, _ in list_held_ranges(world, node, extent)]
+    other_nodes = cluster.disks.keys() - list_nodes(extent)
+    start_ticks = [start_tick for node in other_nodes for start_tick, _ in list_held_ranges(cluster, node, extent)]
     return replace(extent, end_tick=min([extent.end_tick, *start_ticks]))
 
 
-def restart_with_disk(world, node, files):
-    world.kill_node(node)
-    world.damaged_nodes.append(node)
-    world.disks[node].restore_snapshot(files)
-    world.start_node(node)
+def restart_with_disk(cluster, node, files):
+    cluster.kill_node(node)
+    cluster.damaged_nodes.append(node)
+    cluster.disks[node].restore_snapshot(files)
+    cluster.start_node(node)
 
 
-def trim_log(world, tick):
-    world.store.apply_transaction(Transaction({}, {TRIMS.build_key(*LOG): TRIMS.encode(tick)}))
+def trim_log(cluster, tick):
+    cluster.store.apply_transaction(Transaction({}, {TRIMS.build_key(*LOG): TRIMS.encode(tick)}))
 
 
 async def fetch_last_extent(operator):
@@ -71,179 +71,179 @@ async def get_storage_conditions(operator):
     return {condition.key for condition in conditions if condition.key.startswith("storage_")}
 
 
-async def lose_committed_extent(world, operator, extent):
+async def lose_committed_extent(cluster, operator, extent):
     """With one replica wiped and the other down, only a declaration turns the extent into a gap."""
     wiped_node, down_node = list_nodes(extent)
-    lost_end_tick = remove_duplicated_tail(world, extent).end_tick
-    world.kill_node(down_node)
-    restart_with_disk(world, wiped_node, {})
+    lost_end_tick = remove_duplicated_tail(cluster, extent).end_tick
+    cluster.kill_node(down_node)
+    restart_with_disk(cluster, wiped_node, {})
     await asyncio.sleep(15)
     assert "storage_unreadable" in await get_storage_conditions(operator)
-    assert down_node in read_listed_nodes(world, extent)
-    assert not world.read_table(LOSSES)
+    assert down_node in read_listed_nodes(cluster, extent)
+    assert not cluster.read_table(LOSSES)
 
-    update_directives(world, lost_nodes=(down_node,))
+    update_directives(cluster, lost_nodes=(down_node,))
     await asyncio.sleep(5)
-    loss = read_values(world, LOSSES)[0]
+    loss = read_values(cluster, LOSSES)[0]
     expected_end_tick = lost_end_tick if lost_end_tick < extent.end_tick else max(loss.end_tick, extent.end_tick)
     assert loss == Gap(extent.start_tick, expected_end_tick, GapReason.STORAGE_LOST)
     assert not await get_storage_conditions(operator)
 
-    world.start_node(down_node)
+    cluster.start_node(down_node)
     await asyncio.sleep(3)
-    assert world.read_table(DIRECTIVES)[DIRECTIVES.prefix].lost_nodes == ()
+    assert cluster.read_table(DIRECTIVES)[DIRECTIVES.prefix].lost_nodes == ()
 
 
-async def keep_extent_on_failed_disk(world, operator, extent):
+async def keep_extent_on_failed_disk(cluster, operator, extent):
     """A node whose disk fails at start-up lists no ticks, but may still hold them."""
     lost_node, failed_node = list_nodes(extent)
     for node in (lost_node, failed_node):
-        world.kill_node(node)
-    world.disks[failed_node].is_sync_failing = True
-    world.start_node(failed_node)
-    update_directives(world, lost_nodes=(lost_node,))
-    await asyncio.sleep(world.spec.ring_depth_s + 1)
-    assert not world.read_table(LOSSES)
-    update_directives(world, lost_nodes=(lost_node, failed_node))
+        cluster.kill_node(node)
+    cluster.disks[failed_node].is_sync_failing = True
+    cluster.start_node(failed_node)
+    update_directives(cluster, lost_nodes=(lost_node,))
+    await asyncio.sleep(cluster.spec.ring_depth_s + 1)
+    assert not cluster.read_table(LOSSES)
+    update_directives(cluster, lost_nodes=(lost_node, failed_node))
     await asyncio.sleep(3)
-    assert world.read_table(LOSSES)[LOSSES.build_key(*LOG, extent.start_tick)].reason is GapReason.STORAGE_LOST
+    assert cluster.read_table(LOSSES)[LOSSES.build_key(*LOG, extent.start_tick)].reason is GapReason.STORAGE_LOST
 
 
-async def recover_from_replaced_replica(world, operator, extent):
-    replaced_node, extent = list_nodes(extent)[0], remove_duplicated_tail(world, extent)
-    world.kill_node(replaced_node)
+async def recover_from_replaced_replica(cluster, operator, extent):
+    replaced_node, extent = list_nodes(extent)[0], remove_duplicated_tail(cluster, extent)
+    cluster.kill_node(replaced_node)
     await asyncio.sleep(3)
     assert await get_storage_conditions(operator) == {"storage_copy_missing"}
-    assert read_parts(world, extent) == [extent]
+    assert read_parts(cluster, extent) == [extent]
     await asyncio.sleep(7)
-    listed_nodes = read_listed_nodes(world, extent)
+    listed_nodes = read_listed_nodes(cluster, extent)
     assert replaced_node not in listed_nodes
 
-    world.start_node(replaced_node)
+    cluster.start_node(replaced_node)
     for node in sorted(listed_nodes):
-        world.kill_node(node)
+        cluster.kill_node(node)
     await asyncio.sleep(10)
-    repaired_nodes = read_listed_nodes(world, extent)
-    assert len(repaired_nodes) == world.spec.replica_count and repaired_nodes.isdisjoint(listed_nodes)
+    repaired_nodes = read_listed_nodes(cluster, extent)
+    assert len(repaired_nodes) == cluster.spec.replica_count and repaired_nodes.isdisjoint(listed_nodes)
 
 
-async def salvage_partial_copy(world, operator, extent):
+async def salvage_partial_copy(cluster, operator, extent):
     """What a damaged replica has is copied. For the rest, the other replica stays listed until it returns."""
     damaged_node, down_node = list_nodes(extent)
-    damaged_tick = extent.end_tick - 10 * world.spec.grid_ticks
-    world.kill_node(down_node)
-    files, payload = world.disks[damaged_node].take_snapshot(), build_payload(*LOG, damaged_tick)
-    restart_with_disk(world, damaged_node, {name: data.partition(payload)[0] for name, data in files.items()})
+    damaged_tick = extent.end_tick - 10 * cluster.spec.grid_ticks
+    cluster.kill_node(down_node)
+    files, payload = cluster.disks[damaged_node].take_snapshot(), build_payload(*LOG, damaged_tick)
+    restart_with_disk(cluster, damaged_node, {name: data.partition(payload)[0] for name, data in files.items()})
     await asyncio.sleep(10)
-    [damaged_part] = clip_extents(read_parts(world, extent), damaged_tick, damaged_tick + 1)
+    [damaged_part] = clip_extents(read_parts(cluster, extent), damaged_tick, damaged_tick + 1)
     assert damaged_part.replicas == extent.replicas
 
-    world.kill_node(damaged_node)
+    cluster.kill_node(damaged_node)
     layouts, reader = await operator.controller.call(GetLogLayouts()), LogReader(operator.peers)
     chunks = await reader.read_chunks(layouts, layouts.layouts[0], extent.start_tick, damaged_tick, 2**20)
     assert any(chunk.fragment_count for chunk in chunks)
 
-    world.start_node(down_node)
+    cluster.start_node(down_node)
     await asyncio.sleep(10)
-    assert damaged_node not in read_listed_nodes(world, extent)
-    check_copies(world, extent, 2)
+    assert damaged_node not in read_listed_nodes(cluster, extent)
+    check_copies(cluster, extent, 2)
 
 
-def check_copies(world, extent, expected_count):
-    parts = read_parts(world, extent)
+def check_copies(cluster, extent, expected_count):
+    parts = read_parts(cluster, extent)
     assert sum(part.end_tick - part.start_tick for part in parts) == extent.end_tick - extent.start_tick
     for part in parts:
-        held = [list_held_ranges(world, node, part) for node in list_nodes(part)]
+        held = [list_held_ranges(cluster, node, part) for node in list_nodes(part)]
         assert held == [[(part.start_tick, part.end_tick)]] * expected_count
 
 
-async def refill_wiped_replica_of_uncommitted_extent(world, operator, _extent):
+async def refill_wiped_replica_of_uncommitted_extent(cluster, operator, _extent):
     extent = await fetch_last_extent(operator)
-    restart_with_disk(world, list_nodes(extent)[0], {})
+    restart_with_disk(cluster, list_nodes(extent)[0], {})
     await asyncio.sleep(5)
-    check_copies(world, extent, 2)
+    check_copies(cluster, extent, 2)
 
 
-async def raise_replica_count(world, operator, extent):
-    last_extent, spec = await fetch_last_extent(operator), replace(world.spec, generation=2, replica_count=3)
-    world.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
+async def raise_replica_count(cluster, operator, extent):
+    last_extent, spec = await fetch_last_extent(operator), replace(cluster.spec, generation=2, replica_count=3)
+    cluster.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
     await asyncio.sleep(5)
-    check_copies(world, replace(extent, end_tick=last_extent.end_tick), 3)
+    check_copies(cluster, replace(extent, end_tick=last_extent.end_tick), 3)
 
 
-async def keep_unlisted_ticks_until_trimmed(world, operator, extent):
+async def keep_unlisted_ticks_until_trimmed(cluster, operator, extent):
     key = EXTENTS.build_key(*LOG, extent.start_tick)
-    world.store.apply_transaction(Transaction({}, deletes=[key]))
+    cluster.store.apply_transaction(Transaction({}, deletes=[key]))
     await asyncio.sleep(10)
     for node in list_nodes(extent):
-        assert list_held_ranges(world, node, extent) == [(extent.start_tick, extent.end_tick)]
+        assert list_held_ranges(cluster, node, extent) == [(extent.start_tick, extent.end_tick)]
 
-    world.store.apply_transaction(Transaction({}, {key: EXTENTS.encode(extent)}))
+    cluster.store.apply_transaction(Transaction({}, {key: EXTENTS.encode(extent)}))
     # A node that is down during the trim gets it later.
     late_node = list_nodes(extent)[0]
-    world.kill_node(late_node)
-    trim_log(world, extent.end_tick)
+    cluster.kill_node(late_node)
+    trim_log(cluster, extent.end_tick)
     await asyncio.sleep(3)
-    world.start_node(late_node)
+    cluster.start_node(late_node)
     await asyncio.sleep(3)
-    assert read_parts(world, extent) == []
-    assert not any(list_held_ranges(world, node, extent) for node in list_nodes(extent))
+    assert read_parts(cluster, extent) == []
+    assert not any(list_held_ranges(cluster, node, extent) for node in list_nodes(extent))
 
 
-async def lose_partly_archived_copyset_with_its_owner(world, operator, extent, declaration_delay_s=3):
+async def lose_partly_archived_copyset_with_its_owner(cluster, operator, extent, declaration_delay_s=3):
     lost_nodes = list_nodes(await fetch_last_extent(operator))
-    trimmed_tick = world.read_slot_record(0).logs[Stream.RAW].final_tick
-    trim_log(world, trimmed_tick)
-    await asyncio.sleep(world.spec.ring_depth_s)
-    for node in [*lost_nodes, world.read_slot_record(0).owner.node]:
-        world.kill_node(node)
-    failure_tick = world.get_present_tick()
+    trimmed_tick = cluster.read_slot_record(0).logs[Stream.RAW].final_tick
+    trim_log(cluster, trimmed_tick)
+    await asyncio.sleep(cluster.spec.ring_depth_s)
+    for node in [*lost_nodes, cluster.read_slot_record(0).owner.node]:
+        cluster.kill_node(node)
+    failure_tick = cluster.get_present_tick()
     await asyncio.sleep(declaration_delay_s)
-    update_directives(world, lost_nodes=tuple(lost_nodes))
+    update_directives(cluster, lost_nodes=tuple(lost_nodes))
     await asyncio.sleep(5)
-    losses = read_values(world, LOSSES)
+    losses = read_values(cluster, LOSSES)
     assert [(gap.start_tick, gap.reason) for gap in losses] == [(trimmed_tick, GapReason.STORAGE_LOST)]
-    assert losses[0].end_tick < failure_tick - to_ticks(world.spec.ring_depth_s - 2)
+    assert losses[0].end_tick < failure_tick - to_ticks(cluster.spec.ring_depth_s - 2)
 
 
-async def lose_copyset_while_ring_reads_are_slow(world, operator, extent):
+async def lose_copyset_while_ring_reads_are_slow(cluster, operator, extent):
     """Some ticks leave the ring before they are read again. They had been saved, so they are no overrun."""
-    for name in world.list_names(NodeKind.READOUT):
-        world.fabric.extra_delays_s[world.nodes[name].address.host, FRONTEND.host] = 0.2
-    await lose_partly_archived_copyset_with_its_owner(world, operator, extent)
+    for name in cluster.list_names(NodeKind.READOUT):
+        cluster.fabric.extra_delays_s[cluster.nodes[name].address.host, FRONTEND.host] = 0.2
+    await lose_partly_archived_copyset_with_its_owner(cluster, operator, extent)
 
 
-async def lose_copyset_before_takeover(world, operator, extent):
-    await lose_partly_archived_copyset_with_its_owner(world, operator, extent, declaration_delay_s=0)
+async def lose_copyset_before_takeover(cluster, operator, extent):
+    await lose_partly_archived_copyset_with_its_owner(cluster, operator, extent, declaration_delay_s=0)
 
 
-async def keep_declaration_while_a_retired_lease_is_undecided(world, operator, _extent):
-    lease = world.read_slot_record(0).find_lease(Role.OWNER)
+async def keep_declaration_while_a_retired_lease_is_undecided(cluster, operator, _extent):
+    lease = cluster.read_slot_record(0).find_lease(Role.OWNER)
     declared_node, down_node, _ = (replica.node for replica in lease.nodeset)
     for node in (declared_node, down_node):
-        world.kill_node(node)
+        cluster.kill_node(node)
     await asyncio.sleep(5)
-    assert 0 in (await operator.controller.call(CheckDeclareLost(world.nodes[declared_node].server.name))).slots
-    update_directives(world, lost_nodes=(declared_node,))
+    assert 0 in (await operator.controller.call(CheckDeclareLost(cluster.nodes[declared_node].server.name))).slots
+    update_directives(cluster, lost_nodes=(declared_node,))
     for node, expected_nodes in ((declared_node, (declared_node,)), (down_node, ())):
-        world.start_node(node)
+        cluster.start_node(node)
         await asyncio.sleep(5)
-        assert world.read_table(DIRECTIVES)[DIRECTIVES.prefix].lost_nodes == expected_nodes
-    assert not world.read_table(LOSSES)
+        assert cluster.read_table(DIRECTIVES)[DIRECTIVES.prefix].lost_nodes == expected_nodes
+    assert not cluster.read_table(LOSSES)
 
 
-async def replace_failed_disk(world, operator, _extent):
+async def replace_failed_disk(cluster, operator, _extent):
     failed_node = list_nodes(await fetch_last_extent(operator))[0]
-    world.disks[failed_node].is_sync_failing = True
+    cluster.disks[failed_node].is_sync_failing = True
     await asyncio.sleep(8)
     assert await get_storage_conditions(operator) == {"storage_failed"}
     for layout in (await operator.controller.call(GetLogLayouts())).layouts:
         assert not any(failed_node in list_nodes(extent) for extent in layout.extents)
 
 
-async def avoid_slow_disk(world, operator, _extent):
+async def avoid_slow_disk(cluster, operator, _extent):
     slow_node = list_nodes(await fetch_last_extent(operator))[0]
-    world.disks[slow_node].get_latency = lambda: 0.06
+    cluster.disks[slow_node].get_latency = lambda: 0.06
     await asyncio.sleep(5)
     assert await get_storage_conditions(operator) == {"storage_slow"}
     assert slow_node not in list_nodes(await fetch_last_extent(operator))
@@ -268,16 +268,16 @@ async def avoid_slow_disk(world, operator, _extent):
     ],
 )
 def test_storage_scenario(play_script):
-    async def play_scenario(world, *_):
-        operator = Operator(world)
-        await world.boot()
-        await scenario.wait_until_capturing(world, operator)
+    async def play_scenario(cluster, *_):
+        operator = Operator(cluster)
+        await cluster.boot()
+        await scenario.wait_until_capturing(cluster, operator)
         await operator.start_run()
-        while not world.read_slot_record(0).logs[Stream.RAW].final_tick > world.get_oldest_tick():
+        while not cluster.read_slot_record(0).logs[Stream.RAW].final_tick > cluster.get_oldest_tick():
             await asyncio.sleep(2)
         await operator.controller.call(MoveSlots([0], None, "operator"))
         await asyncio.sleep(1)
-        await play_script(world, operator, read_values(world, EXTENTS)[0])
+        await play_script(cluster, operator, read_values(cluster, EXTENTS)[0])
 
     result = scenario.run_seed(
         1,

@@ -23,64 +23,68 @@ from tests.simulation.commands import Operator
 from tests.simulation.health_checks import run_health_script
 
 
-def read_epochs(world):
-    return [record.epoch for record in world.read_table(SLOTS).values()]
+def read_epochs(cluster):
+    return [record.epoch for record in cluster.read_table(SLOTS).values()]
 
 
-def read_start_ticks(world):
-    return {key: record.start_tick for table in (RUNS, DUMPS) for key, record in world.read_table(table).items()}
+def read_start_ticks(cluster):
+    return {key: record.start_tick for table in (RUNS, DUMPS) for key, record in cluster.read_table(table).items()}
 
 
-def roll_back_store(world, oracle, snapshot):
+def roll_back_store(cluster, oracle, snapshot):
     oracle.is_store_rolled_back = True
-    world.store.restore_snapshot(snapshot)
+    cluster.store.restore_snapshot(snapshot)
 
 
-async def play_rollback(world, oracle, faults, _is_tolerated):
-    operator, random = Operator(world), world.random
-    await world.boot()
-    await scenario.wait_until_capturing(world, operator)
+async def play_rollback(cluster, oracle, faults, _is_tolerated):
+    operator, random = Operator(cluster), cluster.random
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
     await operator.start_run()
     await asyncio.sleep(random.random())
-    snapshot = random.choice([world.store.take_snapshot(), world.store.take_snapshot(), Snapshot([], 1)])
+    snapshot = random.choice([cluster.store.take_snapshot(), cluster.store.take_snapshot(), Snapshot([], 1)])
     await asyncio.gather(
-        scenario.inject_single_faults(world, operator, faults), operator.send_commands(world.loop.time() + 5)
+        scenario.inject_single_faults(cluster, operator, faults), operator.send_commands(cluster.loop.time() + 5)
     )
     run_count = len(operator.started_run_numbers)
     while len(operator.started_run_numbers) == run_count:
         await operator.stop_run()
         await operator.start_run()
-    await operator.send_commands(world.loop.time() + 1)
+    await operator.send_commands(cluster.loop.time() + 1)
     # Simulated controllers have no disk, so after a restart only the other daemons know that the store is older.
     are_controllers_restarted = random.random() < 0.3
     if are_controllers_restarted:
-        await scenario.settle_runs(world, operator)
+        await scenario.settle_runs(cluster, operator)
     await asyncio.sleep(0.5)
 
-    epochs, start_ticks, term = read_epochs(world), read_start_ticks(world), world.read_table(TERM)[TERM.prefix].term
-    roll_back_store(world, oracle, snapshot)
-    controllers = world.list_names(NodeKind.CONTROLLER)
+    epochs, start_ticks, term = (
+        read_epochs(cluster),
+        read_start_ticks(cluster),
+        cluster.read_table(TERM)[TERM.prefix].term,
+    )
+    roll_back_store(cluster, oracle, snapshot)
+    controllers = cluster.list_names(NodeKind.CONTROLLER)
     if not are_controllers_restarted:
         # One crash at a random moment often interrupts the recovery.
         await asyncio.sleep(random.uniform(0.3, 0.6))
-        controllers = [name for name in controllers if world.daemons[name].active]
+        controllers = [name for name in controllers if cluster.daemons[name].active]
     for name in controllers:
-        world.kill_node(name)
-        world.start_node(name)
+        cluster.kill_node(name)
+        cluster.start_node(name)
     async with asyncio.timeout(scenario.SETTLE_TIMEOUT_S):
-        while not (read_epochs(world) and min(read_epochs(world)) > max(epochs)):
+        while not (read_epochs(cluster) and min(read_epochs(cluster)) > max(epochs)):
             await asyncio.sleep(0.1)
 
-    await scenario.wait_until_capturing(world, operator)
-    await scenario.settle_runs(world, operator)
+    await scenario.wait_until_capturing(cluster, operator)
+    await scenario.settle_runs(cluster, operator)
     await operator.start_run()
     await asyncio.sleep(0.5)
-    await scenario.settle_runs(world, operator)
+    await scenario.settle_runs(cluster, operator)
     assert await oracle.check_stored_logs(operator) == 0
-    await scenario.wait_until_repaired(world, oracle)
+    await scenario.wait_until_repaired(cluster, oracle)
     assert operator.started_run_numbers == sorted(operator.started_run_numbers)
-    assert world.read_table(TERM)[TERM.prefix].term > term
-    assert start_ticks.items() <= read_start_ticks(world).items(), f"{start_ticks} became {read_start_ticks(world)}"
+    assert cluster.read_table(TERM)[TERM.prefix].term > term
+    assert start_ticks.items() <= read_start_ticks(cluster).items(), f"{start_ticks} became {read_start_ticks(cluster)}"
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -98,40 +102,40 @@ def test_recovery_that_ignores_the_inventories_is_caught(monkeypatch):
     )
 
 
-async def play_blackout_after_stop(world, oracle, _faults, _is_tolerated):
+async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
     """Power fails at the moment that `run stop` would return. Only the active controller's disk is quick enough."""
-    operator, files = Operator(world), {}
+    operator, files = Operator(cluster), {}
 
     async def write_file(_function, name, content):
-        await asyncio.sleep(0.1 if world.daemons[name].active else 2.0)
+        await asyncio.sleep(0.1 if cluster.daemons[name].active else 2.0)
         files[name] = content
 
     def create_controller(context, store):
         return Controller(context, store, msgspec.json.decode(files[context.node.name], type=ObservedState))
 
-    await world.boot()
-    await scenario.wait_until_capturing(world, operator)
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
     with patch("asyncio.to_thread", write_file):
-        for name in world.list_names(NodeKind.CONTROLLER):
-            world.loop.create_task(
-                world.daemons[name].rollback_detector.save_changes(name), context=world.processes[name].context
+        for name in cluster.list_names(NodeKind.CONTROLLER):
+            cluster.loop.create_task(
+                cluster.daemons[name].rollback_detector.save_changes(name), context=cluster.processes[name].context
             )
         await operator.start_run()
         await asyncio.sleep(5)
-        snapshot = world.store.take_snapshot()
+        snapshot = cluster.store.take_snapshot()
         await operator.stop_run()
-        while (run := world.read_table(RUNS)[RUNS.build_key(1)]).state is not RunState.STOPPED:
+        while (run := cluster.read_table(RUNS)[RUNS.build_key(1)]).state is not RunState.STOPPED:
             await asyncio.sleep(0.001)
-        for name in world.nodes:
-            world.kill_node(name)
-    roll_back_store(world, oracle, snapshot)
-    with patch("tests.simulation.world.Controller", create_controller):
-        for name in world.nodes:
-            world.start_node(name)
-        await scenario.wait_until_capturing(world, operator)
+        for name in cluster.nodes:
+            cluster.kill_node(name)
+    roll_back_store(cluster, oracle, snapshot)
+    with patch("tests.simulation.virtual_cluster.Controller", create_controller):
+        for name in cluster.nodes:
+            cluster.start_node(name)
+        await scenario.wait_until_capturing(cluster, operator)
     # Capture resumes before the logs are rebuilt.
     await asyncio.sleep(0.5)
-    assert list(world.read_table(RUNS).values()) == [replace(run, is_settled=True)]
+    assert list(cluster.read_table(RUNS).values()) == [replace(run, is_settled=True)]
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -141,36 +145,36 @@ def test_finished_stop_survives_a_blackout_with_a_rollback(seed, monkeypatch):
     assert not result.failure, result.failure
 
 
-async def play_rollback_after_late_alert(world, oracle, _faults, _is_tolerated):
+async def play_rollback_after_late_alert(cluster, oracle, _faults, _is_tolerated):
     """A second alert reaches back over ticks that are committed as `not_requested`."""
-    operator = Operator(world)
+    operator = Operator(cluster)
 
     def record_late_alert(change):
         trigger_tick = change.present_tick - to_ticks(25)
         record_alert(change, build_alert(change.spec, "late", "source", trigger_tick, change.present_tick, False))
 
-    await world.boot()
-    await scenario.wait_until_capturing(world, operator)
-    snapshot = world.store.take_snapshot()
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
+    snapshot = cluster.store.take_snapshot()
     await operator.send_alert()
-    await asyncio.sleep(world.spec.ring_depth_s + 1)
+    await asyncio.sleep(cluster.spec.ring_depth_s + 1)
     await operator.commit_change(record_late_alert)
-    await scenario.settle_runs(world, operator)
-    expected_losses = world.read_table(LOSSES)
+    await scenario.settle_runs(cluster, operator)
+    expected_losses = cluster.read_table(LOSSES)
     assert expected_losses
 
-    roll_back_store(world, oracle, snapshot)
-    for name in world.list_names(NodeKind.CONTROLLER):
-        world.kill_node(name)
-        world.start_node(name)
-    while not (dumps := world.read_table(DUMPS).values()):
+    roll_back_store(cluster, oracle, snapshot)
+    for name in cluster.list_names(NodeKind.CONTROLLER):
+        cluster.kill_node(name)
+        cluster.start_node(name)
+    while not (dumps := cluster.read_table(DUMPS).values()):
         await asyncio.sleep(0.001)
-    assert world.read_table(REBUILD)[REBUILD.prefix] <= min(dump.start_tick for dump in dumps)
-    await scenario.wait_until_capturing(world, operator)
+    assert cluster.read_table(REBUILD)[REBUILD.prefix] <= min(dump.start_tick for dump in dumps)
+    await scenario.wait_until_capturing(cluster, operator)
     await asyncio.sleep(0.5)
-    assert world.read_table(LOSSES) == expected_losses
+    assert cluster.read_table(LOSSES) == expected_losses
     await asyncio.sleep(3)
-    assert not world.read_table(REBUILD)
+    assert not cluster.read_table(REBUILD)
 
 
 def test_settled_dump_keeps_its_late_ticks_when_the_controllers_forget_them(monkeypatch):
@@ -179,26 +183,26 @@ def test_settled_dump_keeps_its_late_ticks_when_the_controllers_forget_them(monk
     assert not result.failure, result.failure
 
 
-async def play_rollback_without_a_storage_node(world, oracle, _faults, _is_tolerated):
+async def play_rollback_without_a_storage_node(cluster, oracle, _faults, _is_tolerated):
     """The data can be read before the node returns, and no hole is decided without its answer."""
-    operator = Operator(world)
-    await world.boot()
-    await scenario.wait_until_capturing(world, operator)
-    snapshot = world.store.take_snapshot()
+    operator = Operator(cluster)
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
+    snapshot = cluster.store.take_snapshot()
     await operator.start_run()
-    await asyncio.sleep(world.spec.ring_depth_s + 1)
-    node = world.read_slot_record(1).find_lease(Role.OWNER).nodeset[0].node
-    world.kill_node(node)
-    roll_back_store(world, oracle, snapshot)
+    await asyncio.sleep(cluster.spec.ring_depth_s + 1)
+    node = cluster.read_slot_record(1).find_lease(Role.OWNER).nodeset[0].node
+    cluster.kill_node(node)
+    roll_back_store(cluster, oracle, snapshot)
     await asyncio.sleep(10)
-    await scenario.settle_runs(world, operator)
+    await scenario.settle_runs(cluster, operator)
     assert await oracle.check_stored_logs(operator) == 0
-    assert world.read_slot_record(1).logs[Stream.REDUCED].final_tick == 0
+    assert cluster.read_slot_record(1).logs[Stream.REDUCED].final_tick == 0
 
-    world.start_node(node)
+    cluster.start_node(node)
     await asyncio.sleep(3)
-    [run] = world.read_table(RUNS).values()
-    assert world.read_slot_record(1).logs[Stream.REDUCED].final_tick >= run.stop_tick
+    [run] = cluster.read_table(RUNS).values()
+    assert cluster.read_slot_record(1).logs[Stream.REDUCED].final_tick >= run.stop_tick
     assert await oracle.check_stored_logs(operator) == 0
 
 
@@ -211,11 +215,11 @@ def test_logs_are_rebuilt_while_a_storage_node_is_down(seed, monkeypatch):
 
 @pytest.mark.parametrize("answer_delay_s", [2, 3600])
 def test_rebuild_waits_for_the_last_storage_node_until_the_eviction_timeout(answer_delay_s):
-    async def play_script(world, operator):
-        snapshot, fence_node, fence_sent = world.store.take_snapshot(), FenceSender._fence_node, asyncio.Event()
+    async def play_script(cluster, operator):
+        snapshot, fence_node, fence_sent = cluster.store.take_snapshot(), FenceSender._fence_node, asyncio.Event()
 
         async def fence_with_delay(sender, node, fences):
-            if node == world.list_names(NodeKind.STORAGE)[0]:
+            if node == cluster.list_names(NodeKind.STORAGE)[0]:
                 fence_sent.set()
                 await asyncio.sleep(answer_delay_s)
             await fence_node(sender, node, fences)
@@ -223,14 +227,14 @@ def test_rebuild_waits_for_the_last_storage_node_until_the_eviction_timeout(answ
         await operator.start_run()
         await asyncio.sleep(2)
         # Killed writers report no extents, so only the fences can find them.
-        for name in world.list_names(NodeKind.READOUT):
-            world.kill_node(name)
+        for name in cluster.list_names(NodeKind.READOUT):
+            cluster.kill_node(name)
         patch.object(FenceSender, "_fence_node", fence_with_delay).start()
-        world.store.restore_snapshot(snapshot)
+        cluster.store.restore_snapshot(snapshot)
         await asyncio.wait_for(fence_sent.wait(), 30)
         await asyncio.sleep(1.5)
-        assert not any(world.read_table(EXTENTS).values())
+        assert not any(cluster.read_table(EXTENTS).values())
         await asyncio.sleep(3)
-        assert any(world.read_table(EXTENTS).values())
+        assert any(cluster.read_table(EXTENTS).values())
 
     run_health_script(play_script)

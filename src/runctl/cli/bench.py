@@ -93,7 +93,7 @@ def run_bench(
         raise typer.Exit(1)
 
 
-def _format_figure(name: str, value: object) -> object:
+def _format_metric(name: str, value: object) -> object:
     if isinstance(value, int | float) and "bytes" in name:
         return format_bytes(value)
     return f"{value:.3f}" if isinstance(value, float) else value
@@ -101,12 +101,12 @@ def _format_figure(name: str, value: object) -> object:
 
 def _format_result(result: dict[str, Any]) -> str:
     summary, conditions = (
-        {name: _format_figure(name, value) for name, value in figures.items() if not isinstance(value, dict | list)}
-        for figures in (result, result["conditions"])
+        {name: _format_metric(name, value) for name, value in metrics.items() if not isinstance(value, dict | list)}
+        for metrics in (result, result["conditions"])
     )
     for name, median in result["medians"].items():
-        summary[name] = f"{summary[name]} worst, {_format_figure(name, median)} median"
-    rows = [{name: _format_figure(name, trial[name]) for name in _TRIAL_COLUMNS} for trial in result["trials"]]
+        summary[name] = f"{summary[name]} worst, {_format_metric(name, median)} median"
+    rows = [{name: _format_metric(name, trial[name]) for name in _TRIAL_COLUMNS} for trial in result["trials"]]
     table = format_table(rows, [(name, itemgetter(name)) for name in _TRIAL_COLUMNS])
     violations = [
         violation

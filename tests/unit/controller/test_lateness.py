@@ -6,7 +6,7 @@ from runctl.controller.servers.lateness import LatenessMonitor
 from runctl.controller.servers.membership import Membership
 from runctl.model.leases import Writer
 from runctl.protocol.leases import ReportProgress
-from tests.simulation.world import build_spec
+from tests.simulation.virtual_cluster import build_spec
 
 
 @pytest.mark.parametrize(

@@ -76,7 +76,7 @@ def test_trace_reader_returns_each_complete_record_once_in_time_order(tmp_path):
 @pytest.mark.parametrize(
     "defect", [{"lost_ticks": "1"}, {"healthy_moves": 1}, {"audit_ok": False}, {"is_fault_late": True}]
 )
-def test_one_bad_trial_fails_the_benchmark_and_sets_the_worst_figures(defect):
+def test_one_bad_trial_fails_the_benchmark_and_sets_the_worst_metrics(defect):
     trial = {"lost_ticks": "0", "healthy_moves": 0, "audit_ok": True, "resume_s": 0.5, "min_ring_headroom_s": 9}
     summary = summarize_trials([trial, trial | defect | {"resume_s": 3, "min_ring_headroom_s": 2}, trial])
     assert summarize_trials([trial])["ok"]

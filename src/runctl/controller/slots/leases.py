@@ -23,11 +23,10 @@ from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.leases import LogState, Role, SlotRecord, Writer
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.pacing import measure_iteration
 from runctl.node.signals import Signal
 
-# After a cold start, placement waits for all writers and storage nodes, or until no writer has arrived for this long.
-BOOT_SETTLE_S = 3.0
 # A pass blocks the event loop, and the next one waits this many times as long, so that etcd's replies are read in time.
 PASS_DELAY_FACTOR = 4
 

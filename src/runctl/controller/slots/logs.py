@@ -23,6 +23,7 @@ from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import Role, SlotRecord
 from runctl.model.schedule import compute_max_lookback_s
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, intersect_ranges, merge_ranges, to_ticks
+from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 from runctl.protocol.storage import CopyRange, Priority
 from runctl.transport.errors import TransportError
@@ -31,7 +32,6 @@ logger = logging.getLogger(__name__)
 
 # Reported extents are committed at least this often, which bounds what writers and controllers hold in memory.
 MAX_COMMIT_INTERVAL_S = 60.0
-COPY_TIMEOUT_S = 30.0
 # The slots that are decided in one iteration of the event loop.
 SLICE_SIZE = 8
 # A cluster with few slots is scanned more often, so that its holes close sooner.
@@ -237,7 +237,7 @@ class LogReconciler:
         request = CopyRange(slot, stream, extent.start_tick, extent.end_tick, addresses, Priority.ESSENTIAL)
         replicas = [node.replica for node in sources]
         for node in copyset[len(sources) :]:
-            while (reply := await self._membership.call_member(node.name, request, COPY_TIMEOUT_S)).missing:
+            while (reply := await self._membership.call_member(node.name, request, DISK_CALL_TIMEOUT_S)).missing:
                 if not reply.copied_ticks:
                     raise TransportError(f"{node.name} could not read ticks {reply.missing[0]} from any source")
             replicas.append(Replica(node.name, reply.boot_id, node.rack))

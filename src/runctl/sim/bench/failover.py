@@ -16,7 +16,7 @@ from runctl.model.identifiers import NodeKind, SlotId
 from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes, compute_resume_time
-from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial, limit_disk_rates
+from runctl.sim.bench.trial import Metrics, TrialSettings, conclude_trial, limit_disk_rates
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import FaultKind, list_process_targets, select_servers
@@ -187,7 +187,7 @@ def plan_process_kill(experiment: Experiment, generator: random.Random) -> Failu
 
 def run_failover_trial(
     plan_failure: FailurePlanner, settings: TrialSettings, max_delay_s: float | None = None
-) -> Figures:
+) -> Metrics:
     with start_experiment(
         settings.config, settings.parent_directory, is_archive_awaited=not settings.load_fraction
     ) as experiment:

@@ -13,7 +13,7 @@ from runctl.sim.bench.failover import plan_group_loss, run_failover_trial
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.roofline import measure_roofline
 from runctl.sim.bench.saves import Extremes
-from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial, limit_disk_rates
+from runctl.sim.bench.trial import Metrics, TrialSettings, conclude_trial, limit_disk_rates
 from runctl.sim.documents import Document
 from runctl.sim.faults import FaultKind
 from runctl.sim.validation import validate_document
@@ -31,22 +31,24 @@ def scale_dump_rate(config: Document, bytes_per_s: float) -> Document:
     return config
 
 
-def apply_load(settings: TrialSettings) -> tuple[TrialSettings, Figures]:
+def apply_load(settings: TrialSettings) -> tuple[TrialSettings, Metrics]:
     roofline = settings.roofline_bytes_per_s or measure_roofline(settings.parent_directory).bytes_per_s
     rates = {"offered_bytes_per_s": settings.load_fraction * roofline, "roofline_bytes_per_s": roofline}
     return replace(settings, config=scale_dump_rate(settings.config, rates["offered_bytes_per_s"])), rates
 
 
-def run_loaded_rack_loss_trial(settings: TrialSettings) -> Figures:
+def run_loaded_rack_loss_trial(settings: TrialSettings) -> Metrics:
     return run_failover_trial(partial(plan_group_loss, FaultKind.POWER_LOSS, "rack"), settings, MAX_FAULT_DELAY_S)
 
 
-def run_overload_trial(settings: TrialSettings) -> Figures:
+def run_overload_trial(settings: TrialSettings) -> Metrics:
     with start_experiment(settings.config, settings.parent_directory, is_archive_awaited=False) as experiment:
         client, clock, ring_depth_s = experiment.client, experiment.clock, experiment.spec.ring_depth_s
         kinds = NodeKind.READOUT, NodeKind.STORAGE
         daemons = [
-            (item.kind, psutil.Process(item.pid)) for item in experiment.cluster.list_processes() if item.kind in kinds
+            (process.kind, psutil.Process(process.pid))
+            for process in experiment.cluster.list_processes()
+            if process.kind in kinds
         ]
         peak_sizes = {kind: 0 for kind, _ in daemons}
         degraded_time = None

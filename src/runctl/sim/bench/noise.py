@@ -9,7 +9,7 @@ from runctl.sim.bench.experiment import Experiment, start_experiment
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.stalls import Stall, inject_stalls
-from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
+from runctl.sim.bench.trial import Metrics, TrialSettings, conclude_trial
 from runctl.sim.faults import ALL_SERVERS, FaultKind
 
 MAX_DUPLICATE_FRACTION = 0.05
@@ -54,7 +54,7 @@ def _describe_first_moves(experiment: Experiment, start_time: datetime, stalls: 
     return descriptions
 
 
-def run_noise_trial(settings: TrialSettings) -> Figures:
+def run_noise_trial(settings: TrialSettings) -> Metrics:
     retained_s = min(settings.duration_s, 2 * MAX_ROUND_S)
     with start_experiment(settings.config, settings.parent_directory, run_duration_s=retained_s) as experiment:
         cluster, extremes = experiment.cluster, Extremes()
@@ -67,13 +67,13 @@ def run_noise_trial(settings: TrialSettings) -> Figures:
                 violations = _capture_rounds(experiment, settings, extremes)
         cluster.restore(ALL_SERVERS)
         experiment.stop_run()
-        figures = conclude_trial(experiment, extremes.add_saves(experiment.read_remaining_saves()), pollers, slots)
+        metrics = conclude_trial(experiment, extremes.add_saves(experiment.read_remaining_saves()), pollers, slots)
         final_term = experiment.client.get_status().term
-        if (fraction := figures["duplicate_fraction"]) > MAX_DUPLICATE_FRACTION:
-            figures["violations"].append(f"duplicate_fraction={fraction:.3f} exceeds {MAX_DUPLICATE_FRACTION}")
-        return figures | {
-            "audit_ok": figures["audit_ok"] and not violations,
-            "audit_violations": violations + figures["audit_violations"],
+        if (fraction := metrics["duplicate_fraction"]) > MAX_DUPLICATE_FRACTION:
+            metrics["violations"].append(f"duplicate_fraction={fraction:.3f} exceeds {MAX_DUPLICATE_FRACTION}")
+        return metrics | {
+            "audit_ok": metrics["audit_ok"] and not violations,
+            "audit_violations": violations + metrics["audit_violations"],
             "stall_count": len(stalls),
             "longest_stall_s": max((stall.duration_s for stall in stalls), default=0.0),
             "rack_partition_count": sum(stall.target.startswith("rack/") for stall in stalls),

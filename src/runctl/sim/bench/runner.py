@@ -31,7 +31,7 @@ from runctl.sim.bench.failover import (
 )
 from runctl.sim.bench.throughput import THROUGHPUT_PROFILE, build_even_profile, run_throughput_trial
 from runctl.sim.bench.transitions import RUNS_PER_TRIAL, run_transitions_trial
-from runctl.sim.bench.trial import Figures, TrialSettings, compute_p99
+from runctl.sim.bench.trial import Metrics, TrialSettings, compute_p99
 from runctl.sim.documents import Document
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import FaultKind
@@ -39,7 +39,7 @@ from runctl.sim.profiles import build_profile
 from runctl.sim.validation import validate_document
 
 MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs")
-# The function that selects the worst value of each summarized figure.
+# The function that selects the worst value of each summarized metric.
 WORST_SELECTORS: dict[str, Callable[[list[float]], float]] = {
     "peak_unsaved_age_s": max,
     "min_ring_headroom_s": min,
@@ -65,15 +65,15 @@ WORST_SELECTORS: dict[str, Callable[[list[float]], float]] = {
 
 @dataclass(frozen=True)
 class Benchmark:
-    run_trial: Callable[[TrialSettings], Figures]
+    run_trial: Callable[[TrialSettings], Metrics]
     profile: str = "lab"
     trial_count: int = 20
     # Recovery takes about a second, so a dump of the real 100 s would only add idle time and disk use.
     dump_duration_s: float = 5.0
-    conditions: Figures = field(default_factory=dict)
+    conditions: Metrics = field(default_factory=dict)
     is_failover: bool = False
     load_fraction: float = 0.0
-    overrides: Figures = field(default_factory=dict)
+    overrides: Metrics = field(default_factory=dict)
 
 
 def _define_failover(
@@ -126,7 +126,7 @@ def run_benchmark(
     profile: str | None,
     trial_count: int | None,
     seed: int,
-    overrides: Figures,
+    overrides: Metrics,
     duration_s: float,
     fault_count: int,
     controller_cpu_percent: float | None,
@@ -134,7 +134,7 @@ def run_benchmark(
     roofline_bytes_per_s: float | None = None,
     parent_directory: Path,
     report_progress: Callable[[str], None],
-) -> Figures:
+) -> Metrics:
     if name not in BENCHMARKS:
         raise NotFoundError.from_name("benchmark", name, BENCHMARKS)
     benchmark = BENCHMARKS[name]
@@ -187,15 +187,15 @@ def run_benchmark(
     return {"name": name, **summarize_trials(trials), "trials": trials, "conditions": conditions}
 
 
-def summarize_trials(trials: list[Figures]) -> Figures:
-    """Return the worst trial's value of each figure, its median, and the p99 of the pooled latency samples."""
+def summarize_trials(trials: list[Metrics]) -> Metrics:
+    """Return the worst trial's value of each metric, its median, and the p99 of the pooled latency samples."""
     lost_ticks = sum(int(trial["lost_ticks"]) for trial in trials)
     healthy_moves = None if trials[0]["healthy_moves"] is None else sum(trial["healthy_moves"] for trial in trials)
     has_violations = any(trial.get("violations") for trial in trials)
     audit_ok = all(trial["audit_ok"] for trial in trials)
     late_faults = sum(trial.get("is_fault_late", False) for trial in trials)
     has_unexpected_loss = lost_ticks and not trials[0].get("is_loss_expected")
-    summary: Figures = {
+    summary: Metrics = {
         "ok": audit_ok and not has_unexpected_loss and not healthy_moves and not late_faults and not has_violations,
         "audit_ok": audit_ok,
         "lost_ticks": str(lost_ticks),
@@ -210,14 +210,16 @@ def summarize_trials(trials: list[Figures]) -> Figures:
         elif key == "fault_count":
             summary[key] = sum(values)
         elif key.endswith("_samples_s"):
-            summary[key.replace("_samples_", "_p99_")] = compute_p99([item for samples in values for item in samples])
+            summary[key.replace("_samples_", "_p99_")] = compute_p99(
+                [sample for samples in values for sample in samples]
+            )
     if later_trials := [trial for trial in trials if trial.get("is_fault_in_lookback") is False]:
         worst = {key: max(trial[key] for trial in later_trials) for key in ("peak_unsaved_age_s", "resume_s")}
         summary["after_lookback"] = {"trial_count": len(later_trials), **worst}
     return summary | {"medians": medians}
 
 
-def _build_config(benchmark: Benchmark, profile: str, overrides: Figures, traffic_seed: int) -> Document:
+def _build_config(benchmark: Benchmark, profile: str, overrides: Metrics, traffic_seed: int) -> Document:
     overrides = {
         "dump.duration_s": benchmark.dump_duration_s,
         "simulation.seed": traffic_seed,
@@ -231,7 +233,7 @@ def _build_config(benchmark: Benchmark, profile: str, overrides: Figures, traffi
     return build_even_profile(THROUGHPUT_PROFILE, overrides)
 
 
-def _describe_cluster(spec: ClusterSpec) -> Figures:
+def _describe_cluster(spec: ClusterSpec) -> Metrics:
     daemon_count = sum(len(spec.list_nodes(kind)) for kind in (NodeKind.READOUT, NodeKind.STORAGE, NodeKind.ARCHIVER))
     return {
         "profile": spec.name,
@@ -249,8 +251,10 @@ def _describe_cluster(spec: ClusterSpec) -> Figures:
     }
 
 
-def _describe_machine(directory: Path) -> Figures:
-    mounts = [item for item in psutil.disk_partitions(all=True) if directory.resolve().is_relative_to(item.mountpoint)]
+def _describe_machine(directory: Path) -> Metrics:
+    mounts = [
+        mount for mount in psutil.disk_partitions(all=True) if directory.resolve().is_relative_to(mount.mountpoint)
+    ]
     return {
         "runctl_version": __version__,
         "python_version": platform.python_version(),

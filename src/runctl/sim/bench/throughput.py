@@ -19,7 +19,7 @@ from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.roofline import measure_roofline
 from runctl.sim.bench.saves import Extremes
-from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
+from runctl.sim.bench.trial import Metrics, TrialSettings, conclude_trial
 from runctl.sim.documents import Document
 from runctl.sim.profiles import RAW_RATE_FACTOR, Profile, build_profile
 from runctl.transport.buffers import allocate_aligned
@@ -38,7 +38,7 @@ THROUGHPUT_PROFILE = Profile(
 SINGLE_SLOT_PROFILE = replace(THROUGHPUT_PROFILE, slot_count=1, frontends_per_module=1)
 STORAGE_PROFILE = replace(THROUGHPUT_PROFILE, rack_sizes=(1,) * 8, slot_count=8, frontends_per_module=8)
 THROUGHPUT_OVERRIDES = {"ring_depth_s": 120, "dump.pretrigger_s": 2}
-# A sync is free there, so the figures are ceilings that the CPU sets.
+# A sync is free there, so the metrics are ceilings that the CPU sets.
 MEMORY_DIRECTORY = Path("/dev/shm")
 PROBE_BLOCK_BYTES = 16 * 2**20
 PROBE_BLOCK_COUNT = 64
@@ -79,7 +79,7 @@ def gather_slots(experiment: Experiment) -> None:
     )
 
 
-def measure_drain(config: Document, parent_directory: Path, *, has_single_owner: bool = True) -> Figures:
+def measure_drain(config: Document, parent_directory: Path, *, has_single_owner: bool = True) -> Metrics:
     with start_experiment(config, parent_directory, run_duration_s=0, intercept_disk_calls=False) as experiment:
         if has_single_owner:
             gather_slots(experiment)
@@ -101,20 +101,20 @@ def measure_drain(config: Document, parent_directory: Path, *, has_single_owner:
         }
 
 
-def run_throughput_trial(settings: TrialSettings) -> Figures:
+def run_throughput_trial(settings: TrialSettings) -> Metrics:
     config, directory = settings.config, settings.parent_directory
-    figures = measure_drain(config, directory)
+    metrics = measure_drain(config, directory)
     disk_bytes_per_s = max(measure_disk_rate(directory, count) for count in PROBE_WRITER_COUNTS)
     overrides = {"dump": config["dump"], "simulation.seed": config["simulation"]["seed"]}
     single_slot_config = build_even_profile(SINGLE_SLOT_PROFILE, overrides)
     roofline, single_slot = measure_roofline(directory), measure_drain(single_slot_config, directory)
     cpu_roofline, memory_roofline = measure_roofline(None), measure_roofline(MEMORY_DIRECTORY)
     memory_single_slot, memory_six_slots = (
-        measure_drain(item, MEMORY_DIRECTORY) for item in (single_slot_config, config)
+        measure_drain(variant, MEMORY_DIRECTORY) for variant in (single_slot_config, config)
     )
     storage = measure_drain(build_even_profile(STORAGE_PROFILE, overrides), directory, has_single_owner=False)
-    drains = figures, single_slot, storage, memory_single_slot, memory_six_slots
-    return figures | {
+    drains = metrics, single_slot, storage, memory_single_slot, memory_six_slots
+    return metrics | {
         "disk_bytes_per_s": disk_bytes_per_s,
         # All replicas share this machine's disk.
         "disk_rate_fraction": config["replica_count"] * storage["payload_bytes_per_s"] / disk_bytes_per_s,
@@ -125,7 +125,7 @@ def run_throughput_trial(settings: TrialSettings) -> Figures:
         "memory_single_slot_bytes_per_s": memory_single_slot["payload_bytes_per_s"],
         "memory_six_slot_bytes_per_s": memory_six_slots["payload_bytes_per_s"],
         "relay_bytes_per_cpu_s": cpu_roofline.bytes_per_cpu_s,
-        "readout_cpu_ratio": cpu_roofline.bytes_per_cpu_s / figures["readout_bytes_per_cpu_s"],
+        "readout_cpu_ratio": cpu_roofline.bytes_per_cpu_s / metrics["readout_bytes_per_cpu_s"],
         "healthy_moves": sum(drain["healthy_moves"] for drain in drains),
         "lost_ticks": str(sum(int(drain["lost_ticks"]) for drain in drains)),
         "violations": [violation for drain in drains for violation in drain["violations"]],
@@ -134,7 +134,7 @@ def run_throughput_trial(settings: TrialSettings) -> Figures:
     }
 
 
-def build_even_profile(profile: Profile, overrides: Figures) -> Document:
+def build_even_profile(profile: Profile, overrides: Metrics) -> Document:
     """Give every slot the same steady rate, so that the backlog does not depend on when a burst comes."""
     traffic_class = {"name": "large", "raw_bytes_per_s": OFFERED_BYTES_PER_S / profile.slot_count}
     return build_profile(profile, {**THROUGHPUT_OVERRIDES, **overrides, "simulation.traffic_classes": [traffic_class]})

@@ -6,13 +6,13 @@ from runctl.model.identifiers import Stream
 from runctl.sim.bench.experiment import start_experiment
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
-from runctl.sim.bench.trial import Figures, TrialSettings, conclude_trial
+from runctl.sim.bench.trial import Metrics, TrialSettings, conclude_trial
 
 RUNS_PER_TRIAL = 10
 RUN_DURATION_RANGE_S = (0.1, 0.4)
 
 
-def run_transitions_trial(settings: TrialSettings) -> Figures:
+def run_transitions_trial(settings: TrialSettings) -> Metrics:
     with start_experiment(settings.config, settings.parent_directory) as experiment:
         slots = experiment.get_slots()
         experiment.client.configure_partition()

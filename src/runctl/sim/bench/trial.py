@@ -20,7 +20,7 @@ from runctl.sim.faults import FaultKind, list_process_targets
 from runctl.sim.properties.headroom import check_ring_headroom
 
 # One JSON object.
-Figures = dict[str, Any]
+Metrics = dict[str, Any]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,7 +59,7 @@ def conclude_trial(
     pollers: StatusPollers,
     initial_slots: Mapping[int, SlotInfo],
     orphaned_slots: Collection[int] = (),
-) -> Figures:
+) -> Metrics:
     """Count the changes of owner since `initial_slots`, and audit the cluster."""
     move_counts = {
         slot: info.move_count - initial_slots[slot].move_count for slot, info in experiment.get_slots().items()
@@ -73,8 +73,8 @@ def conclude_trial(
     }
 
 
-def describe_trial(experiment: Experiment, extremes: Extremes, pollers: StatusPollers, audit: AuditReport) -> Figures:
-    """A figure is None unless the benchmark measures it."""
+def describe_trial(experiment: Experiment, extremes: Extremes, pollers: StatusPollers, audit: AuditReport) -> Metrics:
+    """A metric is None unless the benchmark measures it."""
     return {
         "peak_unsaved_age_s": extremes.peak_unsaved_age_s,
         "min_ring_headroom_s": extremes.min_ring_headroom_s,

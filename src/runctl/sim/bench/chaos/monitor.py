@@ -116,14 +116,20 @@ class RecoveryMonitor:
     def get_observation(self) -> Observation | None:
         """Return the latest observation plus the actions that it cannot reflect, or None if there is no recent one."""
         observation, now = self._observation, time.monotonic()
-        recent = [item for item in self.executions if item.end_time > self._protected_time - DETECTION_DELAY_S]
-        is_observable = not any(item.action.impact.stops_control and item.end_time > now for item in recent)
+        recent = [
+            execution for execution in self.executions if execution.end_time > self._protected_time - DETECTION_DELAY_S
+        ]
+        is_observable = not any(
+            execution.action.impact.stops_control and execution.end_time > now for execution in recent
+        )
         if observation is None or (is_observable and now - observation.end_time > MAX_OBSERVATION_AGE_S):
             return None
         min_end_time = observation.start_time - DETECTION_DELAY_S
-        impacts = [item.action.impact for item in self.executions if item.end_time > min_end_time]
-        impacts += [Impact(damaged_nodes=item.action.impact.damaged_nodes) for item in self._list_unrepaired()]
-        for impact in (item.action.impact for item in recent):
+        impacts = [execution.action.impact for execution in self.executions if execution.end_time > min_end_time]
+        impacts += [
+            Impact(damaged_nodes=execution.action.impact.damaged_nodes) for execution in self._list_unrepaired()
+        ]
+        for impact in (execution.action.impact for execution in recent):
             impacts.append(Impact(unreplaced_nodes=impact.unavailable_nodes))
         return replace(observation, impact=combine_impacts(observation.impact, *impacts))
 
@@ -154,12 +160,20 @@ class RecoveryMonitor:
                 time.monotonic(),
                 impact,
                 [f"{kind}-{server}" for kind, server in leaders.items() if server],
-                [item.name for item in processes if item.kind is NodeKind.DECLARED and item.name not in names],
+                [
+                    process.name
+                    for process in processes
+                    if process.kind is NodeKind.DECLARED and process.name not in names
+                ],
             )
 
     def check_repairs(self) -> bool:
         """Return whether all damage is repaired. Only the audit can tell: the cluster is unaware of latent damage."""
-        if ended := [item for item in self._list_unrepaired() if item.end_time < time.monotonic() - DETECTION_DELAY_S]:
+        if ended := [
+            execution
+            for execution in self._list_unrepaired()
+            if execution.end_time < time.monotonic() - DETECTION_DELAY_S
+        ]:
             with contextlib.suppress(AuditError):
                 kinds = audit_cluster(self._cluster).violation_counts
                 for execution in ended:
@@ -178,7 +192,7 @@ class RecoveryMonitor:
 
     def _list_unrepaired(self) -> list[Execution]:
         return [
-            item
-            for item in self.executions
-            if item.action.impact.damaged_nodes and not (item.is_repaired or item.refusal)
+            execution
+            for execution in self.executions
+            if execution.action.impact.damaged_nodes and not (execution.is_repaired or execution.refusal)
         ]

@@ -22,7 +22,7 @@ from runctl.sim.bench.chaos.schedule import ActionKind, CompoundFault, OperatorC
 from runctl.sim.bench.experiment import MAX_LOG_LINE_COUNT, Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
-from runctl.sim.bench.trial import Figures, TrialSettings, describe_trial
+from runctl.sim.bench.trial import Metrics, TrialSettings, describe_trial
 from runctl.sim.diagnostics import save_logs
 from runctl.sim.faults import NETWORK_KINDS, FaultKind
 from runctl.sim.linearizability.checker import check_history
@@ -83,7 +83,7 @@ class ChaosTrial:
         self._max_sync_latency_s = 0.0
         self._start_time = time.monotonic()
 
-    def run(self) -> Figures:
+    def run(self) -> Metrics:
         cluster = self._cluster
         clients = RacingClients(
             cluster.client,
@@ -95,7 +95,7 @@ class ChaosTrial:
         with clients, StatusPollers(cluster.client.settings, STATUS_CLIENT_COUNT) as pollers:
             wait_until(cluster.client.list_runs, "a racing client has started a run")
             self._run_schedule()
-        schedule_figures = self._describe_schedule()
+        schedule_metrics = self._describe_schedule()
         self._settings.report_progress("  Waiting for the repairs, and checking the promises.")
         cluster.wait_until_healthy()
         finish_captures(cluster)
@@ -105,7 +105,7 @@ class ChaosTrial:
         wait_until(self._monitor.check_repairs, "every damaged copy is repaired")
         audit, losses = audit_cluster(cluster), list_losses(cluster)
         violations += self._list_unexpected_losses(losses)[:MAX_LISTED_VIOLATION_COUNT]
-        excused_ticks = audit.lost_ticks_by_reason.get(GapReason.FRONTEND_DOWN, 0)
+        frontend_down_ticks = audit.lost_ticks_by_reason.get(GapReason.FRONTEND_DOWN, 0)
         if audit.pending_ticks:
             violations.append(f"the audit found pending_ticks={audit.pending_ticks}")
         evidence = collect_evidence(cluster, losses)
@@ -116,7 +116,7 @@ class ChaosTrial:
             violations.append(f"peak_unsaved_age_s={extremes.peak_unsaved_age_s:.1f} exceeds {RESUME_BOUND_S}")
         healthy_moves = self._list_healthy_moves()
         violations += healthy_moves[:MAX_LISTED_VIOLATION_COUNT]
-        reply_figures = self._check_replies(evidence, pollers, history)
+        reply_metrics = self._check_replies(evidence, pollers, history)
         # This feeds the meter of `duplicate_fraction`.
         list(self._experiment.read_new_saves())
         trends = list(iterate_trends(self._sampler.samples))
@@ -124,13 +124,13 @@ class ChaosTrial:
             f"{trend.process.name} grew from {trend.initial} to {trend.final}" for trend in trends if not trend.is_flat
         ]
         return describe_trial(self._experiment, extremes, pollers, audit) | {
-            **schedule_figures,
-            **reply_figures,
-            "violations": violations + reply_figures["violations"],
-            "lost_ticks": str(audit.lost_ticks - excused_ticks),
+            **schedule_metrics,
+            **reply_metrics,
+            "violations": violations + reply_metrics["violations"],
+            "lost_ticks": str(audit.lost_ticks - frontend_down_ticks),
             "healthy_moves": len(healthy_moves),
             "move_count": len(self._monitor.moves),
-            "frontend_down_ticks": str(excused_ticks),
+            "frontend_down_ticks": str(frontend_down_ticks),
             "verified_ticks": str(audit.verified_ticks),
             "run_count": len(cluster.client.list_runs()),
             "dump_count": len(cluster.client.list_dumps()),
@@ -138,7 +138,7 @@ class ChaosTrial:
             "resources": summarize_trends(trends),
         }
 
-    def _check_replies(self, evidence: CaptureEvidence, pollers: StatusPollers, history: History) -> Figures:
+    def _check_replies(self, evidence: CaptureEvidence, pollers: StatusPollers, history: History) -> Metrics:
         cluster, clock = self._cluster, self._experiment.clock
         exclusions = replies.collect_exclusions(self._monitor.executions, clock)
         outages = list_outages(evidence, exclusions)
@@ -171,7 +171,10 @@ class ChaosTrial:
                 time.sleep(max(0.0, next_time - time.monotonic()))
                 if len(self._list_faults()) == self._settings.fault_count:
                     # A fault in progress can still be refused.
-                    wait_until(lambda: all(item.end_time < math.inf for item in self._list_faults()), "the faults end")
+                    wait_until(
+                        lambda: all(execution.end_time < math.inf for execution in self._list_faults()),
+                        "the faults end",
+                    )
         self._raise_task_errors()
 
     def _start_periodic_task(self, function: Callable[[], object], min_interval_s: float, idle_ratio: float) -> None:
@@ -217,7 +220,9 @@ class ChaosTrial:
             self._scheduler.snapshot_targets.append(execution.action.target)
 
     def _list_faults(self) -> list[Execution]:
-        return [item for item in self._monitor.executions if item.action.is_fault and not item.refusal]
+        return [
+            execution for execution in self._monitor.executions if execution.action.is_fault and not execution.refusal
+        ]
 
     def _list_unexpected_losses(self, losses: Sequence[GapInfo]) -> list[str]:
         faults, spec, to_time = self._list_faults(), self._cluster.spec, self._experiment.clock.to_monotonic_time
@@ -228,15 +233,19 @@ class ChaosTrial:
         return [
             f"slot {move.slot} left the healthy server {move.server} before {format_time(move.end_time)}"
             for move in self._monitor.moves
-            if not any(item.explains_move(move, self._cluster.spec) for item in self._monitor.executions)
+            if not any(execution.explains_move(move, self._cluster.spec) for execution in self._monitor.executions)
         ]
 
-    def _describe_schedule(self) -> Figures:
+    def _describe_schedule(self) -> Metrics:
         executions, faults = self._monitor.executions, self._list_faults()
-        active_counts = [sum(item.start_time <= new.start_time < item.end_time for item in faults) for new in faults]
-        outages = [item for item in faults if item.action.impact.stops_control]
+        active_counts = [
+            sum(execution.start_time <= new.start_time < execution.end_time for execution in faults) for new in faults
+        ]
+        outages = [execution for execution in faults if execution.action.impact.stops_control]
         rack_faults = [
-            item for item in faults if item.action.target.startswith("rack/") and item.action.impact.unavailable_nodes
+            execution
+            for execution in faults
+            if execution.action.target.startswith("rack/") and execution.action.impact.unavailable_nodes
         ]
         return {
             "fault_count": len(faults),
@@ -246,7 +255,9 @@ class ChaosTrial:
             ),
             "overlapping_fault_count": sum(count > 1 for count in active_counts),
             "max_concurrent_fault_count": max(active_counts),
-            "action_counts": dict(Counter(str(item.action.kind) for item in executions if not item.refusal)),
+            "action_counts": dict(
+                Counter(str(execution.action.kind) for execution in executions if not execution.refusal)
+            ),
             "actions": list(map(str, executions)),
             "schedule_duration_s": time.monotonic() - self._start_time,
             "load_average": self._max_load_average,
@@ -254,12 +265,12 @@ class ChaosTrial:
         }
 
 
-def run_chaos_trial(settings: TrialSettings) -> Figures:
+def run_chaos_trial(settings: TrialSettings) -> Metrics:
     """After a failure, the output of all processes is kept in a file in `settings.parent_directory`."""
     run_duration_s = RUN_DURATION_PER_FAULT_S * settings.fault_count
     with start_experiment(settings.config, settings.parent_directory, run_duration_s=run_duration_s) as experiment:
-        figures = ChaosTrial(experiment, settings).run()
-        if figures["violations"] or not figures["audit_ok"] or int(figures["lost_ticks"]):
-            figures["log_path"] = str(save_logs(experiment.cluster, MAX_LOG_LINE_COUNT))
-            settings.report_progress(f"  The trial failed. The logs are in {figures['log_path']}.")
-        return figures
+        metrics = ChaosTrial(experiment, settings).run()
+        if metrics["violations"] or not metrics["audit_ok"] or int(metrics["lost_ticks"]):
+            metrics["log_path"] = str(save_logs(experiment.cluster, MAX_LOG_LINE_COUNT))
+            settings.report_progress(f"  The trial failed. The logs are in {metrics['log_path']}.")
+        return metrics

@@ -76,7 +76,7 @@ def build_payload(slot, stream, tick):
     return struct.pack("<IIQ", slot, stream.code, tick) + b"data"
 
 
-class World:
+class VirtualCluster:
     def __init__(self, spec, random):
         self.spec, self.random = spec, random
         self.loop = asyncio.get_running_loop()
