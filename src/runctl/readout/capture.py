@@ -125,8 +125,8 @@ class SlotCapture:
 
     @property
     def is_shared(self) -> bool:
-        """Whether this writer holds unsaved data while another is saving too."""
-        return bool(self._peer_reports) and self._has_queued_data()
+        """Whether this writer reads or holds unsaved data while another is saving too."""
+        return bool(self._peer_reports) and (self.pending_read_count > 0 or self._has_queued_data())
 
     def get_urgent_tick(self, present_tick: Tick) -> Tick:
         """Return the tick before which headroom is low."""

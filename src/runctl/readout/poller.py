@@ -141,6 +141,9 @@ class FrontendPoller:
         for capture, stream, tick_range in planned:
             self.reads.setdefault(capture.spec.slot, []).append((stream, tick_range))
             capture.pending_read_count += 1
+        # The flush tells the other writer which ticks this one has taken.
+        if any(capture.is_shared for capture, _, _ in planned):
+            self._request_flush()
         data = await frontend.read_rings(
             [RingRead(capture.spec.slot, stream, *tick_range, max_bytes) for capture, stream, tick_range in planned],
             [capture.spec for capture in self.captures],
