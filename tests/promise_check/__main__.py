@@ -7,15 +7,32 @@ import argparse
 import gzip
 import json
 import signal
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
+
+import yaml
 
 from tests.promise_check.compound_scenario import COMPOUND_STEPS, OUTAGE_STEPS, CompoundScenario
 from tests.promise_check.report import build_report
 from tests.promise_check.scenario import ALL_STEPS, record_scenario
 
 STEP_LISTS = {"basic": ALL_STEPS, "compound": COMPOUND_STEPS, "outages": OUTAGE_STEPS}
+STEP_LISTS |= {step.__name__: [step] for steps in STEP_LISTS.values() for step in steps}
+
+
+def build_rate_overrides(profile, factor):
+    """Return the overrides that multiply the declared and the simulated raw rates of `profile` by `factor`."""
+    command = [sys.executable, "-m", "runctl", "sim", "config", "--profile", profile]
+    config = yaml.safe_load(subprocess.check_output(command))
+    entry_lists = {f"modules.{module['name']}.frontends": module["frontends"] for module in config["modules"]}
+    entry_lists["simulation.traffic_classes"] = config["simulation"]["traffic_classes"]
+    return [
+        f"{key}.{index}.raw_bytes_per_s={round(factor * entry['raw_bytes_per_s'])}"
+        for key, entries in entry_lists.items()
+        for index, entry in enumerate(entries)
+    ]
 
 
 def main():
@@ -24,7 +41,8 @@ def main():
     parser.add_argument("--profile", default="lab")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--dump-duration-s", type=float, default=15)
-    parser.add_argument("--steps", choices=STEP_LISTS, default="basic")
+    parser.add_argument("--steps", nargs="+", choices=STEP_LISTS, default=["basic"], help="step lists or single steps")
+    parser.add_argument("--raw-rate-factor", type=float, default=1, help="multiplies the profile's raw rates")
     parser.add_argument("--set", action="append", default=[], dest="overrides", help="KEY=VALUE, as for `sim up`")
     parser.add_argument("--check-only", action="store_true", help="check an existing record")
     arguments = parser.parse_args()
@@ -37,8 +55,8 @@ def main():
                 arguments.profile,
                 arguments.seed,
                 arguments.dump_duration_s,
-                STEP_LISTS[arguments.steps],
-                arguments.overrides,
+                [step for name in arguments.steps for step in STEP_LISTS[name]],
+                build_rate_overrides(arguments.profile, arguments.raw_rate_factor) + arguments.overrides,
                 CompoundScenario,
             )
         arguments.record_path.write_bytes(gzip.compress(json.dumps(record).encode(), compresslevel=1))

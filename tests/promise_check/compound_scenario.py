@@ -103,8 +103,8 @@ class CompoundScenario(Scenario):
 
     def kill_both_writers_without_control_plane(self):
         self._stop_races()
-        writers = self._list_writers(self._choose_slot())
-        fields = expect_loss("ring_overrun") | {"lost_lookback_s": PRETRIGGER_S}
+        writers = self._list_writers(slot := self._choose_slot())
+        fields = expect_loss("ring_overrun") | {"lost_lookback_s": PRETRIGGER_S, "slot_without_writers": slot["slot"]}
         with self._pause_control_plane(), self._inject_fault("kill", *writers, **fields):
             self._send_new_alert()
             time.sleep(LONG_FAULT_S)
@@ -155,18 +155,11 @@ class CompoundScenario(Scenario):
             self._run_command("sim", "fault", "kill", *writers)
             self._run_command("sim", "restore", target)
 
-    def _pause_control_plane(self):
-        return self._inject_fault("pause", *self._list_processes("controller", "etcd"), hides_progress=True)
-
     def _send_new_alert(self):
         self._send_alert(f"fault-{len(self._record['faults'])}")
 
     def _choose_owner_rack(self):
         return f"rack/{self._find_rack(self._choose_slot()['server'])}"
-
-    def _list_processes(self, *kinds):
-        processes = self._run_command("sim", "processes")
-        return [f"process/{process['name']}" for process in processes if process["kind"] in kinds]
 
     def _list_writers(self, slot):
         prefixes = tuple(f"process/readout-{slot[key]}-" for key in ("server", "standby_server"))

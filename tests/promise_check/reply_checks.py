@@ -14,6 +14,7 @@ from tests.promise_check.run_checks import group_run_commands, parse_tick
 
 DETECTION_LIMIT_S = 3.0
 CLOCK_TOLERANCE_S = 0.5
+CONTROL_PLANE_KEYS = {"store_unavailable", "controller_unavailable"}
 
 
 def merge_ranges(ranges):
@@ -79,6 +80,31 @@ def check_alarms(record):
         for call in calls:
             if start_time + DETECTION_LIMIT_S < call["start_time"] and call["end_time"] < end_time:
                 yield f"no critical alarm {call['start_time'] - start_time:.1f} s into an outage of slot={slot}"
+
+
+def list_calls_in_fault(record, path, fault, delay_s=0):
+    start_time, end_time = fault["time"] + delay_s, fault["restore_time"]
+    return [call for call in list_calls(record, path) if start_time < call["start_time"] < call["end_time"] < end_time]
+
+
+def check_control_plane_outages(record):
+    """From 3 s into an outage of the control plane, the status and the alarms are available, and name it."""
+    for fault in [fault for fault in record["faults"] if fault.get("stops_control_plane")]:
+        for path in ("/status", "/alarms"):
+            if not (calls := list_calls_in_fault(record, path, fault, DETECTION_LIMIT_S)):
+                yield f"{path} has no reply during {fault['name']}"
+            for call in calls:
+                rows = call["response"]["conditions"] if path == "/status" else call["response"]
+                if not CONTROL_PLANE_KEYS & {row["key"] for row in rows if row.get("state") != "cleared"}:
+                    yield f"{path} omits the control plane's outage after {call['start_time'] - fault['time']:.1f} s"
+
+
+def check_unconfirmed_slots(record):
+    """An alert's reply names a slot that has no writer."""
+    for fault in [fault for fault in record["faults"] if "slot_without_writers" in fault]:
+        slot, calls = fault["slot_without_writers"], list_calls_in_fault(record, "/alerts", fault)
+        if not calls or any(slot not in call["response"]["unconfirmed_slots"] for call in calls):
+            yield f"during {fault['name']}, an alert had no reply with slot={slot} in unconfirmed_slots"
 
 
 def check_present_ticks(record):

@@ -24,10 +24,12 @@ CHECKS = {
         data_checks.check_capacity_shortages,
         reply_checks.check_health,
         reply_checks.check_alarms,
+        reply_checks.check_control_plane_outages,
     ],
     "P6": [
         run_checks.check_alerts,
         reply_checks.check_alert_windows,
+        reply_checks.check_unconfirmed_slots,
         reply_checks.check_present_ticks,
         run_checks.check_deferred_stops,
         run_checks.check_run_boundaries,

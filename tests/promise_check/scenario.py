@@ -63,8 +63,7 @@ class Scenario:
         """
         rack = f"rack/{self._find_rack(self._choose_slot()['server'])}"
         processes = self._run_command("sim", "processes")
-        targets = [f"process/{process['name']}" for process in processes if process["kind"] in ("controller", "etcd")]
-        with self._inject_fault("pause", *targets, hides_progress=True):
+        with self._pause_control_plane():
             self._run_command("sim", "fault", "power-loss", rack)
             self._record_fault(f"power-loss {rack} without a control plane", hides_progress=True)
             self._send_alert("no-control-plane")
@@ -300,6 +299,14 @@ class Scenario:
             os.kill(pid, signal.SIGKILL)
         self._record_fault("SIGKILL of an owner, the active controller, the etcd leader and an API server", **fields)
 
+    def _pause_control_plane(self):
+        targets = self._list_processes("controller", "etcd")
+        return self._inject_fault("pause", *targets, hides_progress=True, stops_control_plane=True)
+
+    def _list_processes(self, *kinds):
+        processes = self._run_command("sim", "processes")
+        return [f"process/{process['name']}" for process in processes if process["kind"] in kinds]
+
     def _find_rack(self, server_name):
         return next(server["rack"] for server in self._client.get_json("/servers") if server["name"] == server_name)
 
@@ -308,8 +315,9 @@ class Scenario:
 
     def _record_fault(self, name, **fields):
         fault = {"name": name, "time": time.monotonic(), "is_tolerated": True, "load_average": os.getloadavg()[0]}
-        self._record["faults"].append(fault | fields)
+        self._record["faults"].append(fault := fault | fields)
         print(f"Injected {name}", file=sys.stderr)
+        return fault
 
     @contextmanager
     def _inject_fault(self, kind, *targets, options=(), duration_s=SHORT_FAULT_S, **fields):
@@ -321,12 +329,13 @@ class Scenario:
         request_time = time.monotonic()
         self._run_command("sim", "fault", kind, *targets, *options)
         name = " ".join([kind, targets[0] if len(targets) == 1 else f"{len(targets)} targets", *options])
-        self._record_fault(name, request_time=request_time, **fields)
+        fault = self._record_fault(name, request_time=request_time, **fields)
         end_time = time.monotonic() + duration_s
         self._active_fault_count += 1
         yield
         self._active_fault_count -= 1
         time.sleep(max(0, end_time - time.monotonic()))
+        fault["restore_time"] = time.monotonic()
         self._run_command("sim", "restore", *targets)
 
 

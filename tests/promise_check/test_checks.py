@@ -49,10 +49,14 @@ def build_archive_file():
 def build_record(path="errors", value=()):
     """Return the valid record, with `value` at the dotted `path`. In `path`, a call is selected by its name."""
     alert = {"number": 1, "accepted_tick": 22 * SECOND, "start_tick": 17 * SECOND, "stop_tick": 30 * SECOND}
+    alert["unconfirmed_slots"] = [1]
     block = {"start_tick": 10 * SECOND, "end_tick": 11 * SECOND, "fragments": [FRAGMENT], "corrupt_ticks": []}
     next_block = {**block, "start_tick": 11 * SECOND, "end_tick": 12 * SECOND, "fragments": []}
     pending_gap = {"slot": 0, "stream": "raw", "start_tick": 17 * SECOND, "end_tick": 18 * SECOND, "reason": "pending"}
     status = {"health": "healthy", "present_tick": 15 * SECOND, "min_ring_headroom_s": 9, "stale_write_count": 0}
+    alarm = {"key": "store_unavailable", "severity": "critical", "state": "active"}
+    outage_status = status | {"health": "degraded", "present_tick": None, "conditions": [{"key": alarm["key"]}]}
+    fault = {"name": "kill", "time": 14, "is_tolerated": True, "load_average": 1}
     calls = {
         "status": build_call(14.5, "/status", status),
         "alarms": build_call(14.5, "/alarms", [{"severity": "critical", "state": "cleared"}]),
@@ -70,13 +74,19 @@ def build_record(path="errors", value=()):
         "gaps": build_call(23, "/gaps", [pending_gap], parameters={"dump": 1}),
         "stop": build_call(24, "/runs/stop", build_run(2, "stopping"), request_id="d"),
         "final_read": build_call(31, "/runs", [build_run(2, "stopped")]),
+        "outage_status": build_call(44, "/status", outage_status),
+        "outage_alarms": build_call(44, "/alarms", [alarm]),
     }
     record = {
         "calls": calls,
         "slots": [0, 1],
         "dump_duration_s": 8,
         "cancelled_drills": [],
-        "faults": [{"name": "kill", "time": 14, "is_tolerated": True, "load_average": 1}],
+        "faults": [
+            fault,
+            fault | {"time": 21, "restore_time": 24, "hides_progress": True, "slot_without_writers": 1},
+            fault | {"time": 40, "restore_time": 45, "hides_progress": True, "stops_control_plane": True},
+        ],
         "checkpoints": [{"slots": build_slots(13), "gaps": []}],
         "capacity_shortages": [{"health": "degraded", "next": 409, "stop": 200, "start": 409}],
         "archive_files_before_wipe": [build_archive_file()],
@@ -145,6 +155,10 @@ DEFECTS = [
     ("health", f"{LOG}.gaps", [[11 * SECOND, 16 * SECOND, "frontend_down"]]),
     ("health", f"{LOG}.gaps", [[16 * SECOND, 21 * SECOND, "ring_overrun"]]),
     ("alarms", f"{LOG}.gaps", [[11 * SECOND, 16 * SECOND, "frontend_down"]]),
+    ("control_plane_outages", "calls.outage_status.response.conditions", []),
+    ("control_plane_outages", "calls.outage_alarms.response.0.state", "cleared"),
+    ("control_plane_outages", "calls.outage_alarms.end_time", 46),
+    ("unconfirmed_slots", "calls.alert.response.unconfirmed_slots", []),
     ("present_ticks", "calls.wrong_status", build_call(15, "/status", {"present_tick": 45 * SECOND})),
     ("loss_reasons", "faults.0", {"name": "x", "request_time": 14, "recovery_time": 19, "expected_reason": "y"}),
     ("alert_windows", "dumps.0.files.0.logs.1.spans.0.1", 29 * SECOND),
