@@ -276,6 +276,15 @@ def test_rest_of_a_truncated_read_may_expire_only_behind_a_concurrent_read(
     assert scenario.list_violation_kinds() == expected_kinds
 
 
+def test_first_read_after_an_outage_is_not_concurrent_with_the_last_one_before_it(scenario):
+    scenario.rings.read_rings([RingRead(*LOG, to_tick(2), to_tick(3), 2**20)], to_tick(3), "previous connection")
+    scenario.read_ring(to_tick(3), 30, 1)
+    scenario.append_gap(30, GapReason.RING_OVERRUN)
+    scenario.capture_until(39)
+    scenario.capture_until(48)
+    assert scenario.list_violation_kinds() == {"hidden"}
+
+
 def test_loss_across_a_frontend_restart_passes(scenario):
     scenario.rings.read_rings([], to_tick(4))
     scenario.start_frontend(6)

@@ -40,7 +40,7 @@ class Seek(NamedTuple):
 
 
 class ConcurrentRead(NamedTuple):
-    """The range that a read asked for, when the stream's previous or next read came on another connection."""
+    """The range that a read asked for, when another connection read the stream within the timeout of a read."""
 
     slot: SlotId
     stream_code: int

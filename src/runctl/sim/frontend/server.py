@@ -8,6 +8,7 @@ from pathlib import Path
 
 import uvloop
 
+from runctl.frontend.client import READ_TIMEOUT_S
 from runctl.model.chunks import Chunk, build_gap_chunk
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.ticks import MIN_TICK, Tick, clip_ranges, floor_to_grid, to_seconds
@@ -53,7 +54,7 @@ class Rings:
         self._generators: dict[StreamKey, StreamGenerator] = {}
         self._traffic: dict[StreamKey, StreamTraffic] = {}
         self._served_ticks: dict[StreamKey, Tick] = {}
-        self._last_reads: dict[StreamKey, tuple[Connection | None, ConcurrentRead]] = {}
+        self._last_reads: dict[StreamKey, tuple[Connection | None, ConcurrentRead, Tick]] = {}
         self.add_streams(plan)
 
     def add_streams(self, plan: FrontendPlan) -> None:
@@ -89,9 +90,9 @@ class Rings:
     def _record_concurrency(self, read: RingRead, newest_tick: Tick, connection: Connection | None) -> None:
         for tick_range in clip_ranges([(read.start_tick, read.end_tick)], MIN_TICK, newest_tick):
             key, record = (read.slot, read.stream), ConcurrentRead(read.slot, read.stream.code, *tick_range)
-            last_connection, last_record = self._last_reads.get(key, (connection, record))
-            self._last_reads[key] = connection, record
-            if connection is not last_connection:
+            last_connection, last_record, last_tick = self._last_reads.get(key, (connection, record, newest_tick))
+            self._last_reads[key] = connection, record, newest_tick
+            if connection is not last_connection and to_seconds(newest_tick - last_tick) <= READ_TIMEOUT_S:
                 self._session.record_concurrent_read(last_record)
                 self._session.record_concurrent_read(record)
 
