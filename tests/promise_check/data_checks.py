@@ -19,6 +19,8 @@ from tests.promise_check.record import (
 RESUME_LIMIT_S = 10.0
 # A fault that exceeds the design may also lose what was produced this long before it and was not saved yet.
 UNSAVED_MARGIN_S = 2.0
+# Writers must receive a start or resume within this time.
+SCHEDULE_DELAY_S = 1.0
 
 
 def check_tiling(record):
@@ -86,6 +88,20 @@ def check_intended_gaps(record):
             yield f"{label} has unrequested or unequal intended gaps={sorted(variants)[:2]}"
 
 
+def list_undelivered_starts(record):
+    """Return the first tick of each start or resume that a control plane outage followed at once, and that fault."""
+    offset_s = compute_clock_offset(record)
+    ticks = {int(call["response"]["start_tick"]) for call in list_calls(record, "/runs/start")}
+    ticks |= {end for _, log in iterate_logs(record) for _, end, reason in log["gaps"] if reason == "paused"}
+    return {
+        tick: fault
+        for fault in record["faults"]
+        for tick in ticks
+        if fault.get("stops_control_plane")
+        and fault["request_time"] - SCHEDULE_DELAY_S < tick / TICKS_PER_SECOND - offset_s < fault["time"]
+    }
+
+
 def check_losses(record):
     """Ticks are lost only during a fault that exceeds the design."""
     offset_s = compute_clock_offset(record)
@@ -97,9 +113,13 @@ def check_losses(record):
         for fault in record["faults"]
         if not fault["is_tolerated"]
     ]
+    undelivered_starts = list_undelivered_starts(record)
     for label, log in iterate_logs(record):
         for start_tick, end_tick, reason in list_losses(log):
             start_s, end_s = start_tick / TICKS_PER_SECOND, end_tick / TICKS_PER_SECOND
+            fault = undelivered_starts.get(start_tick) if log["stream"] == "reduced" else None
+            if fault and reason == "ring_overrun" and end_s <= fault["recovery_time"] + offset_s:
+                continue
             if not any(first_s <= start_s and end_s <= last_s for first_s, last_s in outages):
                 yield f"{label} lost [{start_tick}, {end_tick}) with reason={reason} outside any outage"
 

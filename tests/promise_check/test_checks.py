@@ -56,7 +56,7 @@ def build_record(path="errors", value=()):
     status = {"health": "healthy", "present_tick": 15 * SECOND, "min_ring_headroom_s": 9, "stale_write_count": 0}
     alarm = {"key": "store_unavailable", "severity": "critical", "state": "active"}
     outage_status = status | {"health": "degraded", "present_tick": None, "conditions": [{"key": alarm["key"]}]}
-    fault = {"name": "kill", "time": 14, "is_tolerated": True, "load_average": 1}
+    fault = {"name": "kill", "request_time": 14, "time": 14, "is_tolerated": True, "load_average": 1}
     calls = {
         "status": build_call(14.5, "/status", status),
         "alarms": build_call(14.5, "/alarms", [{"severity": "critical", "state": "cleared"}]),
@@ -182,6 +182,13 @@ def test_every_check_has_a_defect():
 @pytest.mark.parametrize(("check_name", "path", "value"), DEFECTS)
 def test_defect_is_rejected(check_name, path, value):
     assert list(CHECKS_BY_NAME[check_name](build_record(path, value)))
+
+
+@pytest.mark.parametrize(("fault_s", "loss_s", "is_expected"), [(10.5, 10, True), (11.5, 10, False), (10.5, 11, False)])
+def test_control_plane_outage_excuses_only_the_loss_of_a_run_that_just_started(fault_s, loss_s, is_expected):
+    record = build_record(f"{LOG}.gaps", [[loss_s * SECOND, 13 * SECOND, "ring_overrun"]])
+    record["faults"][2].update(request_time=fault_s, time=fault_s, recovery_time=25)
+    assert any(CHECKS_BY_NAME["losses"](record)) != is_expected
 
 
 def test_payload_of_another_slot_stream_or_tick_or_with_a_changed_byte_is_corrupt():
