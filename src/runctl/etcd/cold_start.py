@@ -89,7 +89,9 @@ def decide_start(
         return Wait("waiting for the members with the longest logs to elect a leader")
     if own in intact or (not intact and own.cluster_id is not None):
         return StartFromDisk()
-    source = max((report for report in running if report in intact), key=lambda report: report.position, default=None)
+    # A position is that of the member's start, so a voter has caught up whatever it reports.
+    sources = [report for report in running if report in intact]
+    source = max(sources, key=lambda report: (report.state is MemberState.VOTER, report.position), default=None)
     return StartEmpty(source.server) if source else Wait("waiting for a member that has data to start")
 
 

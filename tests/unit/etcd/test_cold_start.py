@@ -107,5 +107,5 @@ def test_learner_without_a_log_does_not_block_a_damaged_voter():
     list_members = partial(RpcClient.list_peer_members, SimpleNamespace(_fetch_json=fetch_json))
     store = SimpleNamespace(rpc=SimpleNamespace(list_peer_members=list_members))
     assert asyncio.run(lacks_running_voters(store, ["learner"]))
-    others = [build_report("b", 0, MemberState.STARTING), build_report("c", 9, MemberState.VOTER)]
+    others = [build_report("b", 0, MemberState.STARTING), build_report("c", 0, MemberState.VOTER)]
     assert decide_start(build_report("a", 9, is_damaged=True), others, "abc", is_stalled=True) == StartEmpty("c")
