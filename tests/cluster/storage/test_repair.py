@@ -48,9 +48,12 @@ def test_wiped_or_rolled_back_disk_is_refilled(start_cluster, fault):
     cluster = start_cluster(build_unarchived_config())
     cluster.client.start_run()
     wait_for_capture(cluster, 1)
-    target = f"process/storage-{cluster.client.list_slots()[0].storage_servers[0]}"
+    server = cluster.client.list_slots()[0].storage_servers[0]
+    target = f"process/storage-{server}"
     cluster.inject_fault("snapshot-disk", target)
     wait_for_capture(cluster, 1)
+    # Writers avoid a node that was late, and a rollback then has nothing to remove.
+    wait_until(lambda: any(server in slot.storage_servers for slot in cluster.client.list_slots()))
     cluster.inject_fault(fault, target)
     wait_for_repair(cluster)
     check_promises(cluster)

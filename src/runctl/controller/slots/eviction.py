@@ -22,7 +22,7 @@ MAX_RETIREMENT_DELAY_S = 60.0
 class Cause(Enum):
     EXITED = "its owner exited or left the configuration"
     SUPERSEDED = "its standby was saving and its owner was not"
-    STALLED = "neither its owner nor its standby was saving"
+    STALLED = "its owner was not saving and its standby was not known to work"
     OPERATOR = "an operator asked"
 
 
