@@ -206,4 +206,5 @@ every real failure, so it is unchanged.
 After these changes, 15 of 16 finished trials of 100 faults passed on `small`, with peak unsaved ages of 2.0 to 4.6 s. In the other,
 etcd never regained its quorum: one voter's log was corrupt, and a learner without a log answered `/members` with null, which the
 damaged voter took for no answer. It now counts as an empty list, and the voter recovers from a member that has caught up. With real
-members, truncating a learner's log to its header reproduced the failure, and showed that the first change alone was not enough.
+members, truncating a learner's log to its header reproduced the failure, and showed that this was not enough: etcd itself asks the
+learner for the members, and exits. A member whose log has no entries now starts empty.

@@ -87,11 +87,14 @@ def decide_start(
     )
     if own not in waiting[: max(quorum - len(running), int(is_stalled))]:
         return Wait("waiting for the members with the longest logs to elect a leader")
-    if own in intact or (not intact and own.cluster_id is not None):
-        return StartFromDisk()
     # A position is that of the member's start, so a voter has caught up whatever it reports.
     sources = [report for report in running if report in intact]
     source = max(sources, key=lambda report: (report.state is MemberState.VOTER, report.position), default=None)
+    # From a log without entries, etcd would start with no members, and tell that to every member that joins.
+    if source and not own.position.index and (source.state is MemberState.VOTER or source.position.index):
+        return StartEmpty(source.server)
+    if own in intact or (not intact and own.cluster_id is not None):
+        return StartFromDisk()
     return StartEmpty(source.server) if source else Wait("waiting for a member that has data to start")
 
 

@@ -1,6 +1,8 @@
 """The lifecycle of real etcd members: first boot, rejoining, cold starts and maintenance."""
 
 import asyncio
+import itertools
+import os
 import secrets
 import socket
 from contextlib import closing
@@ -15,7 +17,7 @@ from runctl.etcd.members import REPORT_TIMEOUT_S, list_members
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.rpc import StatusResponse
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
-from runctl.etcd.wal import read_cluster_id, read_log_position
+from runctl.etcd.wal import FRAME_HEADER, _iterate_records, read_cluster_id, read_log_position
 from runctl.node.credentials import RotationPhase, rotate_credentials
 from runctl.protocol.store_members import MemberState, RaftPosition, SkipAbsentMembers
 from runctl.transport.peers import PeerPool
@@ -28,6 +30,7 @@ from tests.support.etcd_cluster import (
     read_value,
     run_with_store,
 )
+from tests.support.waiting import wait_until
 
 
 async def get_voter_ids(store):
@@ -309,3 +312,29 @@ def test_supervisor_exits_if_its_port_is_taken(tmp_path, capfd):
         etcd.start_members("s1")
         assert etcd.get_supervisor("s1").wait(WAIT_TIMEOUT_S) == 1
     assert "Address already in use" in capfd.readouterr().err
+
+
+def test_voter_with_a_corrupt_log_recovers_beside_a_learner_without_log_entries(etcd):
+    @run_with_store(etcd)
+    async def check_recovery(store):
+        await etcd.wait_for_voters()
+        for index in range(6):
+            await put_value(store, f"/key{index}", value := secrets.token_bytes(300_000))
+        etcd.kill_members("s2")
+        etcd.wipe_disk("s2")
+        etcd.start_members("s2")
+        directory = etcd.get_data_directory("s2")
+        wait_until(lambda: list(directory.glob("member/wal*")), interval_s=0.001)
+        # Its supervisor must not promote the learner.
+        etcd.get_supervisor("s2").suspend()
+        [log_path] = wait_until(lambda: list(directory.glob("member/wal/*.wal")))
+        etcd.kill_members("s1", "s2")
+        header_records = itertools.islice(_iterate_records(log_path.read_bytes()), 3)
+        os.truncate(log_path, sum(FRAME_HEADER.size + len(record) + -len(record) % 8 for record in header_records))
+        (directory / "member/snap/db").unlink()
+        with next(etcd.get_data_directory("s1").glob("member/wal/*.wal")).open("r+b") as log_file:
+            log_file.seek(2**20)
+            log_file.write(b"corrupt")
+        etcd.start_members("s1", "s2")
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key5") == value

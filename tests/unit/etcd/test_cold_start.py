@@ -109,3 +109,5 @@ def test_learner_without_a_log_does_not_block_a_damaged_voter():
     assert asyncio.run(lacks_running_voters(store, ["learner"]))
     others = [build_report("b", 0, MemberState.STARTING), build_report("c", 0, MemberState.VOTER)]
     assert decide_start(build_report("a", 9, is_damaged=True), others, "abc", is_stalled=True) == StartEmpty("c")
+    others = [build_report("a", 9, is_damaged=True), others[1]]
+    assert decide_start(build_report("b", 0), others, "abc") == StartEmpty("c")
