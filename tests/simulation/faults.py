@@ -6,7 +6,7 @@ import logging
 
 from runctl.etcd.keys import TERM
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.sim.bench.chaos.schedule import FRONTEND_CLOCK_OPTIONS
 from runctl.sim.faults import FaultKind
 from tests.simulation.commands import OPERATOR_HOST, update_directives
@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 
 def list_slot_nodes(cluster, slot=1):
     """Return the owner of `slot` and the storage nodes that it prefers."""
-    lease = cluster.read_slot_record(slot).find_lease(Role.OWNER)
+    lease = cluster.read_slot_record(slot).find_lease(WriterRole.OWNER)
     return [lease.writer.node, *(replica.node for replica in lease.nodeset[: lease.replica_count])] if lease else []
 
 
@@ -99,16 +99,21 @@ def list_writers(cluster, *roles):
 
 
 def fail_standby(cluster):
-    return cluster.random.choice([kill_nodes, pause_nodes, cut_power])(cluster, list_writers(cluster, Role.STANDBY))
+    return cluster.random.choice([kill_nodes, pause_nodes, cut_power])(
+        cluster, list_writers(cluster, WriterRole.STANDBY)
+    )
 
 
 def fail_both_writers(cluster):
-    names = list_writers(cluster, Role.OWNER, Role.STANDBY)
+    names = list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
     return cluster.random.choice([kill_nodes, pause_nodes, cut_power])(cluster, names)
 
 
 def cut_owner_from_standby(cluster):
-    sides = ([get_host(cluster, name) for name in list_writers(cluster, role)] for role in (Role.OWNER, Role.STANDBY))
+    sides = (
+        [get_host(cluster, name) for name in list_writers(cluster, role)]
+        for role in (WriterRole.OWNER, WriterRole.STANDBY)
+    )
     return cut_links(cluster, *sides, cluster.random.random() < 0.5)
 
 

@@ -10,7 +10,7 @@ from runctl.log.reader import LogReader
 from runctl.log.writer import LogWriter
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import GapReason, intersect_gaps, list_gap_ranges, subtract_gaps
-from runctl.model.leases import LogState, Role
+from runctl.model.leases import LogState, WriterRole
 from runctl.model.schedule import LATE_FRACTION
 from runctl.model.ticks import (
     MAX_TICK,
@@ -210,7 +210,7 @@ class Oracle:
                 assert (lease.writer, lease.nodeset) == (previous.writer, previous.nodeset), (
                     f"P2: {previous} became {lease}"
                 )
-                assert previous.role is not Role.RETIRED or lease == previous, f"P2: {previous} became {lease}"
+                assert previous.role is not WriterRole.RETIRED or lease == previous, f"P2: {previous} became {lease}"
             else:
                 assert not old or lease.epoch > old.last_epoch, f"P2: {lease} reuses an epoch"
                 self.counts["grants"] += 1

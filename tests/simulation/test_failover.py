@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.runs.tables import DUMPS
 from tests.simulation import faults, scenario
 from tests.simulation.scenario import MAX_FAILOVER_AGE_S, run_script
@@ -34,7 +34,7 @@ def lengthen_dumps(monkeypatch):
     monkeypatch.setattr(scenario, "SETTLE_TIMEOUT_S", DUMP_DURATION_S)
 
 
-def get_writer(cluster, role=Role.OWNER):
+def get_writer(cluster, role=WriterRole.OWNER):
     return cluster.read_slot_record(1).find_writer(role).node
 
 
@@ -122,7 +122,7 @@ def test_storage_failure_while_the_controllers_are_paused_moves_nothing(seed):
 def test_owner_loss_after_a_silent_loss_of_its_standby(delay_s, seed):
     async def play_script(cluster, operator):
         await begin_dump(cluster, operator)
-        with cut_power(cluster, [get_writer(cluster, Role.STANDBY)]):
+        with cut_power(cluster, [get_writer(cluster, WriterRole.STANDBY)]):
             await asyncio.sleep(delay_s)
             with cut_power(cluster, [get_writer(cluster)]):
                 await asyncio.sleep(15)
@@ -134,7 +134,7 @@ def test_owner_loss_after_a_silent_loss_of_its_standby(delay_s, seed):
 
 def test_standby_that_is_cut_off_from_its_owner_for_a_whole_dump_moves_nothing(seed):
     async def play_script(cluster, operator):
-        with cut_nodes(cluster, [get_writer(cluster)], [get_writer(cluster, Role.STANDBY)]):
+        with cut_nodes(cluster, [get_writer(cluster)], [get_writer(cluster, WriterRole.STANDBY)]):
             await begin_dump(cluster, operator)
             await asyncio.sleep(DUMP_DURATION_S + 1)
         assert list_move_counts(cluster) == [0, 0, 0]
@@ -175,7 +175,7 @@ def test_acknowledged_ticks_survive_a_blackout_just_after_a_failover_without_a_c
 def test_owner_that_is_paused_for_15_s_is_replaced_and_rejected(seed):
     async def play_script(cluster, operator):
         await begin_dump(cluster, operator)
-        lease = cluster.read_slot_record(1).find_lease(Role.OWNER)
+        lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
         with pause_nodes(cluster, [lease.writer.node]):
             await asyncio.sleep(15)
         assert not is_listed(cluster, lease)

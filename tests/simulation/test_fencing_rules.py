@@ -11,7 +11,7 @@ import pytest
 
 from runctl.etcd.keys import EXTENTS, LOSSES
 from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.model.schedule import Window
 from runctl.model.ticks import MAX_TICK, MIN_TICK, floor_to_grid, to_ticks
 from runctl.protocol.membership import SetAlertWindows
@@ -70,7 +70,7 @@ async def grant_new_epoch_to_writer_that_holds_lost_ticks(cluster, operator):
 
 async def deliver_old_fence_before_retired_owner_returns(cluster, operator):
     record = cluster.read_slot_record(1)
-    lease, ticks = record.find_lease(Role.OWNER), dict.fromkeys(record.logs, MIN_TICK)
+    lease, ticks = record.find_lease(WriterRole.OWNER), dict.fromkeys(record.logs, MIN_TICK)
     with cut_nodes(cluster, [record.owner.node], [name for name in cluster.nodes if name not in cluster.disks]):
         with cut_nodes(cluster, [record.owner.node], cluster.disks):
             await wait_until(lambda: not is_listed(cluster, lease))
@@ -82,7 +82,7 @@ async def deliver_old_fence_before_retired_owner_returns(cluster, operator):
 
 
 async def fence_owner_during_its_syncs(cluster, operator):
-    lease = cluster.read_slot_record(1).find_lease(Role.OWNER)
+    lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
     with cut_nodes(cluster, [lease.writer.node], [name for name in cluster.nodes if name not in cluster.disks]):
         with patch.dict(cluster.disk_latencies_s, dict.fromkeys(cluster.disks, 0.3)):
             await wait_until(lambda: not is_listed(cluster, lease))
@@ -112,7 +112,7 @@ async def recover_ticks_from_one_replica(cluster, operator):
     async def fail_other_replicas(replicas, _):
         return replicas[1:]
 
-    lease = cluster.read_slot_record(1).find_lease(Role.OWNER)
+    lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
     await recover_unreported_ticks(cluster, fail_other_replicas)
     assert cluster.spec.replica_count > 2 or not is_listed(cluster, lease), "P5: the fence waits for a failed node"
 

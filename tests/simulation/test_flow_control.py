@@ -9,9 +9,9 @@ import pytest
 from runctl.log.replication import Replicator
 from runctl.log.writer import LogWriter
 from runctl.model.chunks import Chunk
-from runctl.model.extents import Replica
+from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Address, Stream
-from runctl.model.leases import Lease, Role
+from runctl.model.leases import Lease, WriterRole
 from runctl.protocol.storage import AppendReply, AppendResult, Priority
 from tests.simulation.virtual_loop import VirtualLoop
 
@@ -46,7 +46,7 @@ class SharedLink:
 
 
 async def measure_drain_rate(link, slot_count, chunk_count):
-    lease, copysets = Lease(1, Role.OWNER, None, tuple(Replica(name, 1, name) for name in "abc"), 2), set()
+    lease, copysets = Lease(1, WriterRole.OWNER, None, tuple(StorageReplica(name, 1, name) for name in "abc"), 2), set()
     replicator = Replicator(link, lambda _, extent: copysets.add(extent.replicas), pytest.fail, lambda: None)
     writers = [LogWriter(slot, Stream.RAW, lease) for slot in range(slot_count)]
     replicator.set_writers(writers, {name: Address(name, 7405) for name in "abc"})
@@ -101,7 +101,7 @@ def test_large_append_goes_to_the_spare_node_unless_its_node_is_busy(is_busy, ex
         return nodes[address.host]
 
     async def save_batch():
-        lease = Lease(1, Role.OWNER, None, tuple(Replica(name, 1, name) for name in nodes), 2)
+        lease = Lease(1, WriterRole.OWNER, None, tuple(StorageReplica(name, 1, name) for name in nodes), 2)
         writer = LogWriter(0, Stream.RAW, lease)
         replicator = Replicator(SimpleNamespace(connect=connect), lambda *_: None, pytest.fail, lambda: None)
         replicator.set_writers([writer], {name: Address(name, 7405) for name in nodes})

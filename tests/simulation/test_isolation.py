@@ -4,7 +4,7 @@ import asyncio
 
 from runctl.controller.slots.eviction import CRASH_WINDOW_S
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.protocol.queries import MoveSlots
 from tests.simulation.health_checks import read_alarms
 from tests.simulation.scenario import run_script, wait_until_capturing
@@ -21,7 +21,7 @@ def test_more_isolated_slots_than_processes_lose_nothing_and_get_standbys_afterw
         await wait_until_capturing(cluster, operator)
         assert "slots_isolated" in read_alarms(cluster)
         await asyncio.sleep(CRASH_WINDOW_S)
-        assert all(cluster.read_slot_record(slot).find_writer(Role.STANDBY) for slot in cluster.spec.slots_by_id)
+        assert all(cluster.read_slot_record(slot).find_writer(WriterRole.STANDBY) for slot in cluster.spec.slots_by_id)
 
     run_script(play_script, edit_spec=lambda spec: scale_spec(spec, 6, 6))
 

@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from runctl.log.writer import LogWriter
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from tests.simulation.scenario import run_script
 
 
@@ -19,7 +19,10 @@ async def delay_packets_between_servers(cluster, _operator):
         await asyncio.sleep(20)
     cluster.fabric.extra_delays_s.clear()
     roles = [call.args[0].lease.role for call in queue_chunks.call_args_list]
-    assert roles.count(Role.STANDBY) < 0.1 * roles.count(Role.OWNER), (roles.count(Role.STANDBY), len(roles))
+    assert roles.count(WriterRole.STANDBY) < 0.1 * roles.count(WriterRole.OWNER), (
+        roles.count(WriterRole.STANDBY),
+        len(roles),
+    )
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.runs.tables import DUMPS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
@@ -24,7 +24,7 @@ async def play_rollback_during_lookback(cluster, oracle, _faults, _is_tolerated)
     await operator.send_alert()
     await asyncio.sleep(0.01)
     record = cluster.read_slot_record(1)
-    replica = record.find_lease(Role.OWNER).nodeset[0]
+    replica = record.find_lease(WriterRole.OWNER).nodeset[0]
     for _ in cut_power(cluster, [*cluster.list_names(NodeKind.CONTROLLER), record.owner.node, replica.node]):
         roll_back_store(cluster, oracle, snapshot)
         await asyncio.sleep(1)

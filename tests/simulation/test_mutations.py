@@ -125,7 +125,7 @@ MUTATIONS = {
         "F1:",
     ),
     "f5_only_retired_epochs_are_fenced": (
-        [(commit._close_holes, "in record.leases]", "in record.leases if lease.role is Role.RETIRED]")],
+        [(commit._close_holes, "in record.leases]", "in record.leases if lease.role is WriterRole.RETIRED]")],
         outages.deliver_appends_after_their_loss_is_committed,
         "F1:",
     ),

@@ -12,7 +12,7 @@ from runctl.log.reader import LogReader
 from runctl.model.extents import clip_extents, list_extent_ranges
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.model.ticks import clip_ranges, to_ticks
 from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
@@ -218,7 +218,7 @@ async def lose_copyset_before_takeover(cluster, operator, extent):
 
 
 async def keep_declaration_while_a_retired_lease_is_undecided(cluster, operator, _extent):
-    lease = cluster.read_slot_record(0).find_lease(Role.OWNER)
+    lease = cluster.read_slot_record(0).find_lease(WriterRole.OWNER)
     declared_node, down_node, _ = (replica.node for replica in lease.nodeset)
     for node in (declared_node, down_node):
         cluster.kill_node(node)

@@ -14,7 +14,7 @@ from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TERM
 from runctl.etcd.store import Snapshot
 from runctl.model.control import RunState
 from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.model.ticks import to_ticks
 from runctl.runs.dumps import build_alert, record_alert
 from runctl.runs.tables import DUMPS, REBUILD, RUNS
@@ -191,7 +191,7 @@ async def play_rollback_without_a_storage_node(cluster, oracle, _faults, _is_tol
     snapshot = cluster.store.take_snapshot()
     await operator.start_run()
     await asyncio.sleep(cluster.spec.ring_depth_s + 1)
-    node = cluster.read_slot_record(1).find_lease(Role.OWNER).nodeset[0].node
+    node = cluster.read_slot_record(1).find_lease(WriterRole.OWNER).nodeset[0].node
     cluster.kill_node(node)
     roll_back_store(cluster, oracle, snapshot)
     await asyncio.sleep(10)

@@ -1,9 +1,9 @@
 """Leases and fence answers for the tests of the log's pure functions. Each storage node is its own rack."""
 
 from runctl.log.fencing import FenceAnswer
-from runctl.model.extents import Extent, Replica
+from runctl.model.extents import Extent, StorageReplica
 from runctl.model.identifiers import Stream
-from runctl.model.leases import Lease, Role, Writer
+from runctl.model.leases import Lease, Writer, WriterRole
 from runctl.protocol.storage import FenceEntry, HeldRange, LogInventory
 
 SLOT = 1
@@ -11,10 +11,10 @@ STREAM = Stream.RAW
 
 
 def build_replicas(nodes, boot_id=1):
-    return tuple(Replica(node, boot_id, node) for node in nodes)
+    return tuple(StorageReplica(node, boot_id, node) for node in nodes)
 
 
-def build_lease(epoch=1, role=Role.OWNER, nodes="abc", replica_count=2):
+def build_lease(epoch=1, role=WriterRole.OWNER, nodes="abc", replica_count=2):
     return Lease(epoch, role, Writer(f"writer-{epoch}", 1), build_replicas(nodes), replica_count)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from runctl.model.capacity import Resource
-from runctl.model.leases import Role, SlotRecord
+from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import derive_timing
 
@@ -58,9 +58,9 @@ def _sum_path_rates(spec: ClusterSpec, records: Iterable[SlotRecord]) -> dict[Da
     rates: defaultdict[DataPath, float] = defaultdict(float)
     factor, nodes = compute_rate_factor(spec), spec.nodes_by_name
     for record in records:
-        slot, lease = spec.slots_by_id.get(record.slot), record.find_lease(Role.OWNER)
+        slot, lease = spec.slots_by_id.get(record.slot), record.find_lease(WriterRole.OWNER)
         if slot and lease and slot.dump_bytes_per_s:
-            writers = (lease.writer, record.find_writer(Role.STANDBY))
+            writers = (lease.writer, record.find_writer(WriterRole.STANDBY))
             path = DataPath(
                 tuple(writer.node for writer in writers if writer and writer.node in nodes),
                 tuple(replica.node for replica in lease.nodeset if replica.node in nodes),

@@ -19,7 +19,7 @@ from runctl.model.followers import FollowerStatus
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition
 from runctl.model.identifiers import FRONTEND_STREAMS, NodeKind, SlotId, Stream
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.model.outcomes import OutcomeTracker
 from runctl.model.spec import NodeSpec, ServerSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import Tick
@@ -211,8 +211,8 @@ class SlotQueries:
         if owner and owner.writer != record.owner:
             owner = None
         lease, standby = (
-            record.find_lease(Role.OWNER),
-            self._membership.find_writer_member(record.find_writer(Role.STANDBY)),
+            record.find_lease(WriterRole.OWNER),
+            self._membership.find_writer_member(record.find_writer(WriterRole.STANDBY)),
         )
         latest_extent = max(
             (extent for stream in spec.streams for extent in self._progress.extents[slot, stream]),

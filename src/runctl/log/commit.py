@@ -22,7 +22,7 @@ from runctl.model.extents import (
 )
 from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_gap_ranges, merge_gaps
 from runctl.model.identifiers import Epoch, Stream
-from runctl.model.leases import Lease, LogState, Role, SlotRecord
+from runctl.model.leases import Lease, LogState, SlotRecord, WriterRole
 from runctl.model.ticks import (
     MAX_TICK,
     MIN_TICK,
@@ -97,10 +97,10 @@ def decide_slot(
         is_fenced = all(compute_fenced_tick(lease, stream, answers, excluded_nodes) == MAX_TICK for stream in logs)
         return is_fenced and not decision.copies and not (has_requested_hole and lease.writer is None)
 
-    leases = tuple(lease for lease in record.leases if lease.role is not Role.RETIRED or not is_finished(lease))
+    leases = tuple(lease for lease in record.leases if lease.role is not WriterRole.RETIRED or not is_finished(lease))
     decision.record = replace(decision.record, leases=leases)
     decision.is_urgent |= leases != record.leases
-    if not decision.copies and (any(fence_ticks.values()) or any(lease.role is Role.RETIRED for lease in leases)):
+    if not decision.copies and (any(fence_ticks.values()) or any(lease.role is WriterRole.RETIRED for lease in leases)):
         final_ticks = {stream: record.logs[stream].final_tick for stream in logs}
         decision.fence = FenceEntry(record.slot, record.list_retired_epochs(), fence_ticks, final_ticks)
     return decision
@@ -121,7 +121,7 @@ def _add_extents(
     extents += select_extents(facts.reported_extents, covered)
     covered += list_extent_ranges(facts.reported_extents)
     # No hole is closed from `queued_tick` on, and a copy of an append that is still in flight would only add load.
-    has_retired_lease = any(lease.role is Role.RETIRED for lease in decision.record.leases)
+    has_retired_lease = any(lease.role is WriterRole.RETIRED for lease in decision.record.leases)
     in_flight = [] if has_retired_lease else [(facts.queued_tick, MAX_TICK)]
     for extent in list_found_extents(answers, stream, covered + in_flight):
         covered.append((extent.start_tick, extent.end_tick))

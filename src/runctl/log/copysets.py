@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec import Struct
 
-from runctl.model.extents import Replica, count_racks
+from runctl.model.extents import StorageReplica, count_racks
 from runctl.model.identifiers import Incarnation
 from runctl.model.leases import Lease
 from runctl.protocol.storage import Priority
@@ -24,11 +24,11 @@ class NodeStatus(Struct, gc=False):
     late_time: float = 0.0
 
 
-def list_usable_replicas(lease: Lease, nodes: Mapping[str, NodeStatus]) -> list[Replica]:
+def list_usable_replicas(lease: Lease, nodes: Mapping[str, NodeStatus]) -> list[StorageReplica]:
     return [replica for replica in lease.nodeset if nodes[replica.node].boot_id == replica.boot_id]
 
 
-def list_working_replicas(lease: Lease, nodes: Mapping[str, NodeStatus]) -> list[Replica]:
+def list_working_replicas(lease: Lease, nodes: Mapping[str, NodeStatus]) -> list[StorageReplica]:
     return [replica for replica in list_usable_replicas(lease, nodes) if not nodes[replica.node].is_stalled]
 
 
@@ -50,9 +50,9 @@ def select_targets(
     lease: Lease,
     priority: Priority,
     nodes: Mapping[str, NodeStatus],
-    synced: Collection[Replica] = (),
-    unanswered: Collection[Replica] = (),
-) -> list[Replica]:
+    synced: Collection[StorageReplica] = (),
+    unanswered: Collection[StorageReplica] = (),
+) -> list[StorageReplica]:
     """Return the further replicas that complete a copyset: one without a late node if possible, and otherwise any.
 
     A batch is thus never sent to a spare node when that could not save it sooner, as when all nodes are overloaded.

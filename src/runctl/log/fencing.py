@@ -10,7 +10,7 @@ from itertools import pairwise
 
 from msgspec import Struct
 
-from runctl.model.extents import Extent, Replica, count_racks, merge_extents
+from runctl.model.extents import Extent, StorageReplica, count_racks, merge_extents
 from runctl.model.identifiers import Epoch, Stream
 from runctl.model.leases import Lease
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, subtract_ranges
@@ -18,7 +18,7 @@ from runctl.protocol.storage import FenceEntry, LogInventory
 
 
 class FenceAnswer(Struct, frozen=True):
-    replica: Replica
+    replica: StorageReplica
     fence: FenceEntry
     # The record's last epoch when the fence was sent. The answer says nothing about later ones.
     last_epoch: Epoch

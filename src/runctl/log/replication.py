@@ -9,7 +9,7 @@ from functools import partial
 
 from runctl.log.copysets import NodeStatus, select_targets
 from runctl.log.writer import Batch, LogWriter
-from runctl.model.extents import Extent, Replica
+from runctl.model.extents import Extent, StorageReplica
 from runctl.model.identifiers import Address
 from runctl.model.jitter import JitterEstimator
 from runctl.model.ticks import MIN_TICK, TickRange, count_ticks, to_seconds
@@ -43,7 +43,7 @@ WINDOW_S = 0.25
 
 @dataclass(eq=False, slots=True)
 class PendingAppend:
-    replica: Replica
+    replica: StorageReplica
     batches: list[Batch]
     byte_count: int
     send_time: float
@@ -71,7 +71,7 @@ class Replicator:
         self.urgent_tick = MIN_TICK
         # Those with a batch that waits for the window.
         self.throttled_writers: set[LogWriter] = set()
-        self._pending_by_batch: dict[Batch, dict[Replica, PendingAppend]] = {}
+        self._pending_by_batch: dict[Batch, dict[StorageReplica, PendingAppend]] = {}
         self._pending_by_node: defaultdict[str, dict[PendingAppend, None]] = defaultdict(dict)
         self._reply_times: defaultdict[str, float] = defaultdict(float)
         self._busy_times: defaultdict[str, float] = defaultdict(float)
@@ -118,8 +118,8 @@ class Replicator:
         # Later ticks that are in flight count only against this limit, so that earlier ones need not wait for them.
         limit_bytes = 2 * window_bytes - sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
         awaited_ranges = self._list_awaited_ranges()
-        messages: defaultdict[Replica, list[Batch]] = defaultdict(list)
-        message_sizes: defaultdict[Replica, int] = defaultdict(int)
+        messages: defaultdict[StorageReplica, list[Batch]] = defaultdict(list)
+        message_sizes: defaultdict[StorageReplica, int] = defaultdict(int)
         for batch in batches:
             unanswered = self._pending_by_batch.get(batch, ())
             if unanswered:
@@ -169,7 +169,7 @@ class Replicator:
         self._recent_bytes = self._recent_bytes * math.exp(-elapsed_s / WINDOW_S) + byte_count
         return self._recent_bytes
 
-    def _send_append(self, replica: Replica, batches: list[Batch]) -> None:
+    def _send_append(self, replica: StorageReplica, batches: list[Batch]) -> None:
         byte_count = sum([batch.byte_count for batch in batches])
         connection = self._connections.select_stripe(replica.node, byte_count)
         if connection is None:
@@ -255,7 +255,7 @@ class Replicator:
                 # The next flush sends the batch again, to another node if there is one.
                 node.late_time = now
 
-    def _record_sync(self, batch: Batch, replica: Replica, latency_s: float, now: float) -> None:
+    def _record_sync(self, batch: Batch, replica: StorageReplica, latency_s: float, now: float) -> None:
         if extent := batch.writer.record_sync(batch, replica):
             self._add_saved_bytes(batch.byte_count)
             self._on_save(batch, extent)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from runctl.model.chunks import Chunk, clip_chunk
-from runctl.model.extents import Extent, Replica, clip_extents, extend_extents
+from runctl.model.extents import Extent, StorageReplica, clip_extents, extend_extents
 from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, merge_observed_losses
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import Lease
@@ -31,7 +31,7 @@ class Batch:
     # The ticks were saved before, on nodes that are all down.
     is_duplicate: bool = False
     # By rack.
-    synced_replicas: dict[str, Replica] = field(default_factory=dict)
+    synced_replicas: dict[str, StorageReplica] = field(default_factory=dict)
 
 
 class LogWriter:
@@ -95,7 +95,7 @@ class LogWriter:
                 bounds, size = (stamped[0].start_tick, stamped[-1].end_tick), sum([len(part.data) for part in stamped])
                 self.queue[Batch(self, self.lease, stamped, priority, bounds, size, tick_range in duplicates)] = None
 
-    def record_sync(self, batch: Batch, replica: Replica) -> Extent | None:
+    def record_sync(self, batch: Batch, replica: StorageReplica) -> Extent | None:
         """Return the batch's extent if this acknowledgement has saved it, even if it has been queued again."""
         is_new = replica.rack not in batch.synced_replicas
         batch.synced_replicas[replica.rack] = replica

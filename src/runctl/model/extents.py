@@ -8,7 +8,7 @@ from runctl.model.identifiers import Epoch, Incarnation
 from runctl.model.ticks import Tick, TickRange, merge_ranges, subtract_ranges
 
 
-class Replica(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
+class StorageReplica(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
     """One boot of a storage node."""
 
     node: str
@@ -22,10 +22,10 @@ class Extent(Struct, frozen=True, array_like=True, order=True, gc=False):
     start_tick: Tick
     end_tick: Tick
     epoch: Epoch
-    replicas: tuple[Replica, ...]
+    replicas: tuple[StorageReplica, ...]
 
 
-def count_racks(replicas: Iterable[Replica]) -> int:
+def count_racks(replicas: Iterable[StorageReplica]) -> int:
     return len({replica.rack for replica in replicas})
 
 
@@ -45,7 +45,7 @@ def clip_extents(extents: Iterable[Extent], start_tick: Tick, end_tick: Tick) ->
 def merge_extents(extents: Iterable[Extent]) -> list[Extent]:
     """Sort `extents`, and join those that touch or overlap and have the same epoch and replicas."""
     merged: list[Extent] = []
-    last_indexes: dict[tuple[Epoch, tuple[Replica, ...]], int] = {}
+    last_indexes: dict[tuple[Epoch, tuple[StorageReplica, ...]], int] = {}
     for extent in sorted(extents):
         key = extent.epoch, extent.replicas
         index = last_indexes.get(key)

@@ -5,7 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 from msgspec.structs import replace
 
-from runctl.model.extents import Replica
+from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Epoch, Incarnation, NodeKind, SlotId, Stream
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MIN_TICK, Tick, TickRange
@@ -26,7 +26,7 @@ class Writer(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
     incarnation: Incarnation
 
 
-class Role(StrEnum):
+class WriterRole(StrEnum):
     OWNER = "owner"
     STANDBY = "standby"
     # Replaced, but valid until its successor saves.
@@ -39,11 +39,11 @@ class Lease(Struct, frozen=True, array_like=True, gc=False):
     """One epoch. Only `role` ever changes."""
 
     epoch: Epoch
-    role: Role
+    role: WriterRole
     # None in a retired lease that stands for all the epochs whose records etcd no longer has.
     writer: Writer | None
     # In order of preference. A copyset is any `replica_count` of them in distinct racks.
-    nodeset: tuple[Replica, ...]
+    nodeset: tuple[StorageReplica, ...]
     replica_count: int
 
 
@@ -69,28 +69,28 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
     # The tick until which no server had capacity for the slot. It is MAX_TICK while that lasts.
     no_capacity_tick: Tick = MIN_TICK
 
-    def find_lease(self, role: Role) -> Lease | None:
+    def find_lease(self, role: WriterRole) -> Lease | None:
         for lease in self.leases:
             if lease.role is role:
                 return lease
         return None
 
-    def find_writer(self, role: Role) -> Writer | None:
+    def find_writer(self, role: WriterRole) -> Writer | None:
         lease = self.find_lease(role)
         return lease.writer if lease else None
 
     @property
     def owner(self) -> Writer | None:
-        return self.find_writer(Role.OWNER)
+        return self.find_writer(WriterRole.OWNER)
 
     @property
     def epoch(self) -> Epoch:
         """The epoch that users see. It never decreases."""
-        lease = self.find_lease(Role.OWNER)
+        lease = self.find_lease(WriterRole.OWNER)
         return lease.epoch if lease else self.last_epoch
 
     def list_valid_leases(self) -> list[Lease]:
-        return [lease for lease in self.leases if lease.role is not Role.RETIRED]
+        return [lease for lease in self.leases if lease.role is not WriterRole.RETIRED]
 
     def list_retired_epochs(self) -> list[EpochRange]:
         valid = [lease.epoch for lease in self.list_valid_leases()]
@@ -101,5 +101,9 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
 def build_recovered_record(record: SlotRecord, spec: ClusterSpec) -> SlotRecord:
     """Replace all leases, known or forgotten, with one retired lease that may have written to any storage node."""
     epoch = Epoch(record.last_epoch + SKIPPED_EPOCH_COUNT)
-    nodeset = tuple(Replica(node.name, UNKNOWN_BOOT_ID, node.server.rack) for node in spec.list_nodes(NodeKind.STORAGE))
-    return replace(record, last_epoch=epoch, leases=(Lease(epoch, Role.RETIRED, None, nodeset, spec.replica_count),))
+    nodeset = tuple(
+        StorageReplica(node.name, UNKNOWN_BOOT_ID, node.server.rack) for node in spec.list_nodes(NodeKind.STORAGE)
+    )
+    return replace(
+        record, last_epoch=epoch, leases=(Lease(epoch, WriterRole.RETIRED, None, nodeset, spec.replica_count),)
+    )

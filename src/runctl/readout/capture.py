@@ -15,7 +15,7 @@ from runctl.model.chunks import Chunk
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap, GapReason, intersect_gaps, subtract_gaps
 from runctl.model.identifiers import Stream
-from runctl.model.leases import Lease, Role
+from runctl.model.leases import Lease, WriterRole
 from runctl.model.schedule import Schedule
 from runctl.model.ticks import (
     MAX_TICK,
@@ -80,7 +80,8 @@ class SlotCapture:
     def set_assignment(self, slot: AssignedSlot, lease: Lease) -> None:
         self.spec, self.lease = slot.spec, lease
         self.peers = {
-            other.writer.node: lease.role is not Role.OWNER and (other.role is Role.OWNER or other.epoch < lease.epoch)
+            other.writer.node: lease.role is not WriterRole.OWNER
+            and (other.role is WriterRole.OWNER or other.epoch < lease.epoch)
             for other in slot.leases
             if other.writer and other is not lease
         }

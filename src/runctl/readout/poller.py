@@ -11,7 +11,7 @@ from runctl.log.writer import LogWriter
 from runctl.model.chunks import split_chunks
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import TickRange, to_seconds
-from runctl.model.timing import JITTER_S
+from runctl.model.timing import JITTER_S, MIN_TIMER_DELAY_S
 from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingData, RingRead
 from runctl.readout.capture import MAX_READ_TICKS, MIN_READ_STEP_BYTES, SlotCapture
@@ -23,7 +23,6 @@ CONNECTION_COUNT = 6
 TARGET_READ_S = 0.4
 # A request to a front-end that is down can wait until its timeout, and a step of its range must then be in the ring.
 OUTAGE_STEP_COUNT = 1 + READ_TIMEOUT_S / to_seconds(MAX_READ_TICKS)
-MIN_DELAY_S = 0.002
 # An idle standby checks this often that its owner misses nothing, and that its front-end answers.
 STANDBY_POLL_INTERVAL_S = 0.5
 STANDBY_PROBE_INTERVAL_S = 1.25
@@ -99,7 +98,7 @@ class FrontendPoller:
         loop = asyncio.get_running_loop()
         while True:
             if self.captures:
-                is_poll = loop.time() + MIN_DELAY_S >= self._poll_time
+                is_poll = loop.time() + MIN_TIMER_DELAY_S >= self._poll_time
                 if is_poll:
                     self._poll_time = math.inf
                 delay_s = await self._read_slots(is_poll)
@@ -168,7 +167,7 @@ class FrontendPoller:
                 elif end_tick > data.newest_tick:
                     # The end of a window is read as soon as it exists, because `run stop` waits for it.
                     remaining_s = to_seconds(end_tick + (data.max_latency_ticks or 0) - data.present_tick)
-                    delay_s = min(delay_s, max(0.0, remaining_s) + MIN_DELAY_S)
+                    delay_s = min(delay_s, max(0.0, remaining_s) + MIN_TIMER_DELAY_S)
         if not is_standby:
             expired_tick = frontend.get_expired_tick()
             for capture in captures:

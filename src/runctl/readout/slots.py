@@ -11,7 +11,7 @@ from runctl.log.replication import Replicator
 from runctl.log.writer import Batch
 from runctl.model.extents import Extent
 from runctl.model.identifiers import Address, Epoch, SlotId
-from runctl.model.leases import Role, Writer
+from runctl.model.leases import Writer, WriterRole
 from runctl.model.schedule import Schedule
 from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.node.context import NodeContext
@@ -132,7 +132,7 @@ class CaptureSet:
         if capture is None or capture.spec.streams != slot.spec.streams:
             capture = self.captures[slot.spec.slot] = SlotCapture(slot, lease)
             # The owner gets its assignment at about the same time, and has yet to connect.
-            for owner in [other for other in slot.leases if other.role is Role.OWNER and other is not lease]:
+            for owner in [other for other in slot.leases if other.role is WriterRole.OWNER and other is not lease]:
                 if owner.writer:
                     report = SlotProgress(slot.spec.slot, owner.epoch, CaptureState.CAPTURING, 0, 0, [])
                     capture.set_peer_report(owner.writer.node, report)

@@ -7,7 +7,7 @@ import pytest
 
 from runctl.api.schemas.replicas import FollowRequest
 from runctl.client import data
-from runctl.model.extents import Extent, Replica
+from runctl.model.extents import Extent, StorageReplica
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MAX_TICK
@@ -30,7 +30,7 @@ def harness(tmp_path_factory):
 
 def build_layouts(epochs, pending=()):
     """`epochs` maps the start tick of each saved fragment to its epoch."""
-    extents = [Extent(tick, tick + 5, epoch, (Replica("node", 1, "r1"),)) for tick, epoch in epochs.items()]
+    extents = [Extent(tick, tick + 5, epoch, (StorageReplica("node", 1, "r1"),)) for tick, epoch in epochs.items()]
     layout = LogLayout(
         slot=0,
         stream=Stream.REDUCED,

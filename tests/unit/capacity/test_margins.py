@@ -6,9 +6,9 @@ from runctl.capacity.demand import Requirement, compute_rate_factor, compute_req
 from runctl.capacity.drills import DrillObserver, list_drill_margins
 from runctl.capacity.margins import iterate_node_margins, list_capacity_conditions, rank_measurement
 from runctl.model.capacity import RateSample, Resource
-from runctl.model.extents import Replica
+from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.leases import Lease, Role, SlotRecord, Writer
+from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
 from runctl.model.spec import ClusterSpec, ServerSpec, SlotSpec
 
 SPEC = ClusterSpec(
@@ -27,8 +27,8 @@ REQUIREMENTS = {(resource, NODE.name): Requirement(1e8, "b") for resource in (Re
 
 
 def build_record(slot, writers, storage_servers):
-    nodeset = tuple(Replica(f"storage-{name}", 1, name) for name in storage_servers)
-    roles = zip((Role.OWNER, Role.STANDBY), writers, strict=True)
+    nodeset = tuple(StorageReplica(f"storage-{name}", 1, name) for name in storage_servers)
+    roles = zip((WriterRole.OWNER, WriterRole.STANDBY), writers, strict=True)
     return SlotRecord(
         slot, leases=tuple(Lease(1, role, Writer(f"readout-{name}-0", 1), nodeset, 2) for role, name in roles)
     )

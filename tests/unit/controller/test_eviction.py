@@ -3,7 +3,7 @@
 import pytest
 
 from runctl.controller.slots.eviction import CRASH_WINDOW_S, MAX_RETIREMENT_DELAY_S, Cause, SlotHistory, WriterStatus
-from runctl.model.leases import Role, SlotRecord
+from runctl.model.leases import SlotRecord, WriterRole
 from tests.support.leases import SLOT, build_lease
 
 TIMEOUT_S = 3
@@ -82,7 +82,7 @@ def test_slot_is_isolated_from_its_third_crash_until_the_window_ends():
     ],
 )
 def test_replaced_writer_is_retired_when_no_data_depends_on_it(outgoing, owner, now, is_expected):
-    leases, history = (build_lease(1, Role.OUTGOING), build_lease(2)), SlotHistory()
+    leases, history = (build_lease(1, WriterRole.OUTGOING), build_lease(2)), SlotHistory()
     statuses = {leases[0].writer: outgoing, leases[1].writer: owner}
     history.observe_writers(statuses, 0)
     assert history.can_retire(SlotRecord(SLOT, leases=leases), leases[0], statuses, now) == is_expected

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from runctl.controller.slots.nodesets import NodesetAllocator, NodesetSelector, StorageNode
 from runctl.model.identifiers import Address
-from runctl.model.leases import Lease, Role, Writer
+from runctl.model.leases import Lease, Writer, WriterRole
 from runctl.protocol.storage import Priority
 from tests.support.leases import build_replicas
 
@@ -80,7 +80,9 @@ def test_writers_are_balanced_after_every_node_has_reached_its_dump_reserve():
         allocator = NodesetAllocator(selector, [(lease, 0) for lease in leases.values()])
         for writer in names:
             if writer not in leases or selector.can_improve(leases[writer].nodeset):
-                leases[writer] = Lease(1, Role.OWNER, Writer(writer, 1), allocator.allocate_nodeset(writer, "", 0), 2)
+                leases[writer] = Lease(
+                    1, WriterRole.OWNER, Writer(writer, 1), allocator.allocate_nodeset(writer, "", 0), 2
+                )
         if full_count in (0, len(names)):
             counts = Counter(replica.node for lease in leases.values() for replica in lease.nodeset[:2])
             assert counts == dict.fromkeys(names, 2)

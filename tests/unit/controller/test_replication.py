@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from runctl.controller.slots.nodesets import StorageNode
 from runctl.controller.storage.replication import Copy, NodeAnswer, Replication, StorageSnapshot
-from runctl.model.extents import Extent, Replica
+from runctl.model.extents import Extent, StorageReplica
 from runctl.model.identifiers import Address
 from runctl.protocol.storage import Priority
 
@@ -15,7 +15,7 @@ def build_node(name, boot_id=1, **fields):
 
 
 def build_replica(name, boot_id=1):
-    return Replica(name, boot_id, name[:2])
+    return StorageReplica(name, boot_id, name[:2])
 
 
 def build_copy(name, is_held, **fields):

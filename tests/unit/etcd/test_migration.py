@@ -11,7 +11,7 @@ from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Transaction
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from tests.support.memory_store import MemoryStore
 
 SAMPLE = decode_backup((Path(__file__).parent / "samples" / "backup_v1.json.gz").read_bytes(), "the sample").values
@@ -57,7 +57,7 @@ def test_slot_is_rebuilt_from_its_trimmed_tick_on_all_storage_nodes():
     values = migrate_values()
     record = SLOTS.decode(values[SLOTS.build_key(30)])
     [lease] = record.leases
-    assert (lease.role, lease.writer) == (Role.RETIRED, None)
+    assert (lease.role, lease.writer) == (WriterRole.RETIRED, None)
     assert lease.epoch == record.last_epoch > 7
     assert [replica.node for replica in lease.nodeset] == [
         node.name for node in CLUSTER_SPEC.list_nodes(NodeKind.STORAGE)

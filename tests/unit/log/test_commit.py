@@ -8,7 +8,7 @@ from runctl.log.commit import LogFacts, decide_slot
 from runctl.log.fencing import compute_fenced_tick
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import Gap, GapReason, list_gap_ranges
-from runctl.model.leases import LogState, Role, SlotRecord
+from runctl.model.leases import LogState, SlotRecord, WriterRole
 from runctl.model.ticks import MAX_TICK, merge_ranges
 from tests.support.leases import SLOT, STREAM, build_answers, build_extent, build_lease
 
@@ -27,8 +27,8 @@ def get_final_tick(decision):
     return decision.record.logs[STREAM].final_tick
 
 
-STEADY = build_record(Role.OWNER, Role.STANDBY)
-HANDOVER = build_record(Role.RETIRED, Role.OWNER)
+STEADY = build_record(WriterRole.OWNER, WriterRole.STANDBY)
+HANDOVER = build_record(WriterRole.RETIRED, WriterRole.OWNER)
 EXPIRED_HOLE = {"reported_extents": [build_extent(0, 10), build_extent(20, 30)], "expired_tick": 25}
 
 
@@ -54,7 +54,7 @@ def test_loss_is_committed_as_far_as_every_copyset_is_fenced():
 
 
 def test_fence_that_was_sent_before_a_grant_closes_no_hole():
-    decision = decide_log(STEADY, build_answers("abc", build_record(Role.OWNER), 20), **EXPIRED_HOLE)
+    decision = decide_log(STEADY, build_answers("abc", build_record(WriterRole.OWNER), 20), **EXPIRED_HOLE)
     assert (get_final_tick(decision), decision.losses) == (10, {})
 
 
@@ -73,7 +73,7 @@ def test_append_in_flight_is_copied_only_if_a_lease_is_retired(record, expected_
 
 
 def test_late_window_turns_skipped_ticks_into_losses():
-    record = build_record(Role.OWNER, final_tick=30, skipped=((0, 30),))
+    record = build_record(WriterRole.OWNER, final_tick=30, skipped=((0, 30),))
     decision = decide_log(record, requested=[(10, 40)], timely=[(25, 40)])
     assert decision.losses[STREAM] == [Gap(10, 25, GapReason.ALERT_LATE), Gap(25, 30, GapReason.RING_OVERRUN)]
     assert decision.record.logs[STREAM].skipped == ((0, 10),)

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.log.fencing import compute_fenced_tick, list_found_extents
-from runctl.model.extents import Replica
-from runctl.model.leases import Role, SlotRecord
+from runctl.model.extents import StorageReplica
+from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.ticks import MAX_TICK
 from tests.support.leases import SLOT, STREAM, build_answers, build_extent, build_lease
 
@@ -16,8 +16,8 @@ ANSWER_OPTIONS = {"intact": {}, "restarted": {"boot_id": 2}, "damaged": {"damage
 
 @pytest.mark.parametrize(("racks", "replica_count"), [("abc", 2), ("abcd", 2), ("abcd", 3), ("aabc", 2), ("ab", 1)])
 def test_epoch_is_fenced_when_each_copyset_has_an_intact_answer_or_only_answers(racks, replica_count):
-    nodeset = tuple(Replica(str(index), 1, rack) for index, rack in enumerate(racks))
-    lease = replace(build_lease(role=Role.RETIRED, replica_count=replica_count), nodeset=nodeset)
+    nodeset = tuple(StorageReplica(str(index), 1, rack) for index, rack in enumerate(racks))
+    lease = replace(build_lease(role=WriterRole.RETIRED, replica_count=replica_count), nodeset=nodeset)
     record = SlotRecord(SLOT, last_epoch=1, leases=(lease,))
     for states in product([*ANSWER_OPTIONS, "lost", "silent"], repeat=len(nodeset)):
         answers, pairs = {}, list(zip(nodeset, states, strict=True))

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from runctl.log.reader import LogReader, UnreadableRangeError
 from runctl.model.chunks import build_gap_chunk
-from runctl.model.extents import Extent, Replica
+from runctl.model.extents import Extent, StorageReplica
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.protocol.queries import LogLayout, LogLayoutList
@@ -42,7 +42,7 @@ class ScriptedReplicas:
         return SimpleNamespace(call=call)
 
     def read_chunks(self, start_tick=0, losses=(), epoch=1, **fields):
-        extent = Extent(0, 100, epoch, tuple(Replica(node, 1, node) for node in self.replies))
+        extent = Extent(0, 100, epoch, tuple(StorageReplica(node, 1, node) for node in self.replies))
         layout = LogLayout(slot=0, stream=Stream.RAW, trimmed_tick=0, saved_tick=100, extents=[extent], losses=losses)
         layout = replace(layout, **fields)
         layouts = LogLayoutList([layout], {node: node for node in self.replies}, [])

@@ -5,7 +5,7 @@ import pytest
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Address
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.model.schedule import Schedule, Window
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import to_seconds, to_ticks
@@ -14,7 +14,7 @@ from runctl.protocol.storage import Priority
 from runctl.readout.capture import SlotCapture
 from tests.support.leases import SLOT, STREAM, build_lease, build_replicas
 
-LEASES = [build_lease(1), build_lease(2, Role.STANDBY)]
+LEASES = [build_lease(1), build_lease(2, WriterRole.STANDBY)]
 
 
 def build_window(start_s, accepted_s, is_dump=False):

@@ -14,10 +14,10 @@ from runctl.model.archive import ArchiveFile, FileState, build_file_ranges
 from runctl.model.blocks import LogRange
 from runctl.model.chunks import build_gap_chunk, clip_chunk
 from runctl.model.control import DumpRecord, RunRecord, RunSettings, RunState
-from runctl.model.extents import Extent, Replica, merge_extents
+from runctl.model.extents import Extent, StorageReplica, merge_extents
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Address, NodeKind, Stream
-from runctl.model.leases import Lease, LogState, Role, SlotRecord, Writer
+from runctl.model.leases import Lease, LogState, SlotRecord, Writer, WriterRole
 from runctl.model.spec import ClusterSpec, DumpSpec, ServerSpec, SlotSpec
 from runctl.model.ticks import to_ticks
 from runctl.protocol.frontend import RingRead
@@ -82,9 +82,9 @@ class Scenario:
     def start_epoch(self, epoch, nodes=NODES, other_epochs=()):
         """The leases of all but `epoch` and `other_epochs` are dropped."""
         self.epoch, self.nodes = epoch, nodes
-        self.replicas = tuple(Replica(node, 1, node) for node in nodes)
+        self.replicas = tuple(StorageReplica(node, 1, node) for node in nodes)
         epochs = sorted([epoch, *other_epochs])
-        leases = tuple(Lease(epoch, Role.OWNER, Writer("readout", 1), self.replicas, 2) for epoch in epochs)
+        leases = tuple(Lease(epoch, WriterRole.OWNER, Writer("readout", 1), self.replicas, 2) for epoch in epochs)
         logs = {LOG[1]: LogState(self.end_tick)}
         self.state.slot_records[0] = SlotRecord(0, last_epoch=epochs[-1], leases=leases, logs=logs)
 

@@ -12,7 +12,7 @@ from runctl.controller.storage.copy_health import COPY_MISSING
 from runctl.controller.term_store import TermStore
 from runctl.model.health import Condition, format_slots
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import Role, SlotRecord
+from runctl.model.leases import SlotRecord, WriterRole
 from runctl.protocol.leases import CaptureState
 
 UNSETTLED_STATES = (CaptureState.RECOVERING, CaptureState.STORAGE_UNREACHABLE)
@@ -37,15 +37,15 @@ class RedundancyChecker:
 
         def find_shortage(record: SlotRecord) -> str | None:
             state = self._progress.get_state(record.slot)
-            if state in UNSETTLED_STATES or record.find_lease(Role.OUTGOING):
+            if state in UNSETTLED_STATES or record.find_lease(WriterRole.OUTGOING):
                 return "to be saving"
-            if (lease := record.find_lease(Role.OWNER)) is None:
+            if (lease := record.find_lease(WriterRole.OWNER)) is None:
                 return None
             if membership.has_exited(lease.writer):
                 return "to be saving"
             if selector.can_improve(lease.nodeset):
                 return "to have a complete nodeset"
-            if standby := record.find_writer(Role.STANDBY):
+            if standby := record.find_writer(WriterRole.STANDBY):
                 is_unprotected = record.slot in slots_by_condition.get("slots_unprotected", ())
                 lacks_standby = membership.has_exited(standby) or (
                     is_unprotected and selector.has_spare_node(lease.nodeset)

@@ -8,7 +8,7 @@ from enum import Enum
 
 from msgspec import Struct
 
-from runctl.model.leases import Lease, Role, SlotRecord, Writer
+from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
 
 ISOLATION_CRASH_COUNT = 3
 # A crash is counted after the slot is placed again, so this is the first crash after a placement in isolation.
@@ -94,7 +94,7 @@ class SlotHistory:
         status, owner = statuses[lease.writer], record.owner
         if status.has_exited:
             return True
-        if lease.writer in (owner, record.find_writer(Role.STANDBY)):
+        if lease.writer in (owner, record.find_writer(WriterRole.STANDBY)):
             return status.is_current
         if status.has_only_copy and self._get_failure_duration(lease.writer, now) < MAX_RETIREMENT_DELAY_S:
             return False

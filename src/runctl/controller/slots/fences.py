@@ -8,9 +8,9 @@ from dataclasses import dataclass, field
 
 from runctl.controller.servers.membership import Membership
 from runctl.log.fencing import FenceAnswer
-from runctl.model.extents import Replica
+from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Epoch, SlotId
-from runctl.model.leases import Role, SlotRecord
+from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.storage import Fence, FenceEntry
 from runctl.transport.errors import TransportError
@@ -73,7 +73,7 @@ class FenceSender:
 
     def request_fence(self, record: SlotRecord, entry: FenceEntry) -> None:
         closes_gap = any(entry.fence_ticks.values())
-        leases = [lease for lease in record.leases if closes_gap or lease.role is Role.RETIRED]
+        leases = [lease for lease in record.leases if closes_gap or lease.role is WriterRole.RETIRED]
         racks = {replica.node: replica.rack for lease in leases for replica in lease.nodeset}
         fence = SlotFence(self._membership.clock.time, entry, record.last_epoch, racks)
         if previous := self._fences.get(record.slot):
@@ -109,7 +109,7 @@ class FenceSender:
             reply = await self._membership.call_member(node, request, DISK_CALL_TIMEOUT_S)
             for fence, inventories in zip(fences, reply.results, strict=True):
                 replica, logs = (
-                    Replica(node, reply.boot_id, fence.racks[node]),
+                    StorageReplica(node, reply.boot_id, fence.racks[node]),
                     {log.stream: log for log in inventories},
                 )
                 fence.answers[node] = FenceAnswer(replica, fence.entry, fence.last_epoch, logs)

@@ -4,22 +4,28 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from runctl.model.extents import Replica
+from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Epoch
-from runctl.model.leases import Lease, Role, SlotRecord, Writer
+from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
 
 
 def assign_writers(
-    record: SlotRecord, owner: Writer | None, standby: Writer | None, nodeset: tuple[Replica, ...], replica_count: int
+    record: SlotRecord,
+    owner: Writer | None,
+    standby: Writer | None,
+    nodeset: tuple[StorageReplica, ...],
+    replica_count: int,
 ) -> SlotRecord:
     """A writer keeps its epoch if its nodeset is unchanged, and the standby's epoch stays above the owner's."""
-    current = [lease for lease in record.leases if lease.role in (Role.OWNER, Role.STANDBY)]
+    current = [lease for lease in record.leases if lease.role in (WriterRole.OWNER, WriterRole.STANDBY)]
     expected = [(writer, nodeset, replica_count) for writer in (owner, standby) if writer]
     if [(lease.writer, lease.nodeset, lease.replica_count) for lease in current] == expected:
         return record
-    leases = {lease.epoch: replace(lease, role=Role.OUTGOING) if lease in current else lease for lease in record.leases}
+    leases = {
+        lease.epoch: replace(lease, role=WriterRole.OUTGOING) if lease in current else lease for lease in record.leases
+    }
     last_epoch, min_epoch = record.last_epoch, 0
-    for role, writer in ((Role.OWNER, owner), (Role.STANDBY, standby)):
+    for role, writer in ((WriterRole.OWNER, owner), (WriterRole.STANDBY, standby)):
         if writer:
             terms = writer, nodeset, replica_count
             kept = [lease.epoch for lease in current if (lease.writer, lease.nodeset, lease.replica_count) == terms]
@@ -33,5 +39,7 @@ def assign_writers(
 
 
 def retire_leases(record: SlotRecord, epochs: Collection[Epoch]) -> SlotRecord:
-    leases = tuple(replace(lease, role=Role.RETIRED) if lease.epoch in epochs else lease for lease in record.leases)
+    leases = tuple(
+        replace(lease, role=WriterRole.RETIRED) if lease.epoch in epochs else lease for lease in record.leases
+    )
     return replace(record, leases=leases)

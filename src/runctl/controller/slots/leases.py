@@ -21,7 +21,7 @@ from runctl.etcd.store import Outcome
 from runctl.model.directives import Directives
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
-from runctl.model.leases import LogState, Role, SlotRecord, Writer
+from runctl.model.leases import LogState, SlotRecord, Writer, WriterRole
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.pacing import measure_iteration
@@ -165,7 +165,7 @@ class LeaseReconciler:
         if nodes != self._storage_nodes:
             self._storage_nodes, self._selector = nodes, NodesetSelector(nodes, self._membership.spec.replica_count)
             for slot, record in self._table.records.items():
-                if not (lease := record.find_lease(Role.OWNER)) or not self._selector.is_ideal(lease.nodeset):
+                if not (lease := record.find_lease(WriterRole.OWNER)) or not self._selector.is_ideal(lease.nodeset):
                     self._unchecked_slots.add(slot)
 
     def _is_booting(self) -> bool:
@@ -186,13 +186,13 @@ class LeaseReconciler:
         history, spec = self._histories[slot], self._membership.spec
         statuses = self._writers.describe_writers(record, self._selector, self._get_directives().draining_servers)
         history.observe_writers(statuses, now)
-        lease, standby = record.find_lease(Role.OWNER), record.find_writer(Role.STANDBY)
+        lease, standby = record.find_lease(WriterRole.OWNER), record.find_writer(WriterRole.STANDBY)
         causes = {
             writer: cause
             for writer in filter(None, (record.owner, standby))
             if (cause := history.find_cause(writer, statuses, now, timeout_s))
         }
-        outgoing = [lease for lease in record.leases if lease.role is Role.OUTGOING]
+        outgoing = [lease for lease in record.leases if lease.role is WriterRole.OUTGOING]
         is_protected = lease is None or (standby is not None and statuses[standby].is_working)
         has_spare_node = lease is None or self._selector.has_spare_node(lease.nodeset)
         # An owner that cannot save has a condition of its own.
@@ -225,7 +225,9 @@ class LeaseReconciler:
         place_owners(pairs, snapshot, moves)
         self.unreserved_slots = place_standbys(pairs, snapshot)
         self._suspected_nodes = [node for node, candidate in snapshot.candidates.items() if candidate.is_suspected]
-        leases = {slot: lease for slot, record in table.records.items() if (lease := record.find_lease(Role.OWNER))}
+        leases = {
+            slot: lease for slot, record in table.records.items() if (lease := record.find_lease(WriterRole.OWNER))
+        }
         rates = defaultdict(float, {slot.slot: slot.dump_bytes_per_s for slot in spec.slots})
         owner_rates: defaultdict[str | None, float] = defaultdict(float)
         for slot, pair in pairs.items():
@@ -255,7 +257,7 @@ class LeaseReconciler:
         """An evicted writer that is down gives up its role even if no other process can take it."""
         nodes: list[str | None] = []
         evicted_nodes = set()
-        for writer in (record.owner, record.find_writer(Role.STANDBY)):
+        for writer in (record.owner, record.find_writer(WriterRole.STANDBY)):
             if writer is None or self._membership.has_exited(writer):
                 nodes.append(None)
                 continue

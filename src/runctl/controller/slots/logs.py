@@ -16,11 +16,11 @@ from runctl.etcd.store import Outcome
 from runctl.log.commit import LogFacts, decide_slot
 from runctl.log.requests import LogRequest
 from runctl.model.directives import Directives
-from runctl.model.extents import Extent, Replica
+from runctl.model.extents import Extent, StorageReplica
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
-from runctl.model.leases import Role, SlotRecord
+from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.schedule import compute_max_lookback_s
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, intersect_ranges, merge_ranges, to_ticks
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
@@ -157,7 +157,7 @@ class LogReconciler:
                 return True
             if requested and intersect_ranges([*state.skipped, (unsaved[0][0], ring_tick)], requested):
                 return True
-        return self._fences.is_requested(slot) or any(lease.role is Role.RETIRED for lease in record.leases)
+        return self._fences.is_requested(slot) or any(lease.role is WriterRole.RETIRED for lease in record.leases)
 
     def _has_lookback(self, slot: SlotId, stream: Stream) -> bool:
         spec = self._membership.spec.slots_by_id.get(slot)
@@ -204,7 +204,7 @@ class LogReconciler:
 
     def _list_unsavable_ranges(self, record: SlotRecord, request: LogRequest) -> list[Gap]:
         state, min_priority = self._progress.get_state(record.slot), Priority.DUMP
-        if state is CaptureState.STORAGE_FULL and (lease := record.find_lease(Role.OWNER)):
+        if state is CaptureState.STORAGE_FULL and (lease := record.find_lease(WriterRole.OWNER)):
             members = filter(None, (self._membership.members.get(replica.node) for replica in lease.nodeset))
             reports = filter(None, (member.storage_report for member in members if member.is_serving_storage))
             if sum(report.min_priority <= Priority.DUMP for report in reports) < lease.replica_count:
@@ -240,6 +240,6 @@ class LogReconciler:
             while (reply := await self._membership.call_member(node.name, request, DISK_CALL_TIMEOUT_S)).missing:
                 if not reply.copied_ticks:
                     raise TransportError(f"{node.name} could not read ticks {reply.missing[0]} from any source")
-            replicas.append(Replica(node.name, reply.boot_id, node.rack))
+            replicas.append(StorageReplica(node.name, reply.boot_id, node.rack))
         copied = Extent(extent.start_tick, extent.end_tick, extent.epoch, tuple(sorted(replicas)))
         self._progress.add_extents(slot, stream, [copied])

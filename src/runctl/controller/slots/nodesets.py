@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
-from runctl.model.extents import Replica
+from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Address, Incarnation
 from runctl.model.leases import Lease
 from runctl.protocol.storage import Priority
@@ -33,9 +33,9 @@ class StorageNode(Struct, frozen=True, gc=False):
     silent_boot_id: Incarnation | None = None
 
     @property
-    def replica(self) -> Replica:
+    def replica(self) -> StorageReplica:
         assert self.boot_id is not None
-        return Replica(self.name, self.boot_id, self.rack)
+        return StorageReplica(self.name, self.boot_id, self.rack)
 
 
 class NodesetSelector:
@@ -45,23 +45,23 @@ class NodesetSelector:
         # The cause may be the rack's network, which the nodes without writers have not shown yet.
         self._slow_racks = {node.rack for node in self._working_nodes if node.is_slow}
         self.replica_count = replica_count
-        self._ratings: dict[tuple[Replica, ...], tuple[int, ...]] = {}
+        self._ratings: dict[tuple[StorageReplica, ...], tuple[int, ...]] = {}
         self._best_rating = self._rate_nodeset(self.select_nodeset(Counter(), ""))
 
-    def list_working_nodes(self, nodeset: Iterable[Replica]) -> list[StorageNode]:
+    def list_working_nodes(self, nodeset: Iterable[StorageReplica]) -> list[StorageNode]:
         pairs = [(self._nodes.get(replica.node), replica) for replica in nodeset]
         return [node for node, replica in pairs if node and node.boot_id is not None and node.replica == replica]
 
-    def can_improve(self, nodeset: tuple[Replica, ...]) -> bool:
+    def can_improve(self, nodeset: tuple[StorageReplica, ...]) -> bool:
         return self._best_rating[0] == self.replica_count and self._rate_nodeset(nodeset) < self._best_rating
 
-    def has_spare_node(self, nodeset: tuple[Replica, ...]) -> bool:
+    def has_spare_node(self, nodeset: tuple[StorageReplica, ...]) -> bool:
         return len({node.rack for node in self.list_working_nodes(nodeset)}) > self.replica_count
 
-    def is_ideal(self, nodeset: tuple[Replica, ...]) -> bool:
+    def is_ideal(self, nodeset: tuple[StorageReplica, ...]) -> bool:
         return self.has_spare_node(nodeset) and not self.can_improve(nodeset)
 
-    def select_nodeset(self, loads: Counter[str], writer_domain: str) -> tuple[Replica, ...]:
+    def select_nodeset(self, loads: Counter[str], writer_domain: str) -> tuple[StorageReplica, ...]:
         """Return the best nodeset, or none if too few racks work.
 
         The first copyset avoids `writer_domain`, so that a standby that starts does not meet a dead node too.
@@ -101,7 +101,7 @@ class NodesetSelector:
             chosen.append(best)
         return chosen
 
-    def _rate_nodeset(self, nodeset: tuple[Replica, ...]) -> tuple[int, ...]:
+    def _rate_nodeset(self, nodeset: tuple[StorageReplica, ...]) -> tuple[int, ...]:
         """Higher is better. A node that has just gone silent still counts, unless no copyset works without it."""
         if nodeset not in self._ratings:
             working = self.list_working_nodes(nodeset)
@@ -132,20 +132,20 @@ class NodesetAllocator:
         """Each lease comes with the dump rate of its slot."""
         self._selector = selector
         self._loads: Counter[str] = Counter()
-        self._nodesets: dict[str, tuple[Replica, ...]] = {}
+        self._nodesets: dict[str, tuple[StorageReplica, ...]] = {}
         for lease, bytes_per_s in owner_leases:
             if lease.writer and not selector.can_improve(lease.nodeset):
                 self._add_load(lease.nodeset, bytes_per_s)
                 if selector.is_ideal(lease.nodeset):
                     self._nodesets.setdefault(lease.writer.node, lease.nodeset)
 
-    def allocate_nodeset(self, writer_node: str, writer_domain: str, bytes_per_s: float) -> tuple[Replica, ...]:
+    def allocate_nodeset(self, writer_node: str, writer_domain: str, bytes_per_s: float) -> tuple[StorageReplica, ...]:
         if writer_node not in self._nodesets:
             self._nodesets[writer_node] = self._selector.select_nodeset(self._loads, writer_domain)
         self._add_load(self._nodesets[writer_node], bytes_per_s)
         return self._nodesets[writer_node]
 
-    def _add_load(self, nodeset: tuple[Replica, ...], bytes_per_s: float) -> None:
+    def _add_load(self, nodeset: tuple[StorageReplica, ...], bytes_per_s: float) -> None:
         # A spare node counts too, so that the writers of a failed node do not all turn to the same one.
         for index, replica in enumerate(nodeset):
             weight = COPYSET_WEIGHT if index < self._selector.replica_count else 1

@@ -22,7 +22,7 @@ from runctl.model.extents import (
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap, clip_gaps, merge_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
-from runctl.model.leases import Role, SlotRecord, Writer
+from runctl.model.leases import SlotRecord, Writer, WriterRole
 from runctl.model.ticks import MAX_TICK, Tick, TickRange, intersect_ranges, subtract_ranges
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
@@ -181,7 +181,8 @@ class ProgressTable:
             progress.slot
             for progress in message.slots
             if progress.state is CaptureState.CAPTURING and not progress.frontend_fault
-            if (lease := self._table.get_record(progress.slot).find_lease(Role.OWNER)) and lease.epoch == progress.epoch
+            if (lease := self._table.get_record(progress.slot).find_lease(WriterRole.OWNER))
+            and lease.epoch == progress.epoch
         }
         accepted = [
             progress
@@ -200,13 +201,13 @@ class ProgressTable:
     def _is_representative(self, writer: Writer, progress: SlotProgress) -> bool:
         """A slot is described by a writer that is capturing if there is one, and by its owner if that is no worse."""
         leases = self._table.get_record(progress.slot).list_valid_leases()
-        is_owner = any(lease.role is Role.OWNER and lease.writer == writer for lease in leases)
+        is_owner = any(lease.role is WriterRole.OWNER and lease.writer == writer for lease in leases)
         rank = _rank_progress(progress, is_owner)
         for lease in leases if rank != (True, True) else ():
             report = self.find_current_report(lease.writer) if lease.writer != writer else None
             other = report.slots.get(progress.slot) if report else None
             is_alive = report is not None and report.message.writer.node in self._membership.alive_nodes
-            if other and _rank_progress(other, lease.role is Role.OWNER and is_alive) > rank:
+            if other and _rank_progress(other, lease.role is WriterRole.OWNER and is_alive) > rank:
                 return False
         return is_owner or any(lease.writer == writer for lease in leases)
 

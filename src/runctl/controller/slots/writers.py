@@ -10,7 +10,7 @@ from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
 from runctl.model.identifiers import Address, SlotId
-from runctl.model.leases import Lease, Role, SlotRecord, Writer
+from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 
@@ -105,7 +105,7 @@ class WriterMonitor:
         is_at_fault = not is_current or self._is_resource_working(progress, lease, selector)
         # Slow storage stalls only the writer that has appends pending, so the other merely seems to do better.
         is_waiting_for_storage = (
-            state is CaptureState.STORAGE_UNREACHABLE and not is_at_fault and lease.role is not Role.OUTGOING
+            state is CaptureState.STORAGE_UNREACHABLE and not is_at_fault and lease.role is not WriterRole.OUTGOING
         )
         return WriterStatus(
             must_leave=must_leave,

@@ -15,7 +15,7 @@ from runctl.controller.storage.replication import NodeAnswer, Replication, Stora
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, SPEC, parse_log_key
 from runctl.model.blocks import LogId
-from runctl.model.extents import Extent, Replica, list_extent_ranges, select_extents
+from runctl.model.extents import Extent, StorageReplica, list_extent_ranges, select_extents
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MIN_TICK, TickRange, merge_ranges, subtract_ranges
@@ -39,9 +39,9 @@ class InventoryTracker:
         self._answers: dict[LogId, dict[str, NodeAnswer]] = {}
         # The logs that a node has received ticks of during this refresh. Its inventory may predate them.
         self._copied: set[tuple[LogId, str]] = set()
-        self._logs_by_copyset: dict[tuple[Replica, ...], Counter[LogId]] = {}
-        self._unchecked_copysets: set[tuple[Replica, ...]] = set()
-        self._refreshing_copysets: set[tuple[Replica, ...]] = set()
+        self._logs_by_copyset: dict[tuple[StorageReplica, ...], Counter[LogId]] = {}
+        self._unchecked_copysets: set[tuple[StorageReplica, ...]] = set()
+        self._refreshing_copysets: set[tuple[StorageReplica, ...]] = set()
         # What needed attention at the latest `refresh_replications`.
         self.unsettled: dict[LogId, list[Replication]] = {}
         for key, extent in slots.extents.view.values.items():
@@ -69,7 +69,7 @@ class InventoryTracker:
         }
         return [part for extent in self._list_required_extents(log) for part in snapshot.assess_extent(extent, answers)]
 
-    def record_copy(self, log: LogId, replica: Replica, ranges: list[TickRange]) -> None:
+    def record_copy(self, log: LogId, replica: StorageReplica, ranges: list[TickRange]) -> None:
         answers = self._answers.setdefault(log, {})
         old = answers.get(replica.node)
         _, held, missing = old if old and old.replica == replica else NodeAnswer(replica, [], [])
@@ -142,7 +142,7 @@ class InventoryTracker:
             final_range = MIN_TICK, self._slots.get_log_state(*log).final_tick
             if subtract_ranges(inventory.damaged, [final_range, *committed[log]]):
                 self._slots.request_commit([inventory.slot])
-        replica = Replica(node, reply.boot_id, member.node.server.rack)
+        replica = StorageReplica(node, reply.boot_id, member.node.server.rack)
         for log in logs:
             if (log, node) not in self._copied:
                 answer = NodeAnswer(replica, held[log], subtract_ranges(committed[log], held[log]))
@@ -158,7 +158,7 @@ class InventoryTracker:
         listed = {replica.node for extent in self._slots.extents.list_values(*log) for replica in extent.replicas}
         return listed.union(self._answers.get(log, ()))
 
-    def _collect_logs(self, copysets: Iterable[tuple[Replica, ...]]) -> set[LogId]:
+    def _collect_logs(self, copysets: Iterable[tuple[StorageReplica, ...]]) -> set[LogId]:
         return {log for copyset in copysets for log in self._logs_by_copyset.get(copyset, ())}
 
     def _index_extent(self, key: str, old: Extent | None, new: Extent | None) -> None:

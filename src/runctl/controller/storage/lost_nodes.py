@@ -17,7 +17,7 @@ from runctl.model.extents import select_extents
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
-from runctl.model.leases import Role
+from runctl.model.leases import WriterRole
 from runctl.model.spec import parse_storage_node
 from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
@@ -97,7 +97,7 @@ class LostNodeHandler:
             slot
             for slot, record in self._slots.records.items()
             for lease in record.leases
-            if lease.role is Role.RETIRED and any(replica.node == node for replica in lease.nodeset)
+            if lease.role is WriterRole.RETIRED and any(replica.node == node for replica in lease.nodeset)
         ]
 
     def _can_readmit(self, node: str) -> bool:

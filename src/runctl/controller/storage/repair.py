@@ -15,7 +15,7 @@ from runctl.controller.storage.lost_nodes import ArchiveLookup, LostNodeHandler
 from runctl.controller.storage.replication import Replication, StorageSnapshot
 from runctl.controller.term_store import TermStore
 from runctl.model.blocks import LogId
-from runctl.model.extents import Replica, merge_extents
+from runctl.model.extents import StorageReplica, merge_extents
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import list_server_nodes
@@ -77,7 +77,7 @@ class RepairReconciler:
         if extent_count := sum(map(self._tracker.count_required_extents, nodes)):
             yield f"it holds {extent_count} extents"
 
-    def _list_leased_slots(self, is_selected: Callable[[Replica], bool]) -> list[SlotId]:
+    def _list_leased_slots(self, is_selected: Callable[[StorageReplica], bool]) -> list[SlotId]:
         return [
             slot
             for slot, record in self._slots.records.items()
@@ -159,7 +159,7 @@ class RepairReconciler:
             logger.warning("cannot copy slot=%d stream=%s to node=%s: %s", *log, target.name, error)
             return False
         held = subtract_ranges([bounds], progress.missing)
-        self._tracker.record_copy(log, Replica(target.name, progress.boot_id, target.rack), held)
+        self._tracker.record_copy(log, StorageReplica(target.name, progress.boot_id, target.rack), held)
         if progress.copied_ticks:
             self._repaired_slots[member.node.server.name].add(request.slot)
         return bool(held)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from runctl.controller.slots.nodesets import StorageNode
-from runctl.model.extents import Extent, Replica
+from runctl.model.extents import Extent, StorageReplica
 from runctl.model.ticks import Tick, TickRange, clip_ranges
 from runctl.protocol.storage import Priority
 
@@ -37,13 +37,13 @@ def count_writable_domains(nodes: Iterable[StorageNode], separates_rows: bool = 
 class NodeAnswer(NamedTuple):
     """What one boot of a node has reported about one log. It says nothing about other ticks."""
 
-    replica: Replica
+    replica: StorageReplica
     held: list[TickRange]
     missing: list[TickRange]
 
 
 class Copy(NamedTuple):
-    replica: Replica
+    replica: StorageReplica
     # None if the node does not respond or has left the configuration.
     node: StorageNode | None
     # None until the node's current boot has answered.
@@ -122,8 +122,8 @@ class Replication:
         is_certain = all(copy.node and copy.node.boot_id is not None for copy in undeclared)
         return self.is_unreadable and is_certain and len(undeclared) < len(self.copies)
 
-    def _select_final_replicas(self) -> list[Replica]:
-        by_domain: dict[tuple[str, str], Replica] = {}
+    def _select_final_replicas(self) -> list[StorageReplica]:
+        by_domain: dict[tuple[str, str], StorageReplica] = {}
         for copy in self.copies:
             if copy.node and can_keep_copies(copy.node) and copy.is_held:
                 by_domain.setdefault(get_failure_domain(copy.node, self.separates_rows), copy.replica)
@@ -137,10 +137,10 @@ class StorageSnapshot:
         self._replica_count = replica_count
         self._separates_rows = count_writable_domains(self.nodes.values(), True) >= replica_count
 
-    def is_working(self, replica: Replica) -> bool:
+    def is_working(self, replica: StorageReplica) -> bool:
         return replica.node in self.nodes and self.nodes[replica.node].boot_id == replica.boot_id
 
-    def is_valid_copyset(self, replicas: Collection[Replica]) -> bool:
+    def is_valid_copyset(self, replicas: Collection[StorageReplica]) -> bool:
         nodes = [self.nodes[replica.node] for replica in replicas if self.is_working(replica)]
         domains = {get_failure_domain(node, self._separates_rows) for node in nodes if can_keep_copies(node)}
         return len(domains) == len(replicas) == self._replica_count
