@@ -23,7 +23,7 @@ class DiskFailedError(Exception):
     """A write or a sync failed. The disk must not be written again."""
 
 
-class FileSpan(NamedTuple):
+class DiskSpan(NamedTuple):
     offset: int
     size: int
 
@@ -41,7 +41,7 @@ class Disk(Protocol):
 
     async def get_space(self) -> FileSystemSpace: ...
 
-    async def read_spans(self, name: str, spans: Sequence[FileSpan], bypass_cache: bool) -> list[memoryview]:
+    async def read_spans(self, name: str, spans: Sequence[DiskSpan], bypass_cache: bool) -> list[memoryview]:
         """A span that passes the end of the file is returned short."""
 
     async def append_durably(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:

@@ -19,7 +19,7 @@ from runctl.storage.disk import (
     MAX_CONCURRENT_COMMITS,
     Buffer,
     DiskFailedError,
-    FileSpan,
+    DiskSpan,
     FileSystemSpace,
     NoSpaceError,
     find_misalignment,
@@ -76,7 +76,7 @@ def split_aligned_blocks(buffers: Sequence[Buffer], offset: int) -> Iterator[tup
         offset += len(buffer)
 
 
-def read_direct(path: Path, spans: Sequence[FileSpan]) -> list[memoryview]:
+def read_direct(path: Path, spans: Sequence[DiskSpan]) -> list[memoryview]:
     results = []
     with open_direct(path, os.O_RDONLY) as file:
         for span in spans:
@@ -87,7 +87,7 @@ def read_direct(path: Path, spans: Sequence[FileSpan]) -> list[memoryview]:
     return results
 
 
-def read_cached(path: Path, spans: Sequence[FileSpan]) -> list[memoryview]:
+def read_cached(path: Path, spans: Sequence[DiskSpan]) -> list[memoryview]:
     with _read_lock, FileIO(path) as file:
         # The disk then fetches the spans concurrently.
         for offset, size in spans[1:]:
@@ -126,7 +126,7 @@ class FileDisk:
         status = await self._threads.submit_call(partial(os.statvfs, self._directory))
         return FileSystemSpace(status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize)
 
-    async def read_spans(self, name: str, spans: Sequence[FileSpan], bypass_cache: bool) -> list[memoryview]:
+    async def read_spans(self, name: str, spans: Sequence[DiskSpan], bypass_cache: bool) -> list[memoryview]:
         read_file = read_direct if bypass_cache else read_cached
         return await self._threads.submit_call(partial(read_file, self._directory / name, spans))
 

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 from crc32c import crc32c
 
-from runctl.storage.disk import Disk, FileSpan, NoSpaceError
+from runctl.storage.disk import Disk, DiskSpan, NoSpaceError
 from runctl.storage.file_index import HEADER, INDEX_SUFFIX, ChunkSequence, FileIndex, parse_summary, parse_tables_offset
 from runctl.storage.log_format import (
     LOG_SUFFIX,
@@ -78,9 +78,9 @@ class LogFiles:
     async def _load_index_file(self, file_number: int) -> bool:
         name = build_file_name(file_number, INDEX_SUFFIX)
         try:
-            [header] = await self.disk.read_spans(name, [FileSpan(0, HEADER.size)], bypass_cache=False)
+            [header] = await self.disk.read_spans(name, [DiskSpan(0, HEADER.size)], bypass_cache=False)
             tables_offset = min(parse_tables_offset(header), self._sizes[name])
-            [data] = await self.disk.read_spans(name, [FileSpan(0, tables_offset)], bypass_cache=False)
+            [data] = await self.disk.read_spans(name, [DiskSpan(0, tables_offset)], bypass_cache=False)
         except OSError:
             return False
         summary = parse_summary(data)
@@ -97,7 +97,7 @@ class LogFiles:
 
     async def _scan_log_file(self, file_number: int, index: NodeIndex) -> FileIndex:
         name = build_file_name(file_number)
-        [data] = await self.disk.read_spans(name, [FileSpan(0, self._sizes.get(name, 0))], bypass_cache=True)
+        [data] = await self.disk.read_spans(name, [DiskSpan(0, self._sizes.get(name, 0))], bypass_cache=True)
         file = FileIndex(file_number)
         for item_index, item in enumerate(parse_log(file_number, data, self._dump_streams)):
             if isinstance(item, Commit):
@@ -164,7 +164,7 @@ class LogFiles:
         if file.tables is None:
             with suppress(OSError):
                 name = build_file_name(file.file_number, INDEX_SUFFIX)
-                span = FileSpan(file.tables_offset + sequence.table_offset, sequence.table_size)
+                span = DiskSpan(file.tables_offset + sequence.table_offset, sequence.table_size)
                 [table] = await self.disk.read_spans(name, [span], bypass_cache)
                 if crc32c(table) == sequence.table_checksum:
                     return table

@@ -9,7 +9,7 @@ from crc32c import crc32c
 from runctl.model.chunks import Blob, Chunk, clip_chunk
 from runctl.model.ticks import Tick, TickRange
 from runctl.protocol.storage import ReadLog
-from runctl.storage.disk import FileSpan
+from runctl.storage.disk import DiskSpan
 from runctl.storage.file_index import ROW, ChunkSequence, Row
 from runctl.storage.log_files import LogFiles
 from runctl.storage.log_format import build_file_name
@@ -59,7 +59,7 @@ async def read_chunks(log: LogFiles, request: ReadLog) -> list[Chunk]:
                 remaining_bytes -= row.size
                 if row.end_tick >= end_tick or remaining_bytes <= 0 or len(chunks) + len(rows) >= MAX_READ_CHUNK_COUNT:
                     break
-            spans = [FileSpan(row.offset, row.size) for row in rows]
+            spans = [DiskSpan(row.offset, row.size) for row in rows]
             payloads = await log.disk.read_spans(build_file_name(sequence.file_number), spans, bypass_cache=False)
         except OSError:
             payloads = []

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from itertools import groupby
 
 from runctl.node.pacing import FailoverPacer
-from runctl.storage.disk import FileSpan
+from runctl.storage.disk import DiskSpan
 from runctl.storage.file_index import ChunkSequence, FileIndex, Row
 from runctl.storage.log_files import LogFiles
 from runctl.storage.log_format import build_file_name
@@ -61,7 +61,7 @@ async def scrub_file(log: LogFiles, file: FileIndex, limit_rate: Callable[[int],
     for _, group in groupby(entries, key=lambda entry: entry[0].offset // WINDOW_BYTES):
         window = list(group)
         first_row, last_row = window[0][0], window[-1][0]
-        span = FileSpan(first_row.offset, last_row.offset + last_row.size - first_row.offset)
+        span = DiskSpan(first_row.offset, last_row.offset + last_row.size - first_row.offset)
         await limit_rate(span.size)
         if file.file_number not in log.files:
             return

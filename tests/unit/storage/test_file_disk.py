@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 
 from runctl.protocol.storage import Append, AppendResult, ReadLog
-from runctl.storage.disk import BLOCK_SIZE, FileSpan
+from runctl.storage.disk import BLOCK_SIZE, DiskSpan
 from runctl.storage.file_disk import STAGING_BYTES, FileDisk
 from runctl.storage.offline import iterate_stored_chunks, list_log_files
 from runctl.transport.buffers import acquire_buffer
@@ -77,7 +77,7 @@ async def test_concurrent_direct_reads_get_their_own_data_and_errors(disk, monke
     content = os.urandom(request_count * stride)
     await disk.append_durably("file", 0, [content])
     requests = [
-        [FileSpan(offset + 7, BLOCK_SIZE), FileSpan(offset, 0), FileSpan(offset + stride - 10, 20)]
+        [DiskSpan(offset + 7, BLOCK_SIZE), DiskSpan(offset, 0), DiskSpan(offset + stride - 10, 20)]
         for offset in range(0, len(content), stride)
     ]
     preadv = os.preadv
