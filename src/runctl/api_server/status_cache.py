@@ -131,13 +131,13 @@ class StatusCache:
         self._control = control or ControlRecord()
 
     async def _fetch_health(self) -> None:
-        inputs = self._get_health_inputs()
+        inputs, request_time = self._get_health_inputs(), asyncio.get_running_loop().time()
         try:
             self._health = await fetch_health_report(self._context, SOURCE_TIMEOUT_S)
         except TransportError:
             self._health = None
         self._is_controller_available = self._health is not None
-        self._health_time, self._health_inputs = asyncio.get_running_loop().time(), inputs
+        self._health_time, self._health_inputs = request_time, inputs
 
     def _describe_outage(self) -> Condition | None:
         if self._is_store_available and self._health:

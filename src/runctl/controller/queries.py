@@ -85,7 +85,7 @@ class HealthQueries:
 
     def _get_health_report(self) -> HealthReport:
         """A report is reused for a time that grows with its cost, unless a command intervenes."""
-        now, timing = self._membership.clock.time, self._membership.timing
+        now, timing = self._get_time(), self._membership.timing
         inputs = self._membership.spec, self._store.directives, self._store.control, self._store.is_reachable
         if self._health_report is None or now >= self._health_expiry_time or inputs != self._health_inputs:
             self._health_report, self._health_inputs = self._build_health_report(), inputs
