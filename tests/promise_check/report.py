@@ -1,7 +1,7 @@
 """Applies every check to a record."""
 
 from tests.promise_check import data_checks, reply_checks, run_checks
-from tests.promise_check.record import iterate_logs, list_calls, list_losses
+from tests.promise_check.record import TICKS_PER_SECOND, compute_clock_offset, iterate_logs, list_calls, list_losses
 
 MAX_LISTED_VIOLATION_COUNT = 5
 CHECKS = {
@@ -63,6 +63,14 @@ def measure_coverage(record):
         "fragment_count": sum(log["fragment_count"] for log in logs),
         "payload_bytes": sum(log["payload_bytes"] for log in logs),
         "loss_reasons": sorted({reason for log in logs for _, _, reason in list_losses(log)}),
+        "starts_before_outages": [
+            {
+                "tick": tick,
+                "before_outage_s": round(fault["time"] + compute_clock_offset(record) - tick / TICKS_PER_SECOND, 2),
+                "loss_count": sum(start_tick == tick for log in logs for start_tick, _, _ in list_losses(log)),
+            }
+            for tick, fault in data_checks.list_undelivered_starts(record).items()
+        ],
         "stale_write_count": max(call["response"]["stale_write_count"] or 0 for call in list_calls(record, "/status")),
         "faults": [
             f"{fault['name']}: resume_s={data_checks.measure_resume_time(record, fault):.1f} "
