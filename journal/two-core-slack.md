@@ -89,3 +89,38 @@ with two workers on 8 cores. So the suite as a whole is not reliable on 2 cores:
 
 Repeated alone on 2 cores, the soak passed 0 of 4 times, and 3 of 5 without the archivers' lower CPU priority. That priority
 stays, because it protects capture on a shared server, and removing it does not make the test reliable.
+
+## `make test` on two cores
+
+`make test` had never finished on two cores. The first guess was the clusters, but they are five tests. The other 1,311 ran
+on one worker, because the number of workers was chosen for clusters.
+
+| Change | Gain |
+|---|---|
+| Tests without a cluster get one worker per core | Two workers instead of one |
+| The test API servers run on uvloop, as the daemon does | A test of 300 requests took 15 s, and now under 2 s. The likely cause is Nagle's algorithm. |
+| The retry of a frozen alert goes to a second API server | 30 s. On the frozen server it had waited until the freeze timed out, so the test showed nothing. |
+| An API server reads etcd in the background only while it sees no leader | Idle API servers: 1.3 to 1.7 times the front-ends' CPU time before, 1.0 to 1.1 after |
+| With that, etcd's heartbeat is 50 ms instead of 25, and its election timeout 300 ms instead of 250 | Idle etcd and its supervisors: 3.6 to 4.1 times before, 3.1 to 3.6 after |
+| `sim down` reads `/proc/PID/environ` without parsing it | 0.34 to 0.13 s of CPU time |
+| No garbage collection during a daemon's imports | About a sixth of their time, in one sample |
+| `GOMAXPROCS=1` for etcd (not adopted) | 3.1 to 2.7 in one sample, but one busy goroutine would delay heartbeats |
+
+The machine was shared, and the same work took up to twice the CPU time, so the unchanged front-ends serve as the unit. While it
+was quiet, a `small` cluster booted in 5 s, and used 0.8 cores idle and 1.2 in a run. At commit 6b3ffad, `make test` on a fresh clone
+took 449 s without root, the installation included.
+
+These runs found three defects.
+
+- Under uvloop, a connection whose headers exceeded the limit was read for up to 10 s more.
+- A simulated disk counted the first bytes of a new file as synced if the file reused an inode.
+- A read that had waited seconds for a paused front-end asked for a range that had nearly left the ring. A few fragments were
+  saved, and more ticks expired before the next read. The end of the outage was also recorded as `ring_overrun`. Doubling the
+  range did not help, because the wait lasts up to the read's timeout. With a ring of 3 s, the wrong reason can remain: an
+  outage then loses data before two reads have timed out.
+
+On separate 2-core machines, whose speed varied severalfold, 6 of about 200 other cluster tests failed. The same 6 passed on two cores of
+the development machine at commit efd56ad. The cause of those failures was not established.
+
+The other tests are now distributed singly, with the long ones first, on two workers for every five cores instead of one
+for four. Only tests that share a cluster stay on one worker.
