@@ -78,7 +78,7 @@ An independent review accepts both. The age limit is as strict for requested tic
 at 5.87 s. The first change gives up some coverage: an alert that only one working server gets is no longer required to lose
 nothing, although seeds with overlapping faults still check that it is accounted for.
 
-## Two more changes from those seeds, not reviewed yet
+## Two more changes from those seeds
 
 - In seed 161526, the archive model took a final tick from etcd 0.1 s before the controller knew it, and archived the provisional
   epoch 17 instead of 16. It now takes the controller's final tick, as real files do. The check of the epochs is unchanged.
@@ -118,7 +118,7 @@ A reviewer who wrote none of these changes read them, and ran none of the tests.
 | The confirmation of a first clock (0798d4f) | Stricter. The old case expected 4 s for a lead of 5 s, which contradicted the manual. A lead of 5.2 s must now be unconfirmed at 5 s and confirmed at 5.5 s, which the old formula fails. |
 | The OOM scores (cbbea9c) | Accepted. It is unchanged unless the test inherits an `oom_score_adj` of 1000, the maximum. There the order of the scores is not checked, and the test passes without reporting a skip. |
 
-## Scripts that depended on their seed, not reviewed yet
+## Scripts that depended on their seed
 
 | Script | Cause | Change |
 |---|---|---|
@@ -127,3 +127,24 @@ A reviewer who wrote none of these changes read them, and ran none of the tests.
 | `recover_from_replaced_replica` | The same | It checks the extent without that tail. |
 | `test_late_lookback_survives_a_fault` | A quarter of the seeds draw three replicas. A lost copyset then leaves two racks, which exceeds the design. | Always two replicas, as its own seed drew |
 | `test_standby_that_detects_a_link_failure...` | On 2 of 13 seeds the standby detected it first. | `at_risk` may precede `degraded`. Nothing may follow it. |
+
+## A fourth review
+
+A reviewer who wrote none of them read every change since dc6f642 to an existing test, the audit, chaos and the fault injection.
+
+| Change | Verdict |
+|---|---|
+| The audit's `hidden` rule and concurrent reads | **Too wide, and narrowed (e519aca).** The old rule was wrong: the rest of a truncated read can expire after a parallel read was served. But any change of connection counted as concurrent, so a writer could discard the first read after an outage and list it as lost. A new test showed that. The two reads must now be within the read timeout. The rule is still weaker than the release's: a concurrent read that was served and then discarded passes once it has left the ring, because the front-end cannot tell that from a lost reply. |
+| Chaos counts an open file from its second scan | As strict. A leaked descriptor is in every later scan, and the limits are unchanged. |
+| `test_storage_repair.py`: the duplicated tail | Accepted. The old scripts required the loss of ticks that other nodes hold. Without such a tail, the assertions are unchanged, and with one the loss's end is exact. |
+| `test_store_rollback.py`: `is_settled` | As strict. A stop now returns when its ticks are saved, before they are committed. Every other field must be equal, and the repaired run must be settled. The late-alert script gained two assertions. |
+| The mutation `alert_that_only_agents_hold_is_never_recorded` | Accepted. A script replaces rare seeds, and also runs without the mutation. The script's assertion now catches it, not the oracle, whose alert check still has another mutation. |
+| Two other mutations | The same defects in renamed code, with the same expected violations. |
+| `tests/lab`: the wait for promotions | As strict. The wait ends 10 s after the fault, which is P5's limit. Exactly the orphans must still move, once each, and the loss and headroom checks are unchanged. |
+| `test_repair.py`: the wait before a rollback | As strict. It ensures that the node has data which the snapshot lacks. The repair is still required. |
+| `test_late_lookback_survives_a_fault` with two replicas | As strict for its own seed. Other seeds no longer try three replicas, even with the two faults that those tolerate. |
+| `at_risk` before `degraded` in `test_health_outcomes.py` | Accepted. That order is true, and the test's subject, that nothing follows `degraded`, is unchanged. |
+| The frozen alert request | Stricter. The retry goes to a second server, and must finish while the first attempt is frozen. |
+| The simulated disk's synced length | Stricter. A power loss now also drops unsynced writes to a truncated file. |
+| `make test`, CI and the scheduling of tests | As strict. The same tests run, with more at a time. No limit or duration changed. `test_read_ahead.py` went with its module. |
+| The renames in the seeded simulation and its oracle | A comparison by token shows only names. |
