@@ -13,6 +13,7 @@ from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges, to_ticks
+from runctl.node.pacing import SLICE_INTERVAL_S
 from runctl.node.signals import Signal
 from runctl.protocol.leases import AssignedSlot, Assignment, ReportProgress
 
@@ -56,7 +57,7 @@ class AssignmentPublisher:
                         member.has_unsent_assignment = False
                         member.connection.send(self._build_assignment(member))
                         if next(sent_counts) % SLICE_SIZE == 0:
-                            await asyncio.sleep(0)
+                            await asyncio.sleep(SLICE_INTERVAL_S)
 
     def mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:

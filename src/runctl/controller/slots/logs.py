@@ -22,8 +22,18 @@ from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.schedule import compute_max_lookback_s
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, intersect_ranges, merge_ranges, to_ticks
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    TICKS_PER_SECOND,
+    Tick,
+    floor_to_grid,
+    intersect_ranges,
+    merge_ranges,
+    to_ticks,
+)
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
+from runctl.node.pacing import SLICE_INTERVAL_S
 from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 from runctl.protocol.storage import CopyRange, Priority
 from runctl.transport.errors import TransportError
@@ -34,6 +44,7 @@ logger = logging.getLogger(__name__)
 MAX_COMMIT_INTERVAL_S = 60.0
 # The slots that are decided in one iteration of the event loop.
 SLICE_SIZE = 8
+FENCE_BATCH_SIZE = 300
 # A cluster with few slots is scanned more often, so that its holes close sooner.
 SCANNED_SLOTS_PER_S = 200
 
@@ -92,8 +103,10 @@ class LogReconciler:
                     (slot for slot in sorted(slots) if self._needs_decision(slot, ring_tick)), 1
                 ):
                     self._reconcile_slot(table.get_record(slot))
+                    if index % FENCE_BATCH_SIZE == 0:
+                        self._fences.send_fences()
                     if index % SLICE_SIZE == 0:
-                        await asyncio.sleep(0)
+                        await asyncio.sleep(SLICE_INTERVAL_S)
                 self._fences.send_fences()
 
     def list_conditions(self) -> Iterator[Condition]:
@@ -151,7 +164,11 @@ class LogReconciler:
             extents = self._table.extents.list_values(slot, stream)
             if progress.losses[slot, stream]:
                 return True
-            if len(unsaved) > 1 and (unsaved[0][1] <= ring_tick or not self._has_lookback(slot, stream)):
+            # The hole before a new run is closed only after the command that started the run has finished.
+            is_run_established = unsaved[-1][0] - unsaved[0][1] > TICKS_PER_SECOND and not self._has_lookback(
+                slot, stream
+            )
+            if unsaved[0][1] <= ring_tick or is_run_established:
                 return True
             if extents and extents[0].end_tick <= self._table.get_trimmed_tick(slot, stream):
                 return True

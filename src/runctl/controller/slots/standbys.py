@@ -67,9 +67,15 @@ class StandbyPlan:
         return placement
 
     def add_unreserved_standby(self, load: SlotLoad, owner: Candidate) -> str | None:
+        counts, partners = self._standby_counts, self._partners[owner.node]
+
+        def rank_standby(other: Candidate) -> tuple[int, ...]:
+            is_partner_with_room = other.node in partners and counts[other.node] < other.slot_capacity
+            return other.rack == owner.rack, other.is_suspected, not is_partner_with_room, counts[other.node]
+
         standby = min(
             (other for other in self._candidates if other.server != owner.server and load.allows_server(other.server)),
-            key=lambda other: (other.rack == owner.rack, other.is_suspected, self._standby_counts[other.node]),
+            key=rank_standby,
             default=None,
         )
         if standby:

@@ -38,11 +38,12 @@ class WriterMonitor:
     def list_suspect_slots(self) -> set[SlotId]:
         """Return the slots of the writers whose reports are overdue or show a fault. It costs little per slot."""
         suspects: set[SlotId] = set()
-        expiry_time, version = self._progress.get_expiry_time(), self._requests.schedule.version
+        expiry_time = self._progress.get_expiry_time()
+        version = self._requests.find_version(expiry_time)
         overdue_count = 0
         for node, slots in self._table.slots_by_node.items():
             report = self._progress.writer_reports.get(node)
-            if report is None or report.applied_time < expiry_time or report.message.schedule_version != version:
+            if report is None or report.applied_time < expiry_time or report.message.schedule_version < version:
                 suspects |= slots
                 overdue_count += node in self._membership.alive_nodes and bool(
                     report and report.applied_time < expiry_time
