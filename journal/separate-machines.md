@@ -111,6 +111,7 @@ At 30% nothing was lost, but the slots of one of those two servers fell 8.4 s be
 Both trials with losses failed the audit with `hidden`: gaps of a fraction of a second, recorded as `ring_overrun`, that the ring
 still held when the data after them was served. Whether the writers or the audit are wrong was not determined. At 60%, 8.5
 slot-seconds had the reason `storage_full`, although no surviving server stored more than 14 of its roughly 24 GB free.
+[Correctness and stability under load](overload.md) explains both.
 
 ## Not measured
 
