@@ -11,8 +11,8 @@ from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import ClusterSpec, ServerSpec
 
 # For each time that a process receives or sends a byte, and that a storage node stores one.
-READOUT_CPU_S_PER_BYTE = 1.5e-9 / 3
-STORAGE_CPU_S_PER_BYTE = 0.57e-9
+READOUT_CPU_S_PER_BYTE = 1.6e-9 / 3
+STORAGE_CPU_S_PER_BYTE = 0.47e-9
 DISK_BYTES_PER_S = 3e9
 LINK_BYTES_PER_S = 100e9 / 8
 # The load at which a look-back is still caught up after a rack loss.

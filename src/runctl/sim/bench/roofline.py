@@ -33,7 +33,8 @@ class Roofline(NamedTuple):
 def measure_roofline(directory: Path | None, *, is_forwarding: bool = False) -> Roofline:
     """The sinks sync every block to a file in `directory`, or discard it if that is None.
 
-    With `is_forwarding`, the relay sends to the first sink only, which sends to the second (journal/data-path.md).
+    With `is_forwarding`, the relay sends to the first sink only, which sends to the second. That saves a third of
+    the relay's CPU time and gains no throughput; use it only to repeat the comparison in journal/data-path.md.
     """
     with ExitStack() as stack:
         pool = stack.enter_context(ProcessPoolExecutor(4, multiprocessing.get_context("fork")))
