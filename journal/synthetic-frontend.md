@@ -44,3 +44,5 @@ setting changes nothing.
   `frontend_down`. Real hardware runs before the cluster does, so only a restart begins empty.
 - Each process could derive its clock from the wall clock, but a step between two starts would then split the
   front-ends. The offset from the monotonic clock is written once per boot to a shared file.
+- Reads of large fragments are generated in threads, directly into a memory file that `sendfile` sends. That replaced the
+  read-ahead; [data-path.md](data-path.md) has the figures, and why one front-end process still limits one fast slot.
