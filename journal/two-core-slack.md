@@ -119,8 +119,8 @@ These runs found three defects.
   range did not help, because the wait lasts up to the read's timeout. With a ring of 3 s, the wrong reason can remain: an
   outage then loses data before two reads have timed out.
 
-On separate 2-core machines, whose speed varied severalfold, 6 of about 200 other cluster tests failed. The same 6 passed on two cores of
-the development machine at commit efd56ad. The cause of those failures was not established.
+On separate 2-core machines, whose speed varied severalfold, 10 of 239 other cluster tests failed. The same 10 passed on two cores of
+the development machine at later commits. The cause of those failures was not established.
 
 The other tests are now distributed singly, with the long ones first, on two workers for every five cores instead of one
 for four. Only tests that share a cluster stay on one worker.
