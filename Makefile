@@ -4,7 +4,7 @@ CORE_COUNT := $(shell nproc)
 # Each worker imports and collects all the tests, so more than 16 gain nothing.
 UNIT_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 16 ? $(CORE_COUNT) : 16)))
 # A simulated cluster needs up to two cores, and timers need slack.
-TEST_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 3 ? 1 : $(CORE_COUNT) * 2 / 5)))
+TEST_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 3 ? 1 : $(CORE_COUNT) / 3)))
 PYTEST := $(VENV)/bin/pytest --dist loadgroup --durations 10
 UNIT_TESTS := tests/unit tests/fuzz tests/simulation/test_failover.py
 FAILOVER_TESTS := tests/cluster/test_failover.py
