@@ -62,3 +62,9 @@ runs of 1,000 calls on a shared 32-core machine:
 | 2.05 MB, 2 fragments | 114, 184, 114 | 235, 233, 298 |
 
 That is about 0.1 core more for a slot of 1.7 GB/s. Sampling would be cheaper, but would miss a single bad fragment.
+
+## Data saved ahead of the clock
+
+Seed 20579 found that a cold start with the only front-end a day ahead can save a few fragments there. When the run stopped, the
+log reconciler took the day before them for `not_requested` and fenced it, so every later run of that day was recorded as lost. Only
+ticks that the confirmed clock has passed can now be skipped.

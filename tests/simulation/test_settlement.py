@@ -103,3 +103,21 @@ def test_stop_does_not_wait_for_the_commit_of_saved_ticks(monkeypatch):
         await settle_runs(cluster, operator)
 
     run_lossy_script(play_script, monkeypatch)
+
+
+def test_data_that_a_wrong_clock_saved_a_day_ahead_does_not_end_later_runs(monkeypatch):
+    async def play_script(cluster, operator, _oracle):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        cluster.inject_frontend_fault("frontend-clock", offset_s=86400, duration_s=14)
+        await hold_fault(cluster, lose_all_power, 0.1)
+        await asyncio.sleep(20)
+        await settle_runs(cluster, operator)
+        await asyncio.sleep(2)
+        await operator.start_run()
+        await asyncio.sleep(1)
+        await settle_runs(cluster, operator)
+        _, run = cluster.read_table(RUNS).values()
+        assert await list_dump_gaps(cluster, operator, run, [Stream.REDUCED]) == []
+
+    run_lossy_script(play_script, monkeypatch)

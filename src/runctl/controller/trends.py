@@ -77,7 +77,7 @@ class TrendRecorder:
         self._failover = None
         unfinished = failover.unfinished_epochs
         headroom_s = min(failover.min_ring_headroom_s, self._lag.estimate_lag(unfinished)[1])
-        message = f"slots {format_slots(failover.slots)} changed owner; the lowest ring headroom was {headroom_s:.2f} s"
+        message = f"slots {format_slots(failover.slots)} changed owner; lowest reported headroom {headroom_s:.2f} s"
         self._store.record_event(
             "failover",
             message + (f"; slots {format_slots(unfinished)} have not recovered yet" if unfinished else ""),

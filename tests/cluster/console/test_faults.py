@@ -47,7 +47,7 @@ def check_failover_headroom(cluster, page):
     wait_until(lambda: get_min_headroom(cluster.client) <= headroom_s)
     assert get_min_headroom(cluster.client) > 0
     page.reload()
-    expect(page.locator("#timeline")).to_contain_text(f"the lowest ring headroom was {headroom_s:.2f} s")
+    expect(page.locator("#timeline")).to_contain_text(f"lowest reported headroom {headroom_s:.2f} s")
     wait_until(lambda: f"lowest {get_min_headroom(cluster.client):.2f} s" in page.locator("#plots").text_content())
     for endpoint in cluster.client.settings.endpoints:
         with Client(replace(cluster.client.settings, endpoints=[endpoint])) as client:

@@ -216,7 +216,8 @@ class LogReconciler:
             queued_tick=queued_tick,
             requestable_tick=self._find_ring_tick(compute_max_lookback_s(spec))
             if self._has_lookback(slot, stream)
-            else progress.get_saved_tick(slot, stream),
+            # After a cold start, a wrong clock can have saved ticks that are still far ahead.
+            else min(progress.get_saved_tick(slot, stream), self._get_past_tick() or MIN_TICK),
         )
 
     def _list_unsavable_ranges(self, record: SlotRecord, request: LogRequest) -> list[Gap]:
