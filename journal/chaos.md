@@ -208,3 +208,16 @@ etcd never regained its quorum: one voter's log was corrupt, and a learner witho
 damaged voter took for no answer. It now counts as an empty list, and the voter recovers from a member that has caught up. With real
 members, truncating a learner's log to its header reproduced the failure, and showed that this was not enough: etcd itself asks the
 learner for the members, and exits. A member whose log has no entries now starts empty.
+
+## 1,700 faults on `small` at commit 0ba9ad5
+
+Five trials of 340 faults ran, each alone on a machine of 8 cores. All passed the audit, with no unexpected loss and no healthy move. Of the
+faults, 178 hit a rack during a control plane outage.
+
+| Seed | Peak unsaved age (s) | Least headroom (s) |
+|---|---|---|
+| 4268610985 | 2.3 | 4.6 |
+| 544013235 | 4.3 | 3.3 |
+| 3510449336 | 2.4 | 4.0 |
+| 4069376079 | 3.2 | 3.0 |
+| 659978989 | 3.1 | 4.2 |

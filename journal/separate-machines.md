@@ -113,7 +113,59 @@ still held when the data after them was served. Whether the writers or the audit
 slot-seconds had the reason `storage_full`, although no surviving server stored more than 14 of its roughly 24 GB free.
 [Correctness and stability under load](overload.md) explains both.
 
+## 1,080 servers after the controller's rework
+
+Each row is one trial on 162 machines. None lost data, and all passed the audit.
+
+| Commit | Peak unsaved age after the fault | Promotion after | Dump settled after its end | Healthy moves |
+|---|---|---|---|---|
+| Just before d004111 | 0.57 s | 111 s | 50 to 90 s in these three | 0 |
+| ccc5c9a | 0.41 s | 102 s | | 0 |
+| ccc5c9a | 0.28 s | 89 s | | 0 |
+| 0ba9ad5 | 0.29 s | 10.8 s | 53 s | **63** |
+
+The last promotion time is that of the `slots_moved` event. The script that polls the slots does so only once the dump has settled,
+and gave 64 s, so the earlier times may be upper bounds too. One term lasted the whole trial, and the controller used 0.94 cores in the dump.
+
+**Still open.**
+
+- The 63 slots, of 10 live servers, moved 26 s after the fault, when nothing was requested any more. The event said that their standbys
+  were saving. Two of those owners' logs show a new lease 2 s before the move, and the move itself 9 s after it. The guess is that the
+  controller took its own delay in sending the lease for the owner's failure to hold it; the eviction timeout is 4.6 s.
+- `slots_unfenced` listed the same few hundred slots, beside changing ones, from 12 s after the fault until the end at 63 s. It said that
+  19 storage servers did not answer, although only 16 had failed. Neither cause was determined.
+
+A preliminary trial with eight servers on each machine of 2 cores saturated them, and peaked at 1.4 s. With 4 cores, the busiest was 60% busy.
+
+## The upgrade, and power loss without a control plane
+
+The guide needed no correction. Each of 25 servers got a user, virtual environments from wheels and its bundle in the guide's paths,
+and the agents ran as that user. SIGTERM replaced `systemctl stop`. etcd stayed at 3.4.16, for which `doctor` failed its three servers,
+as documented. The front-ends ran the new code throughout.
+
+At the stop, one run of 53c6a88 was archived, and a second run and a dump of 3 s were not. All 216 exported logs had the same payloads,
+fragment tables, epochs and gaps afterwards. `audit-digest` fails with a `KeyError` on the save traces of 53c6a88, which have the
+`backfill` stream, so they were deleted at the upgrade.
+
+Plain TCP carried 2.2 GB/s, with 85 to 159 MB/s on 17 servers and 27 MB/s on one. That one owned the worst slot of both dumps, whose
+unsaved ages peaked at 5.5 and 6.6 s. With a control plane, the standbys were promoted 3.0 to 3.2 s after the fault.
+
+**The second trial lost 160 slot-seconds of its run**, on 19 slots, in the last 10 s of the dump. The disks had 8.4 GB each, with a
+reserve of 3.4 GB, and the first dump was still being archived. It had left 2.7 to 3.6 GB on three disks, against a median of 1.8, and those
+three reached their reserve. Twelve others had room. The inference is that those writers' nodesets had a failed node and a full one, or two
+full ones, and only a controller changes a nodeset. The trial was not repeated with emptier disks.
+
+Health was `healthy`, with no condition, 8 s before that alert. `dump_capacity` had been raised for the slow network, and had just
+cleared. No alarm concerned space: a disk's time to full follows its present rate, and was at least 16 h. `storage_filling` and `storage_reserve`
+came only when the control plane returned. The loss was recorded, and `run_stopped` and a `data_lost` alarm reported it.
+
+Three statements after such an outage were misleading:
+
+- `slots_moved` said that the standby had not been saving, in a preliminary trial. It now says that the standby was not known to work.
+- `failover` gave a lowest headroom of 9.86 s for slots whose unsaved age had reached 5.7 s. It now says that this is the reported headroom.
+- The isolated controllers kept their quorum, and recorded `rack_down` for every rack. That is unchanged.
+
 ## Not measured
 
-The rate of a single slot, which this network cannot carry. With standbys: repeated trials under load, commit 53c6a88 at 30%
-and 60%, and an upgrade on separate machines.
+The rate of a single slot, which this network cannot carry. Commit 53c6a88 at 30% and 60% of plain TCP. The systemd units, and an
+upgrade of etcd.
