@@ -29,6 +29,11 @@ half of `lab`; both ran on 12 cores.
 | A silent writer's failure starts at its last heartbeat. | Promotion no longer waits for the report's expiry, or starts again with a new term. Not measured alone. |
 | `run stop` returns on the reports. | Before it, `half` stopped in 0.36 to 0.80 s, against the release's 0.14 to 0.19 s. |
 
+Two of these were wrong at first. Real outages of 2 s counted as false alarms, so a dozen of them slowed a failover to 0.40 s; only
+an answer within 1 s counts now. And the wait for an unsent lease was sampled only in the lease reconciler's passes, which are
+seconds apart among 1,080 servers. That probably caused 63 healthy moves there. The time of sending is now recorded, and an
+iteration sends 12 assignments instead of 4.
+
 ## What was not done
 
 - Reports grouped by equal slots. Most slots of a process have equal ranges, so this could divide the controller's work by about

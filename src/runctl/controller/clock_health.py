@@ -1,6 +1,6 @@
 """The conditions that follow from the controller's polls of the front-ends' clocks."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from runctl.controller.servers.membership import Membership
@@ -12,7 +12,7 @@ from runctl.frontend.streams import FAULT_HOLD_S
 from runctl.model.health import Condition, Health, format_slots
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, to_seconds, to_ticks
+from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
 from runctl.runs.exclusions import collect_slots
 
 STEP_NOTICE_S = 600.0
@@ -26,7 +26,7 @@ class ClockHealth:
     _progress: ProgressTable
     _requests: RequestIndex
     _clock: DetectorClock
-    _leading_slots: Iterable[SlotId]
+    _leading_slots: Mapping[SlotId, Tick]
 
     def list_conditions(self) -> Iterator[Condition]:
         clock, now = self._clock, get_monotonic_time()
@@ -71,9 +71,7 @@ class ClockHealth:
         slots = {
             spec
             for spec in filter(None, map(self._membership.spec.slots_by_id.get, self._leading_slots))
-            for stream in spec.streams
-            if spec.frontend not in leading
-            and not clip_ranges(self._progress.list_unsaved_ranges(spec.slot, stream), present_tick, Tick(max_tick))
+            if spec.frontend not in leading and self._leading_slots[spec.slot] > max_tick
         }
         if slots := self._select_included(slots):
             slot_ids = sorted(slot.slot for slot in slots)

@@ -54,8 +54,8 @@ class SlotObserver:
 
     def __post_init__(self) -> None:
         self._positions: dict[SlotId, SlotPosition] = {}
-        # The slots that had saved a later tick than the present at their latest report.
-        self.leading_slots: set[SlotId] = set()
+        # The slots that had saved a later tick than the present at their latest report, and that tick.
+        self.leading_slots: dict[SlotId, Tick] = {}
         self._progress.listeners.append(self._observe_reports)
         self._table.losses.view.listeners.append(self._observe_loss)
         for key, loss in self._table.losses.view.values.items():
@@ -80,7 +80,9 @@ class SlotObserver:
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
     ) -> SlotObservation:
         saved_ticks, unsaved_tick, due_tick = self._inspect_logs(slot, present_tick)
-        (self.leading_slots.add if max(saved_ticks) > present_tick else self.leading_slots.discard)(slot.slot)
+        self.leading_slots.pop(slot.slot, None)
+        if max(saved_ticks) > present_tick:
+            self.leading_slots[slot.slot] = max(saved_ticks)
         # A saved tick has passed, even if the clock has gone back since.
         present_tick = max(present_tick, *saved_ticks)
         due_time = now - to_seconds(present_tick - due_tick) if due_tick <= present_tick else math.inf
@@ -118,8 +120,11 @@ class SlotObserver:
         saved_ticks, unsaved_tick, due_tick = [], MAX_TICK, MAX_TICK
         for stream in slot.streams:
             unsaved = self._progress.list_unsaved_ranges(slot.slot, stream)
-            saved_ticks.append(unsaved[bisect_right(unsaved, present_tick, hi=len(unsaved) - 1, key=_get_end_tick)][0])
             request = self._requests.get_request(slot, stream)
+            # If the clock has stepped back to before an open run, the hole at `present_tick` is not being filled.
+            open_start_tick = request.ranges[-1][0] if request.ranges and request.ranges[-1][1] == MAX_TICK else 0
+            index = bisect_right(unsaved, max(present_tick, open_start_tick), hi=len(unsaved) - 1, key=_get_end_tick)
+            saved_ticks.append(unsaved[index][0])
             if not request.timely_ranges:
                 continue
             unsaved = intersect_ranges(unsaved, request.timely_ranges)

@@ -219,7 +219,7 @@ class Replicator:
             if pending.is_late:
                 pending.is_late = False
                 pending.timer = self._loop.call_later(PROBE_TIMEOUT_S, self._handle_deadline, pending)
-                self.jitter.record_false_alarm(self._loop.time())
+                self.jitter.record_late_answer(pending.deadline, self._loop.time())
 
     def _handle_reply(self, pending: PendingAppend, call: asyncio.Future[AppendReply]) -> None:
         replica, node, now = pending.replica, self.nodes[pending.replica.node], self._loop.time()
@@ -240,7 +240,7 @@ class Replicator:
         self._update_node(replica.node, call)
         self._reply_times[replica.node], node.is_stalled = now, False
         if pending.is_late:
-            self.jitter.record_false_alarm(now)
+            self.jitter.record_late_answer(pending.deadline, now)
         if self.throttled_writers or pending.is_late:
             self.schedule_flush()
         reply = call.result()

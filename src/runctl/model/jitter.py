@@ -22,9 +22,9 @@ class JitterEstimator:
         factor = math.exp2(max(0.0, self._count_alarms(now) - TOLERATED_ALARM_COUNT))
         return min(factor * self.min_allowance_s, STALL_TIMEOUT_S)
 
-    def record_false_alarm(self, now: float) -> None:
-        """A peer that was overdue has answered. One stall of this process makes all its peers overdue at once."""
-        if now - self._alarm_time > JITTER_S:
+    def record_late_answer(self, due_time: float, now: float) -> None:
+        """The alarm was false if an allowance could have prevented it. A stall of this process counts only once."""
+        if now - due_time < STALL_TIMEOUT_S and now - self._alarm_time > JITTER_S:
             self._alarm_count, self._alarm_time = min(self._count_alarms(now) + 1, _MAX_ALARM_COUNT), now
 
     def _count_alarms(self, now: float) -> float:

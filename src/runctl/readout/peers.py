@@ -40,6 +40,7 @@ class PeerExchange:
         self._addresses: Mapping[str, Address] = {}
         self._report_timer: asyncio.Handle | None = None
         self._report_time = 0.0
+        self._silence_times: dict[str, float] = {}
         self._silence_timers: dict[str, asyncio.TimerHandle] = {}
         # For each peer, the connection of its latest report and the task that waits for it to close.
         self._incoming: dict[str, tuple[Connection, asyncio.Task[None]]] = {}
@@ -68,8 +69,8 @@ class PeerExchange:
             if previous:
                 previous[1].cancel()
             self._incoming[report.node] = connection, asyncio.create_task(self._watch_exit(report.node, connection))
-        elif not self.is_expected(report.node):
-            self._jitter.record_false_alarm(self._loop.time())
+        if silence_time := self._silence_times.pop(report.node, None):
+            self._jitter.record_late_answer(silence_time, self._loop.time())
         self.expect_report(report.node, self._get_standby_delay())
         self._on_report(report)
 
@@ -125,4 +126,5 @@ class PeerExchange:
     def _handle_silence(self, node: str) -> None:
         if timer := self._silence_timers.pop(node, None):
             timer.cancel()
+            self._silence_times[node] = self._loop.time()
             self._on_report(PeerReport(node, []))

@@ -20,7 +20,7 @@ from runctl.protocol.leases import AssignedSlot, Assignment, ReportProgress
 # A new final tick only lets a writer forget extents, so it is sent up to this many progress intervals later.
 REFRESH_INTERVAL_COUNT = 20
 # The assignments that are built in one iteration of the event loop.
-SLICE_SIZE = 4
+SLICE_SIZE = 12
 
 
 class AssignmentPublisher:
@@ -54,14 +54,14 @@ class AssignmentPublisher:
                 if deadline <= self._membership.clock.time and (member is None or member.is_alive):
                     del self._deadlines[name]
                     if member and member.connection:
-                        member.has_unsent_assignment = False
+                        member.assignment_time = min(member.assignment_time, self._membership.clock.time)
                         member.connection.send(self._build_assignment(member))
                         if next(sent_counts) % SLICE_SIZE == 0:
                             await asyncio.sleep(SLICE_INTERVAL_S)
 
     def mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
-            self._deadlines[member.node.name], member.has_unsent_assignment = 0.0, True
+            self._deadlines[member.node.name], member.assignment_time = 0.0, float("inf")
             self._changed.notify()
 
     def _mark_writers(self, old: SlotRecord, new: SlotRecord) -> None:

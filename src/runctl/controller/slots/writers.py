@@ -82,9 +82,9 @@ class WriterMonitor:
         deadline = membership.isolation_end_time + timing.failure_timeout_s
         failure_time = max(member.return_time, deadline - timing.eviction_timeout_s)
         if member.is_reachable:
-            failure_time = max(
-                failure_time, membership.clock.time if member.has_unsent_assignment else self._overload_time
-            )
+            failure_time = max(failure_time, self._overload_time)
+            if report and report.get_epoch(slot) < lease.epoch:
+                failure_time = max(failure_time, min(member.assignment_time, membership.clock.time))
         # After a partition, TCP can take as long again to deliver the first report.
         if report is None or not report.get_epoch(slot):
             silence_time = float("inf") if member.is_alive or not member.heartbeat else member.last_heartbeat_time
