@@ -50,3 +50,8 @@ grows with the report interval, so it does not hold above 175 servers.
 Health recovers, so it cannot be the record of a loss. A loss has a latched alarm instead, which is stored by the transaction
 that closes the run or dump: a closed record leaves the control record, and a successor would never look at it. The counter is
 computed from the same records as `get gaps`, because the raw index holds `storage_lost` ranges that start at tick 0.
+
+## A writer without the time
+
+A report whose age is lower than the controller's own figure is judged as of the time at which it was sent. Seed 145571 showed that
+a writer without a clock, after a blackout, then hid an overrun for 0.4 s too long. A report of full headroom no longer counts as delayed.

@@ -103,13 +103,15 @@ class SlotObserver:
         # The owner's headroom includes `alert_late` ticks, until it has recorded them with its next flush.
         if report.unsaved_age_s > STALL_TIMEOUT_S / 2:
             headroom_s = min(headroom_s, report.ring_headroom_s)
+        # A writer with full headroom lacks the window or the time, so its low age does not show a delayed report.
+        is_measuring = report.ring_headroom_s < self._membership.spec.ring_depth_s
         return SlotObservation(
             slot=slot.slot,
             unsaved_age_s=max(measured_age_s, possible_age_s, report.unsaved_age_s),
             ring_headroom_s=headroom_s,
             has_progressed=has_progressed,
             is_readable=report.state is not CaptureState.FRONTEND_UNREACHABLE,
-            report_age_s=max(0.0, measured_age_s - report.unsaved_age_s),
+            report_age_s=max(0.0, measured_age_s - report.unsaved_age_s) if is_measuring else 0.0,
         )
 
     def _inspect_logs(self, slot: SlotSpec, present_tick: Tick) -> tuple[list[Tick], Tick, Tick]:
