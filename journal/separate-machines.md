@@ -132,6 +132,7 @@ and gave 64 s, so the earlier times may be upper bounds too. One term lasted the
 - The 63 slots, of 10 live servers, moved 26 s after the fault, when nothing was requested any more. The event said that their standbys
   were saving. Two of those owners' logs show a new lease 2 s before the move, and the move itself 9 s after it. The guess is that the
   controller took its own delay in sending the lease for the owner's failure to hold it; the eviction timeout is 4.6 s.
+  Commit 1ae0408 [times a lease from its sending](cpu-overload.md); the trial was not repeated with it.
 - `slots_unfenced` listed the same few hundred slots, beside changing ones, from 12 s after the fault until the end at 63 s. It said that
   19 storage servers did not answer, although only 16 had failed. Neither cause was determined.
 
