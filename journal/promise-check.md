@@ -126,6 +126,42 @@ Faults with a paused or starved control plane are exempt from the 10 s limit, be
 that nothing was lost, but not how soon slots resumed. An owner that was cut from its front-end under a starved control plane
 measured 14.1 s. Step 4 measured 0.2 s in the full run and 16.1 s in the other, which was not investigated.
 
+## The check on `lab` under load
+
+A reviewer who wrote none of the product ran it. **The target, a full pass at 30% of the roofline on the final code, is missed.**
+At 30% of the relay's rate, four steps passed on tmpfs, and no run passed on the disk. Commit 9f5537f, which changes how the
+controller ages a report, came after these runs. Two checks are new: status and alarms must name a control plane outage within 3 s,
+and an alert's reply must name a slot without writers.
+
+The relay measured 1.2 to 1.5 GB/s before each series, which is the virtual disk's burst rate. Neither six repeats nor 20 GB of
+earlier writes lowered it, yet under the cluster the disk fell to about 0.4 GB/s of writes. So the sustained roofline was never
+measured in the same run; the last row uses the 0.23 GB/s of [data-path.md](data-path.md). Dumps lasted 8 s, or 12 s in the first row.
+The last row had 23 cores of a busy machine, and the others 32 idle cores. Every run on `lab` is listed.
+
+| Commit, seed | Raw rate and storage | Steps | Result |
+|---|---|---|---|
+| Shortly before cd6bbe8, 31 | 120 MB/s, disk | 6 | **Failed:** findings 26 and 27. |
+| The same, 32 | 362 MB/s, tmpfs | 2 | Passed, 9.7 GB: a one-way rack partition without a control plane, and a wrong front-end clock. |
+| e9a2c80, 31 | 380 MB/s, disk | 2 | **Failed:** finding 28. |
+| 0ba9ad5, 31 and 36 | 401 MB/s, disk | 6 and 4 | No verdict. This rate was mistaken for 30% of the sustained one, and six dumps filled the disk, as status said. Tolerated faults had shown headrooms of -0.2 and -9.5 s. No data was checked. |
+| 0ba9ad5, 31 | 446 MB/s, tmpfs | 3 | Passed, 15.8 GB: 20% packet loss on a rack without a control plane, a wrong front-end clock, and an owner cut from its standby and the controllers. |
+| 1ae0408, 31 | 70 MB/s, disk | 7 | **Failed** in one status reply: finding 29. 23 faults, 6,810 calls, 11 dumps, 11.8 GB. No tolerated fault lost data, and all other checks passed. |
+
+On `small`, three short runs passed, and then `basic`, `compound` and `outages` in full, at ea4c2d6 to 0f39124. At 1ae0408, three
+clusters shared five cores. `outages` and seven other steps passed, and a run of nine **failed:** finding 30.
+
+26. All 600 slots lost 8 to 9 s of a run, from one tick at about the start of a control plane outage. The guarantees list that for a
+    `start` or `resume` which the writers never receive, but this record was not kept, so the cause is unproven. The check now accepts
+    only a loss from the first tick of a start or resume, between 1 s before the fault's request and its completion, and reports
+    each. It recurred on `small` at 1ae0408, from such a tick 0.09 s before the fault was complete.
+27. After a front-end's clock was wrong for about 4 s, clients saw no progress for 10.8 s, and status showed a headroom of -0.9 s and
+    `controller_slow`. Nothing was lost. The cause is unknown; the host was contended. Three later runs of that step took 4.5 to 5.4 s.
+28. The second dump had seven `ring_overrun` gaps. The disk took 0.36 to 0.58 GB/s of the 0.78 offered. Health showed it beforehand.
+29. A front-end's clock was wrong for 5 s while the leaders were killed and an alert arrived. One reply had a headroom of -0.07 s,
+    although nothing was lost. After a control plane outage with restarted writers, status still shows -12 to -16 s (finding 24).
+30. A retried alert was accepted with 0.72 s of headroom, just after an owner and all leaders were killed. One slot lost 20 ms, as
+    `alert_late`. The product counts the ring's last tenth as late, which the guarantees did not say.
+
 ## Fixed, each with a test
 
 1. After a blackout, `get slots` showed a restarted process's PID under its predecessor's epoch, which looks like two

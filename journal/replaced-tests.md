@@ -148,3 +148,4 @@ A reviewer who wrote none of them read every change since dc6f642 to an existing
 | The simulated disk's synced length | Stricter. A power loss now also drops unsynced writes to a truncated file. |
 | `make test`, CI and the scheduling of tests | As strict. The same tests run, with more at a time. No limit or duration changed. `test_read_ahead.py` went with its module. |
 | The renames in the seeded simulation and its oracle | A comparison by token shows only names. |
+| The console's failover text (2afd7fd) | As strict. The wording changed, and the figure must still be equal. |
