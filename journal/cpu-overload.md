@@ -34,6 +34,24 @@ an answer within 1 s counts now. And the wait for an unsent lease was sampled on
 seconds apart among 1,080 servers. That probably caused 63 healthy moves there. The time of sending is now recorded, and an
 iteration sends 12 assignments instead of 4.
 
+## Chaos on `lab`
+
+Each trial has 100 faults, on 32 cores that other jobs also used. None lost data or moved a healthy slot, and all passed the audit.
+
+| Commit | Peak unsaved age | Least headroom | Rack faults without a control plane | Other checks |
+|---|---|---|---|---|
+| About 564d1cb, with the debugging line | 6.1 s | 3.9 s | 16 | **Failed:** a controller grew by 72 MB, and two etcd members by 71 and 76 MB. The limit is 67. The logs had up to 18,000 extents. |
+| ae6080c | 4.4 s | 0.6 s | 4 | **Failed:** status was still `at_risk` 3.12 s into a stall of all slots. The API counted a health report's age from its arrival, and now counts from its request. |
+| ae6080c | 4.0 s | 4.3 s | 19 | Passed |
+
+## What still stands in the way
+
+- The controller's work is per slot: about 0.5 ms for each decision and commit. A row's loss needs several for a third of all
+  slots, and the end of a dump one for each, while reports and heartbeats already take most of its core at 1,080 servers.
+- `large` on one machine: `quarter` used 7 to 9 cores in a dump, and `large` has 26 for four times that. A readout process there has about four
+  peers, and wakes 44 times a second in a dump and 61 to 74 times after a row's loss.
+- Back-to-back runs leave commits and archiving behind them, so on `lab` a start slowed from 0.12 to 0.7 s within eight runs.
+
 ## What was not done
 
 - Reports grouped by equal slots. Most slots of a process have equal ranges, so this could divide the controller's work by about

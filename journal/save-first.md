@@ -57,7 +57,7 @@ tolerates 2 s stalls. That needs two racks to fail together, and leaves a fresh 
 |---|---|---|
 | Seeds 0 to 199,999 | b9e2782 | 98 failed. 27 were errors of the tests, and most others had a wrong clock after a cold start, or a loss that blocked later ones. |
 | The same | 980ec27 | None failed. One batch of 834 was stopped before its end. |
-| `chaos` on `small`, 20 trials of 100 faults on 8-core machines | 980ec27 | 18 passed. With seed 3864075019, a fragment waited 11.5 s and survived only in memory; the cause is unknown. In another trial, an archiver grew by 84 MB. Neither lost data. |
+| `chaos` on `small`, 20 trials of 100 faults on 8-core machines | 980ec27 | 18 passed. With seed 3864075019, a fragment waited 11.5 s and survived only in memory; [chaos.md](chaos.md) has the cause. In another trial, an archiver grew by 84 MB. Neither lost data. |
 | `chaos` on `lab`, 100 faults | 310bce0, 74a1c72 | 65 and 34 stream-seconds lost |
 | The same | 2122931 | 1.6 stream-seconds listed as `ring_overrun` during a front-end's outage, and 87 healthy moves |
 
