@@ -116,3 +116,94 @@ of 6.33 and 3.37 of headroom. A seed does not replay exactly, so one trial does 
 ## Not measured
 
 No `chaos` trial had another seed. The release did not run `row-loss` or `transitions` in these series.
+
+## Series 7: `rack-loss`, 2afd7fd and the release
+
+All 40 trials passed their audit, lost nothing, moved no healthy slot and had no status error. The commits alternated in pairs of
+trials, the release first. The wait was at most 0.9%.
+
+| Commit | Peak age | Headroom | Resume | Readable | Controller cores | Cluster cores | Status p99 |
+|---|---|---|---|---|---|---|---|
+| 2afd7fd, median | .186 | 9.793 | .160 | .362 | .623 | 12.364 | .101 |
+| 2afd7fd, worst | .868 | 4.393 | .483 | 1.143 | .759 | 14.268 | .786 |
+| Release, median | .556 | 9.424 | .472 |  | .394 | 9.849 | .147 |
+| Release, worst | .949 | 4.259 | .859 |  | .854 | 10.712 | .780 |
+
+In the 18 trials of 2afd7fd with the fault after the look-back, the median peak age was 0.183 and the worst 0.769.
+In the 14 trials of the release with the fault after the look-back, the median peak age was 0.547 and the worst 0.569.
+
+Each cell has 2afd7fd's value, then the release's.
+
+| Trial | Peak age | Headroom | Resume | Readable | Controller cores | Cluster cores | Status p99 |
+|---|---|---|---|---|---|---|---|
+| 1 | .651*, .564 | 4.393, 9.416 | .483, .479 | 1.143 | .759, .399 | 14.268, 9.896 | .786, .075 |
+| 2 | .170, .541 | 9.810, 9.439 | .155, .478 | .149 | .671, .370 | 11.076, 10.712 | .074, .068 |
+| 3 | .187, .768* | 9.793, 4.316 | .155, .667 | .897 | .607, .473 | 13.060, 9.935 | .777, .778 |
+| 4 | .275, .543 | 9.705, 9.437 | .209, .448 | .257 | .661, .413 | 10.759, 10.126 | .065, .145 |
+| 5 | .167, .541 | 9.813, 9.439 | .153, .465 | .371 | .546, .367 | 12.349, 9.878 | .083, .212 |
+| 6 | .168, .548 | 9.812, 9.432 | .151, .484 | .244 | .530, .486 | 12.667, 10.349 | .052, .124 |
+| 7 | .172, .530 | 9.808, 9.450 | .158, .456 | .368 | .630, .396 | 11.273, 9.543 | .125, .777 |
+| 8 | .193, .555 | 9.787, 9.425 | .161, .465 | .387 | .556, .372 | 12.379, 9.633 | .086, .237 |
+| 9 | .170, .949* | 9.810, 5.834 | .159, .556 | .350 | .638, .429 | 12.484, 9.667 | .081, .067 |
+| 10 | .280, .543 | 9.700, 9.437 | .230, .453 | .237 | .499, .392 | 12.879, 9.883 | .143, .168 |
+| 11 | .177, .834* | 9.803, 5.184 | .160, .516 | .255 | .686, .468 | 11.337, 9.621 | .051, .116 |
+| 12 | .172, .818* | 9.808, 4.262 | .160, .770 | .261 | .698, .854 | 11.294, 9.555 | .119, .209 |
+| 13 | .181, .546 | 9.799, 9.434 | .159, .453 | .415 | .637, .365 | 11.412, 10.105 | .105, .152 |
+| 14 | .868*, .831* | 7.166, 4.314 | .180, .622 | .382 | .533, .422 | 13.719, 10.495 | .067, .104 |
+| 15 | .261, .863* | 9.719, 4.259 | .214, .859 | .232 | .711, .000 | 10.917, 10.135 | .144, .780 |
+| 16 | .200, .527 | 9.780, 9.453 | .160, .445 | .356 | .598, .353 | 13.093, 9.770 | .167, .204 |
+| 17 | .253, .552 | 9.727, 9.428 | .232, .476 | .366 | .615, .385 | 12.970, 9.821 | .155, .139 |
+| 18 | .186, .558 | 9.794, 9.422 | .159, .461 | .359 | .494, .338 | 12.078, 9.408 | .177, .091 |
+| 19 | .769, .558 | 9.211, 9.422 | .174, .460 | .377 | .610, .466 | 13.057, 9.755 | .097, .149 |
+| 20 | .180, .569 | 9.800, 9.411 | .158, .467 | .368 | .671, .383 | 11.497, 9.557 | .036, .052 |
+
+In trial 19 of 2afd7fd, the fault came .774 after the alert and the peak .008 after the fault, so the failover did not cause it.
+In the release's trial 15, the controller's cores were measured over only .004 s.
+
+## Series 8: 2afd7fd, the release and Ray 2.61.0
+
+In this series, 24 processes first wrote 2 GiB of memory each. Every runctl trial that finished passed its audit, lost nothing, moved no
+healthy slot and had no status error.
+
+| Benchmark | Peak age | Headroom | Resume | Readable | Controller cores | Cluster cores | Status p99 |
+|---|---|---|---|---|---|---|---|
+| `row-loss`, wait 11% | **Stopped after 220 s without a result** | | | | | | |
+| `row-loss`, wait 9% | **Failed after 180 s** | | | | | | |
+| Release, wait 0.5% 3.3% 0.4% | 3.564* 3.513 3.296 | 1.76 6.47 6.68 | 3.100 2.913 2.750 | | .813 .585 .455 | 19.8 17.4 18.2 | .62 .96 .24 |
+| `no-control-rack-loss` | .173 .165 .168 | 9.807 9.815 9.812 | .156 .151 .158 | 31.2 31.2 31.3 | .68 .61 .61 | 8.8 8.4 8.5 | 3.45 3.40 3.83 |
+| `peer-rack-loss`, 10 cores | .165 .164 .167 | 9.815 9.816 9.813 | .146 .158 .146 | .36 .14 .25 | .18 .20 .16 | 2.1 2.2 2.4 | .78 .77 .78 |
+
+Neither `row-loss` trial of 2afd7fd reported an audit, so it is not known whether data was lost. The second waited 90 s after the fault
+for a slot to become readable. Its last error was that no active controller answered `GetSlots` within 2 s, and that one API
+server's TLS handshake timed out. Its logs had 2,041 warnings that a node went silent. The release's three trials, which alternated with
+these, took 79, 90 and 85 s. After two failures, the third trial, the throttled controller and `transitions` on `large` were not run.
+
+Tuned Ray alternated with `peer-rack-loss` on the same 10 cores: rack .442 .452 .463; one worker .024 .026 .023; no spurious restart.
+
+| `transitions` on `lab` | Start, maximum | Stop, maximum | Alert | Status p99 | Peak age | Headroom |
+|---|---|---|---|---|---|---|
+| 2afd7fd | .530 .838 .457 | .723 .812 .878 | .422 .404 .404 | .113 .110 .115 | .810 .846 .830 | 4.56 4.57 4.58 |
+| Release | .120 .122 .130 | .156 .273 .175 | .157 .164 .164 | .035 .027 .023 | .648 .585 .650 | 4.80 4.80 4.75 |
+
+| Figure | Median, worst | The release's or Ray's |
+|---|---|---|
+| `row-loss`, peak age | **No result** | 3.513, 3.564 |
+| `no-control-rack-loss`, peak age | .168, .173 | |
+| `peer-rack-loss`, resume | .146, .158 | .452, .463 |
+| Start | **.530, .838** | .122, .130 |
+| Stop | **.812, .878** | .175, .273 |
+| Alert | **.404, .422** | .164, .164 |
+| Status p99 | **.113, .115** | .027, .035 |
+
+## Series 9: 9f5537f and the release
+
+These ran on the development machine, directly after the whole test suite and without its memory written first. The wait was not
+measured. Every trial passed its audit, lost nothing and moved no healthy slot.
+
+| Benchmark | Peak age | Headroom | Resume | Readable | Cluster cores |
+|---|---|---|---|---|---|
+| `leader-rack-loss` | 1.258* 0.265 1.438* 0.203 1.134* 0.200 | 5.93 9.72 5.78 9.78 4.18 9.78 | 0.439 0.246 0.718 0.179 0.873 0.175 | 1.33 1.18 1.11 1.24 1.28 1.37 | 16.0 15.2 17.3 15.3 16.0 15.8 |
+| Release | 1.285* 2.246* 0.817 0.920 0.923 1.033 0.932 | 3.87 2.86 9.16 9.06 9.06 8.95 9.05 | 1.091 1.282 0.734 0.803 0.834 0.935 0.855 |  |  |
+| `process-kill` | 1.096* 0.136 1.133* 0.132 1.221* 1.195* | 5.74 9.84 4.47 9.85 4.45 5.32 | 0.314 0.021 0.800 0.015 0.960 0.671 | 0.46 0.26 0.88 0.23 0.76 0.71 | 13.9 16.1 14.2 13.7 15.3 14.2 |
+| Release | 1.180* 0.129 0.174 0.173 0.113 0.140 | 4.46 9.85 9.81 9.81 9.87 9.84 | 0.674 0.078 0.091 0.096 0.065 0.073 |  |  |
+| `noise`, 2 minutes, 2.6% duplicates | 1.383 | 4.33 | | | |
