@@ -151,8 +151,8 @@ On `small`, three short runs passed, and then `basic`, `compound` and `outages` 
 clusters shared five cores. `outages` and seven other steps passed, and a run of nine **failed:** finding 30.
 
 26. All 600 slots lost 8 to 9 s of a run, from one tick at about the start of a control plane outage. The guarantees list that for a
-    `start` or `resume` which the writers never receive, but this record was not kept, so the cause is unproven. The check now accepts
-    only a loss from the first tick of a start or resume, between 1 s before the fault's request and its completion, and reports
+    `start` or `resume` which the writers never receive, but this record was not kept, so the cause is unproven. For a time, until it was [withdrawn](replaced-tests.md), the check accepted
+    only a loss from the first tick of a start or resume, between 1 s before the fault's request and its completion, and reported
     each. It recurred on `small` at 1ae0408, from such a tick 0.09 s before the fault was complete.
 27. After a front-end's clock was wrong for about 4 s, clients saw no progress for 10.8 s, and status showed a headroom of -0.9 s and
     `controller_slow`. Nothing was lost. The cause is unknown; the host was contended. Three later runs of that step took 4.5 to 5.4 s.

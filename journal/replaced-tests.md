@@ -140,7 +140,8 @@ A reviewer who wrote none of them read every change since dc6f642 to an existing
 | `test_store_rollback.py`: `is_settled` | As strict. A stop now returns when its ticks are saved, before they are committed. Every other field must be equal, and the repaired run must be settled. The late-alert script gained two assertions. |
 | The mutation `alert_that_only_agents_hold_is_never_recorded` | Accepted. A script replaces rare seeds, and also runs without the mutation. The script's assertion now catches it, not the oracle, whose alert check still has another mutation. |
 | Two other mutations | The same defects in renamed code, with the same expected violations. |
-| `tests/lab`: the wait for promotions | As strict. The wait ends 10 s after the fault, which is P5's limit. Exactly the orphans must still move, once each, and the loss and headroom checks are unchanged. |
+| `tests/lab`: the wait for promotions | Withdrawn. It was added after a failure, and allowed 10 s where the test had allowed only the dump's duration. Promotion is earlier instead. The original test then passed five times. One more run, beside lint and another cluster, was stopped after 70 s without a result. |
+| Promise check: accepting the loss of an undelivered start | Withdrawn. It was added after a failure, and the system should deliver the start. The report still lists such starts, to explain a loss. |
 | `test_repair.py`: the wait before a rollback | As strict. It ensures that the node has data which the snapshot lacks. The repair is still required. |
 | `test_late_lookback_survives_a_fault` with two replicas | As strict for its own seed. Other seeds no longer try three replicas, even with the two faults that those tolerate. |
 | `at_risk` before `degraded` in `test_health_outcomes.py` | Accepted. That order is true, and the test's subject, that nothing follows `degraded`, is unchanged. |

@@ -143,7 +143,4 @@ def test_rack_lost_in_the_same_second_as_the_alert_costs_none_of_the_lookback(st
     assert abs(fault_time.result() - trigger_time) < 1
     wait_until(lab.client.list_dumps)
     lab.client.stop_run(wait=False)
-    orphans = select_slots(slots, select_servers(lab.spec, rack))
-    # Standbys can complete this short dump before they are promoted.
-    wait_until(lambda: count_moves(lab, slots.values()).keys() >= orphans, fault_time.result() + 10 - time.monotonic())
-    check_capture(lab, slots, orphans)
+    check_capture(lab, slots, select_slots(slots, select_servers(lab.spec, rack)))

@@ -113,13 +113,9 @@ def check_losses(record):
         for fault in record["faults"]
         if not fault["is_tolerated"]
     ]
-    undelivered_starts = list_undelivered_starts(record)
     for label, log in iterate_logs(record):
         for start_tick, end_tick, reason in list_losses(log):
             start_s, end_s = start_tick / TICKS_PER_SECOND, end_tick / TICKS_PER_SECOND
-            fault = undelivered_starts.get(start_tick) if log["stream"] == "reduced" else None
-            if fault and reason == "ring_overrun" and end_s <= fault["recovery_time"] + offset_s:
-                continue
             if not any(first_s <= start_s and end_s <= last_s for first_s, last_s in outages):
                 yield f"{label} lost [{start_tick}, {end_tick}) with reason={reason} outside any outage"
 

@@ -184,11 +184,11 @@ def test_defect_is_rejected(check_name, path, value):
     assert list(CHECKS_BY_NAME[check_name](build_record(path, value)))
 
 
-@pytest.mark.parametrize(("fault_s", "loss_s", "is_expected"), [(10.5, 10, True), (11.5, 10, False), (10.5, 11, False)])
-def test_control_plane_outage_excuses_only_the_loss_of_a_run_that_just_started(fault_s, loss_s, is_expected):
+@pytest.mark.parametrize(("fault_s", "loss_s"), [(10.5, 10), (11.5, 10), (10.5, 11)])
+def test_control_plane_outage_excuses_no_loss(fault_s, loss_s):
     record = build_record(f"{LOG}.gaps", [[loss_s * SECOND, 13 * SECOND, "ring_overrun"]])
     record["faults"][2].update(request_time=fault_s, time=fault_s, recovery_time=25)
-    assert any(CHECKS_BY_NAME["losses"](record)) != is_expected
+    assert any(CHECKS_BY_NAME["losses"](record))
 
 
 def test_payload_of_another_slot_stream_or_tick_or_with_a_changed_byte_is_corrupt():
