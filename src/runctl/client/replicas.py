@@ -17,6 +17,7 @@ class ReplicaMethods(ClientBase):
     def get_checkpoint(self, name: str) -> CheckpointInfo:
         return self.get(f"/processes/{quote_segment(name)}/checkpoint", CheckpointInfo)
 
-    def set_replica_alarm(self, cause: str, remedy: str = "") -> None:
+    def set_replica_alarm(self, cause: str, remedy: str = "", *, is_feed_silent: bool = False) -> None:
         """Raise the alarm `process_alarm/PROCESS` for the calling replica. An empty `cause` clears it."""
-        self.post("/replica/alarm", type(None), ReplicaAlarmRequest(cause=cause, remedy=remedy), is_idempotent=True)
+        request = ReplicaAlarmRequest(cause=cause, remedy=remedy, is_feed_silent=is_feed_silent)
+        self.post("/replica/alarm", type(None), request, is_idempotent=True)

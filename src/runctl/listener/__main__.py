@@ -10,6 +10,7 @@ from pathlib import Path
 from runctl.api.errors import ApiError, UnavailableError
 from runctl.api.schemas.tokens import Role
 from runctl.client.client import Client
+from runctl.listener.settings import ListenerSettings
 
 
 def parse_seconds(text: str) -> float:
@@ -24,8 +25,10 @@ def build_parser() -> argparse.ArgumentParser:
     add_argument("feed", choices=["snews", "gcn"])
     add_argument("--broker", required=True, metavar="HOST[:PORT]")
     add_argument("--credentials", dest="credentials_path", type=Path, metavar="FILE", help="default: plain text")
-    add_argument("--topic", dest="topics", action="append", default=[], help="replaces the feed's default topics")
-    add_argument("--drills", dest="starts_drills", action="store_true", help="test topics start drills")
+    add_argument("--topic", dest="topics", action="append", default=[], help="its name decides whether it is a test")
+    add_argument("--real-topic", dest="real_topics", action="append", default=[], help="a topic of real notices")
+    add_argument("--test-topic", dest="test_topics", action="append", default=[], help="a topic of tests")
+    add_argument("--drills", dest="starts_drills", action="store_true", help="tests start drills")
     add_argument("--max-age-s", type=parse_seconds, default=300.0, help="older notices are skipped")
     add_argument("--silence-timeout-s", type=parse_seconds, default=60.0, help="a longer silence raises an alarm")
     return parser
@@ -35,7 +38,7 @@ def main() -> None:
     options = vars(build_parser().parse_args())
     try:
         from runctl.listener.feeds import FEEDS
-        from runctl.listener.forwarding import ListenerSettings, run_listener
+        from runctl.listener.service import Listener
     except ModuleNotFoundError as error:
         sys.exit(f"error: {error}; install the extra with `pip install 'runctl[alerts]'`")
     logging.basicConfig(format="%(asctime)s %(message)s")
@@ -45,7 +48,7 @@ def main() -> None:
         with contextlib.suppress(UnavailableError):
             if not client.get_identity().role.includes_role(Role.ALERT):
                 sys.exit("error: this process may not send alerts; declare it with `api_role: alert`")
-        run_listener(client, FEEDS[options.pop("feed")], ListenerSettings(**options))
+        Listener(client, FEEDS[options.pop("feed")], ListenerSettings(**options)).run()
     except (ApiError, OSError, RuntimeError, ValueError) as error:
         sys.exit(f"error: {error}")
 

@@ -1,82 +1,81 @@
-"""Finds a feed's partitions, and raises the replica's alarm while a topic is silent."""
+"""Decides whether the listener would hear a notice now. It does no I/O.
 
-import logging
-import queue
-import time
+The only evidence that counts is that the consumer which forwards has fetched a partition up to its end. A broker can
+answer queries for metadata and offsets, and still refuse that consumer's fetches.
+"""
+
+import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
-from confluent_kafka import Consumer, KafkaException, TopicPartition
 
-from runctl.api.errors import OutcomeUnknownError, UnavailableError
-from runctl.client.client import Client
-
-logger = logging.getLogger(__name__)
-
-# A start reads this many messages back in each partition. Their age then decides which of them count.
-REPLAYED_MESSAGE_COUNT = 1000
-_MAX_PROBE_INTERVAL_S = 5.0
-_RETRY_INTERVAL_S = 0.5
+class Partition(NamedTuple):
+    topic: str
+    number: int
 
 
 class FeedMonitor:
-    """Call `run` in a thread, with a consumer of its own, so that a slow probe delays no notice."""
+    """It outlives the connections. All times are monotonic."""
 
-    def __init__(
-        self, client: Client, consumer: Consumer, topics: Sequence[str], heartbeat_topic: str | None, timeout_s: float
-    ) -> None:
-        self._client = client
-        self._consumer = consumer
+    def __init__(self, topics: Sequence[str], heartbeat_topic: str | None, now: float) -> None:
+        self.topics = [*topics, heartbeat_topic] if heartbeat_topic else list(topics)
         self._heartbeat_topic = heartbeat_topic
-        self._timeout_s = timeout_s
-        self._probe_interval_s = min(_MAX_PROBE_INTERVAL_S, timeout_s / 4)
-        self._known_partitions: set[tuple[str, int]] = set()
+        self._start_time = self._heartbeat_time = now
+        # When each partition was last fetched up to its end, or -inf.
+        self._end_times: dict[Partition, float] = {}
+        # When a broker last said that the topic does not exist.
+        self._missing_times: dict[str, float] = {}
+        # By topic: the last error since it was last fetched.
         self._errors: dict[str, str] = {}
-        self._reported_cause: str | None = None
-        # Each has the offset at which reading starts.
-        self.new_partitions: queue.SimpleQueue[TopicPartition] = queue.SimpleQueue()
-        # By topic: the monotonic time of its last answer to a probe, or for the heartbeat topic, of its last message.
-        self.contact_times = dict.fromkeys(filter(None, [*topics, heartbeat_topic]), time.monotonic())
-        self._start_time = time.monotonic()
 
-    def run(self) -> None:
-        while True:
-            for topic in self.contact_times:
-                try:
-                    self._probe_topic(topic)
-                    self._errors.pop(topic, None)
-                except KafkaException as error:
-                    self._errors[topic] = error.args[0].str()
-            self._update_alarm()
-            time.sleep(_RETRY_INTERVAL_S if self._errors else self._probe_interval_s)
+    def record_partitions(self, topic: str, numbers: Sequence[int]) -> None:
+        """A topic that has been recreated can have fewer partitions than before."""
+        partitions = [Partition(topic, number) for number in numbers]
+        others = {partition: time for partition, time in self._end_times.items() if partition.topic != topic}
+        self._end_times = others | {partition: self.get_end_time(partition) for partition in partitions}
 
-    def _probe_topic(self, topic: str) -> None:
-        metadata = self._consumer.list_topics(topic, self._probe_interval_s).topics[topic]
-        if metadata.error:
-            raise KafkaException(metadata.error)
-        is_heartbeat = topic == self._heartbeat_topic
-        for index in metadata.partitions:
-            first, end = self._consumer.get_watermark_offsets(TopicPartition(topic, index), self._probe_interval_s)
-            if (topic, index) not in self._known_partitions:
-                self._known_partitions.add((topic, index))
-                offset = end if is_heartbeat else max(first, end - REPLAYED_MESSAGE_COUNT)
-                self.new_partitions.put(TopicPartition(topic, index, offset))
-        if not is_heartbeat:
-            self.contact_times[topic] = time.monotonic()
+    def record_missing_topic(self, topic: str, now: float) -> None:
+        self.record_partitions(topic, [])
+        self._missing_times[topic] = now
+        self._errors[topic] = "the topic does not exist"
 
-    def _update_alarm(self) -> None:
-        causes = [
-            f"{topic} ({self._errors.get(topic, 'no message arrives')})"
-            for topic, contact_time in self.contact_times.items()
-            if time.monotonic() - contact_time > self._timeout_s
+    def record_end(self, partition: Partition, now: float) -> None:
+        if partition in self._end_times:
+            self._end_times[partition] = now
+            self._errors.pop(partition.topic, None)
+
+    def record_heartbeat(self, now: float) -> None:
+        self._heartbeat_time = now
+
+    def record_error(self, topic: str | None, error: str) -> None:
+        """A `topic` of None means all of them."""
+        self._errors |= dict.fromkeys([topic] if topic else self.topics, error)
+
+    def get_end_time(self, partition: Partition) -> float:
+        """Return the last time at which `partition` had no unread message, or -inf."""
+        return max(self._end_times.get(partition, -math.inf), self._missing_times.get(partition.topic, -math.inf))
+
+    def find_oldest_end_time(self) -> float:
+        return min(self._end_times.values(), default=-math.inf)
+
+    def has_heard_all_topics(self) -> bool:
+        return all(self._get_contact_time(topic) > self._start_time for topic in self.topics)
+
+    def describe_silent_topics(self, since_time: float) -> list[str]:
+        return [
+            f"{topic} ({self._errors.get(topic) or self._describe_default_cause(topic)})"
+            for topic in self.topics
+            if max(self._start_time, self._get_contact_time(topic)) < since_time
         ]
-        cause = f"the alert feed has been silent for over {self._timeout_s:g} s: {', '.join(causes)}" if causes else ""
-        # The alarm of the previous start stays until every topic has answered this one.
-        is_known = bool(causes) or min(self.contact_times.values()) > self._start_time
-        if is_known and cause != self._reported_cause:
-            try:
-                self._client.set_replica_alarm(cause, "check the link to the internet, the broker and the credentials")
-            except (UnavailableError, OutcomeUnknownError) as error:
-                logger.warning("cannot update the alarm: %s", error)
-            else:
-                logger.info("%s", cause or "every topic answers")
-                self._reported_cause = cause
+
+    def _describe_default_cause(self, topic: str) -> str:
+        return "no message arrives" if topic == self._heartbeat_topic else "a partition's broker answers no fetch"
+
+    def _get_contact_time(self, topic: str) -> float:
+        if topic == self._heartbeat_topic:
+            return self._heartbeat_time
+        if end_times := [time for partition, time in self._end_times.items() if partition.topic == topic]:
+            return min(end_times)
+        # GCN creates a topic with its first notice, which may be the next supernova. Its heartbeats show that the
+        # listener has reached the right broker.
+        return self._missing_times.get(topic, -math.inf) if self._heartbeat_topic else -math.inf

@@ -8,3 +8,5 @@ class ReplicaAlarm(Struct, frozen=True):
     epoch: int
     cause: str
     remedy: str
+    # Whether the replica listens to an alert feed, and would now miss a notice.
+    is_feed_silent: bool = False

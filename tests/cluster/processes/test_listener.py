@@ -1,62 +1,20 @@
 """The alert listener against librdkafka's mock broker. Every address is on loopback, and no real feed is contacted."""
 
-import json
 import signal
-import subprocess
-import sys
-import time
-from datetime import UTC, datetime
-from pathlib import Path
 
 import pytest
-from confluent_kafka import Producer
-from hop.io import Producer as HopProducer
 
 from tests.support.declared_processes import declare_processes, wait_for_output, wait_for_replicas
+from tests.support.kafka_broker import start_mock_broker
 from tests.support.waiting import wait_until
 
-SAMPLE_DIRECTORY = Path(__file__).parents[2] / "unit" / "runs" / "samples"
 GCN_TOPIC = "gcn.notices.superk.sn_alert"
-# The broker has a process of its own, so that a test can stop it.
-BROKER_PROGRAM = """
-import sys
-from confluent_kafka import Producer
-producer = Producer({"test.mock.num.brokers": 1, "log_level": 0})
-[broker] = producer.list_topics(timeout=30).brokers.values()
-print(f"{broker.host}:{broker.port}", flush=True)
-sys.stdin.read()
-"""
-
-
-class MockBroker:
-    def __init__(self, process):
-        self.process, self.address = process, process.stdout.readline().strip()
-        assert self.address.startswith("127.0.0.1:")
-        self._producer = Producer({"bootstrap.servers": self.address, "log_level": 0})
-
-    def publish(self, topic, content, headers=(), age_s=0):
-        timestamp = int(1000 * (time.time() - age_s))
-        self._producer.produce(topic, content, partition=0, timestamp=timestamp, headers=list(headers))
-        assert self._producer.flush(30) == 0
-
-    def publish_snews(self, topic, alert_id, age_s=0, test=False, **fields):
-        notice = json.loads((SAMPLE_DIRECTORY / "snews.json").read_bytes())
-        notice |= {"id": alert_id, "neutrino_times": [datetime.now(UTC).isoformat()], **fields}
-        self.publish(topic, *HopProducer.pack(notice, test=test), age_s)
-
-    def build_listener(self, feed, *arguments, **settings):
-        command = ["python3", "-m", "runctl.listener", feed, "--broker", self.address, "--silence-timeout-s", "3"]
-        return {"name": feed, "command": [*command, *arguments], "api_role": "alert", **settings}
 
 
 @pytest.fixture
 def broker():
-    command = [sys.executable, "-c", BROKER_PROGRAM]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield MockBroker(process)
-        finally:
-            process.kill()
+    with start_mock_broker() as broker:
+        yield broker
 
 
 @pytest.fixture(scope="module")
@@ -83,6 +41,12 @@ def find_alarm(cluster, name):
 
 def count_output(cluster, name, text):
     return cluster.client.read_process_output(name).text.count(text)
+
+
+def test_a_truncated_envelope_raises_an_alarm(cluster, broker):
+    broker.publish("snews2.alert", b'{"id": "cut", "alert_ty', [("_format", b"json")])
+    declare_processes(cluster, broker.build_listener("snews", name="truncated"))
+    wait_until(lambda: any(alarm.key.startswith("alert_refused/") for alarm in cluster.client.list_alarms()))
 
 
 def test_only_recent_real_snews_notices_start_dumps_once_each(cluster, broker):
@@ -128,9 +92,8 @@ def test_silent_feeds_raise_alarms_until_they_return(cluster, broker):
     broker.process.send_signal(signal.SIGSTOP)
     assert "snews2.alert" in wait_until(lambda: find_alarm(cluster, "gcn") and find_alarm(cluster, "snews")).cause
     broker.process.send_signal(signal.SIGCONT)
-    notice = json.loads((SAMPLE_DIRECTORY / "gcn.json").read_bytes()) | {"trigger_time": datetime.now(UTC).isoformat()}
-    broker.publish(GCN_TOPIC, json.dumps(notice | {"id": "SN.41", "alert_tense": "test"}))
-    broker.publish(GCN_TOPIC, json.dumps(notice))
+    broker.publish_gcn(GCN_TOPIC, id="SN.41", alert_tense="test")
+    broker.publish_gcn(GCN_TOPIC)
     wait_until(lambda: has_received_heartbeat() and not find_alarm(cluster, "snews"))
     assert wait_until(lambda: list_alerts(cluster, "Sample")) == [("Sample/SN.42", False)]
     assert {replica.restart_count for replica in wait_for_replicas(cluster).values()} == {0}

@@ -49,3 +49,5 @@ class ReplicaAlarmRequest(RequestModel):
 
     cause: UserText = ""
     remedy: UserText = ""
+    # Whether the replica listens to an alert feed, and would now miss a notice.
+    is_feed_silent: bool = False

@@ -71,7 +71,7 @@ async def set_replica_alarm(context: Context, principal: AnyRole, request: Repli
         old, revision = await context.read_record(REPLICA_ALARMS, replica.process.name, replica.index)
         if not request.cause:
             return Transaction({key: revision}, {}, [key] if old else [])
-        new = ReplicaAlarm(replica.epoch, request.cause, request.remedy)
+        new = ReplicaAlarm(replica.epoch, request.cause, request.remedy, request.is_feed_silent)
         return Transaction({key: revision}, {} if new == old else {key: REPLICA_ALARMS.encode(new)})
 
     await _commit_as_replica(context, principal, build_transaction)
