@@ -52,6 +52,15 @@ class CaptureState(StrEnum):
 WORKING_STATES = (CaptureState.CAPTURING, CaptureState.STORAGE_FULL)
 
 
+class Bottleneck(StrEnum):
+    """The step in which a writer's data spends most of its time."""
+
+    # Reading the rings: the link from the front-ends.
+    READS = "reads"
+    # Appending, even to the best copyset: the writer's own link or CPU, or all of its storage nodes.
+    APPENDS = "appends"
+
+
 class StreamProgress(Struct, array_like=True, gc=False):
     """What a writer knows of one log from its first tick on, including what the other writers have told it."""
 
@@ -75,6 +84,8 @@ class SlotProgress(Struct, array_like=True, gc=False):
     ring_headroom_s: float
     streams: list[StreamProgress]
     frontend_fault: FrontendFault | None = None
+    # This writer's fraction, from 0 to 1, of the ticks that all of the slot's writers saved in about the last second.
+    saved_share: float = 0.0
 
 
 class PeerReport(Message, array_like=True):
@@ -103,3 +114,9 @@ class ReportProgress(Request[Done]):
     idle_epochs: dict[SlotId, Epoch]
     # The storage nodes of its leases that are disconnected or overdue, unless all are.
     late_nodes: list[str] = []
+    # The storage nodes of its leases that do not answer this process, whether or not it is appending to them.
+    unreachable_nodes: list[str] = []
+    # How long the oldest unsaved tick of the slots that no other writer precedes it in has been waiting.
+    backlog_s: float = 0.0
+    # None while the process saves what it reads in time.
+    bottleneck: Bottleneck | None = None
