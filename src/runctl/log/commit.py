@@ -20,7 +20,7 @@ from runctl.model.extents import (
     merge_extents,
     select_extents,
 )
-from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_gap_ranges, merge_gaps
+from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_gap_ranges, merge_gaps, select_gaps
 from runctl.model.identifiers import Epoch, Stream
 from runctl.model.leases import Lease, LogState, SlotRecord, WriterRole
 from runctl.model.ticks import (
@@ -218,8 +218,4 @@ def _classify_losses(
         *facts.unsavable,
         Gap(MIN_TICK, MAX_TICK, GapReason.RING_OVERRUN),
     ]
-    losses: list[Gap] = []
-    for explanation in explanations:
-        losses += intersect_gaps([explanation], lost)
-        lost = subtract_ranges(lost, list_gap_ranges([explanation]))
-    return merge_gaps(losses)
+    return intersect_gaps(select_gaps(explanations), lost)
