@@ -50,6 +50,7 @@ from runctl.controller.store_latency import StoreLatencyMonitor
 from runctl.controller.term_store import TermStore
 from runctl.controller.trends import TrendRecorder
 from runctl.controller.watchdog import Watchdog
+from runctl.controller.work_queue import WorkQueue
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.frontend.clock import DetectorClock
@@ -104,8 +105,9 @@ class ActiveTerm:
         # Receives every request and notification that reaches this controller.
         self.router = TermRouter()
         self.store = TermStore(mirror, term, node.node.name)
+        self.work = WorkQueue(node.read_work_clock)
         self.slots = SlotTable(mirror, self.store.batches)
-        self._progress = ProgressTable(self.slots, membership)
+        self._progress = ProgressTable(self.slots, membership, self.work)
         self._requests = RequestIndex(Schedule(), membership.spec)
         self.watchdog = Watchdog(membership.clock)
         self.publisher = DesiredStatePublisher(
@@ -117,7 +119,7 @@ class ActiveTerm:
         self._hazards = DrainHazards(self.store, self.membership, self.slots, self._progress)
         self._followers = FollowerMonitor(mirror, self.store.batches, membership, self.slots, self._progress)
         # Queries are answered while the store is recovered, so these lists grow when the reconcilers are created.
-        self._condition_sources: list[Callable[[], Iterable[Condition]]] = []
+        self._condition_sources: list[Callable[[], Iterable[Condition]]] = [self.work.list_conditions]
         self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = []
         self._drain_blocker_sources: list[Callable[[str], Iterable[str]]] = []
 
@@ -125,6 +127,7 @@ class ActiveTerm:
         """An exception in any reconciler ends the process, and a standby takes over."""
         self._create_services(detector)
         async with asyncio.TaskGroup() as group:
+            group.create_task(self.work.run()).add_done_callback(self._progress.refuse_queued_reports)
             group.create_task(self.store.batches.run())
             group.create_task(self.store.monitor_reachability(self.membership.clock))
             recovery = StoreRecovery(self.store, self.membership, self.slots, self.router, detector)
