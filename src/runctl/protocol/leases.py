@@ -36,6 +36,8 @@ class Assignment(Message):
     addresses: dict[str, Address]
     ring_depth_ticks: int
     grid_ticks: int
+    # The process's share of its server's `slot_capacity`: the most slots that it may save at once, in all roles.
+    slot_capacity: int
 
 
 class CaptureState(StrEnum):

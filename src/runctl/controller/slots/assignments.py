@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Callable
 
 from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.capacity import compute_slot_capacity
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.model.directives import Directives
@@ -92,7 +93,8 @@ class AssignmentPublisher:
         leases = [lease for slot in slots for lease in slot.leases]
         names = [item.node for lease in leases for item in (lease.writer, *lease.nodeset) if item]
         addresses = {name: spec.nodes_by_name[name].address for name in names if name in spec.nodes_by_name}
-        return Assignment(slots, addresses, to_ticks(spec.ring_depth_s), spec.grid_ticks)
+        slot_capacity = compute_slot_capacity(member.node)
+        return Assignment(slots, addresses, to_ticks(spec.ring_depth_s), spec.grid_ticks, slot_capacity)
 
     def _describe_slot(self, spec: SlotSpec) -> AssignedSlot:
         slot, valid_leases = spec.slot, self._table.get_record(spec.slot).list_valid_leases()
