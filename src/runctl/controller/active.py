@@ -17,6 +17,7 @@ from runctl.controller.processes.absence_observer import AbsenceObserver
 from runctl.controller.processes.failures import FailureRecorder
 from runctl.controller.processes.followers import FollowerMonitor
 from runctl.controller.processes.replicas import ReplicaReconciler
+from runctl.controller.processes.rollout_records import RolloutRecorder
 from runctl.controller.processes.service import ProcessService
 from runctl.controller.processes.transition_reports import TransitionReports
 from runctl.controller.processes.transitions import TransitionReconciler
@@ -229,7 +230,8 @@ class ActiveTerm:
     def _create_process_reconcilers(self) -> list[Reconciler]:
         store, membership, slots = self.store, self.membership, self.slots
         agents = AgentTable(store, membership, self.router)
-        replicas = ReplicaReconciler(store, membership, self.watchdog, agents)
+        rollouts = RolloutRecorder(store, membership, agents, self._followers.progress)
+        replicas = ReplicaReconciler(store, membership, self.watchdog, agents, rollouts)
         transitions = TransitionReconciler(store, membership, self._transitions, agents)
         redundancy = RedundancyChecker(store, membership, slots, self._progress, self._list_conditions)
         restart = RestartReconciler(
@@ -246,7 +248,7 @@ class ActiveTerm:
         absences = AbsenceObserver(store, membership, self._clock, self._transitions, agents)
         failures = FailureRecorder(store, membership, agents, absences.observe_failure)
         service = ProcessService(membership, self.router, agents, replicas)
-        self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, replicas)]
+        self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, rollouts)]
         self._drain_blocker_sources.append(replicas.list_drain_blockers)
         self.publisher.senders += [agents.send_spec_version, replicas.send_desired_state, transitions.forget_agent]
         return [replicas, transitions, restart, failures, self._followers]

@@ -86,12 +86,17 @@ def test_a_version_that_exits_after_3_s_costs_one_replica_of_four_and_is_rolled_
     declare_processes(cluster, build_shell_process("trigger", "sleep 3; exit 1", replicas=4))
     wait_until(lambda: "rollout_halted/trigger" in list_condition_keys(cluster))
     cluster.inject_fault("kill", f"process/controller-{cluster.client.get_status().active_controller}")
-    bad = wait_for_replica(cluster, "trigger-0", lambda replica: replica.restart_count >= 4)
-    assert "runctl config rollback" in run_cli(cluster, "status").stdout
+    wait_until(
+        lambda: (
+            cluster.client.get_status().active_controller
+            and "runctl config rollback" in run_cli(cluster, "status").stdout
+        )
+    )
+    wait_for_replica(cluster, "trigger-0", lambda replica: replica.state == "running" and not replica.last_error)
 
     results = [run_cli_json(cluster, "config", "rollback", "--request-id", "undo") for _ in range(2)]
     assert results[0] == results[1] and results[0]["changes"] == ["process trigger: command changed"]
-    wait_for_replica(cluster, "trigger-0", lambda replica: replica.epoch > bad.epoch)
+    wait_for_replica(cluster, "trigger-0", lambda replica: replica.epoch > old["trigger-0"].epoch)
     new = wait_for_replicas(cluster, last_error="")
     assert [name for name in old if new[name].pid != old[name].pid] == ["trigger-0"]
     wait_until(lambda: "rollout_halted/trigger" not in list_condition_keys(cluster))

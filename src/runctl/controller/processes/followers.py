@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from runctl.controller.batching import BatchCommitter
+from runctl.controller.processes.rollouts import FollowerProgress
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
@@ -18,6 +19,7 @@ from runctl.model.followers import Checkpoint, FollowerStatus
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.processes import format_replica_name
 from runctl.model.ticks import MIN_TICK, count_ticks, intersect_ranges, to_seconds
+from runctl.runs.transitions import get_partition_spec
 
 SCAN_INTERVAL_S = 1.0
 # A follower that keeps up can be behind by its checkpoint interval and a few progress reports.
@@ -34,18 +36,24 @@ class FollowerMonitor:
         self._table = table
         self._progress = progress
         self.statuses: list[FollowerStatus] = []
+        # By replica name.
+        self.progress: dict[str, FollowerProgress] = {}
 
     async def run(self) -> None:
         while True:
-            statuses = []
+            statuses, progress = [], {}
             replica_counts = {process.name: process.replicas for process in self._membership.spec.processes}
             for key, checkpoint in sorted(self._mirror.get_view(CHECKPOINTS).values.items()):
                 process, index = parse_replica_key(CHECKPOINTS, key)
                 if index < replica_counts.get(process, 0):
                     name, lag_s = format_replica_name(process, index), self._compute_lag(checkpoint)
                     statuses.append(FollowerStatus(name, process, len(checkpoint.unread), lag_s))
+                    processed_tick = max((unread[-1][0] for unread in checkpoint.unread.values() if unread), default=0)
+                    progress[name] = FollowerProgress(lag_s, self._get_lag_limit_s(), processed_tick)
                     await asyncio.sleep(0)
             self.statuses[:] = statuses
+            self.progress.clear()
+            self.progress.update(progress)
             await self._delete_undeclared_records()
             await asyncio.sleep(SCAN_INTERVAL_S)
 
@@ -64,10 +72,13 @@ class FollowerMonitor:
                 tick_count = max(tick_count, count_ticks(intersect_ranges(unread, saved)))
         return to_seconds(tick_count)
 
-    def _list_lag_conditions(self) -> Iterator[Condition]:
-        """The limit is the age beyond which a trigger's alert comes too late for the whole look-back."""
+    def _get_lag_limit_s(self) -> float:
+        """Return the lag beyond which a trigger's alert comes too late for the whole look-back."""
         spec = self._membership.spec
-        limit_s = max(MIN_LAG_LIMIT_S, spec.ring_depth_s - spec.dump.pretrigger_s)
+        return max(MIN_LAG_LIMIT_S, spec.ring_depth_s - spec.dump.pretrigger_s)
+
+    def _list_lag_conditions(self) -> Iterator[Condition]:
+        spec, limit_s = self._membership.spec, self._get_lag_limit_s()
         for process in spec.processes:
             if late := [
                 status for status in self.statuses if status.process == process.name and status.lag_s > limit_s
@@ -75,7 +86,8 @@ class FollowerMonitor:
                 names = [status.name for status in late]
                 yield Condition(
                     key=f"follower_behind/{process.name}",
-                    health=Health.HEALTHY,
+                    health=Health.DEGRADED if process.required else Health.HEALTHY,
+                    modules=get_partition_spec(spec, process.partition).modules if process.partition else None,
                     cause=f"process {format_names(names)} has not processed "
                     f"{max(status.lag_s for status in late):.0f} s of saved data",
                     remedy=f"read its output with `runctl logs {names[0]}`; if it is too slow, add replicas",
