@@ -63,10 +63,17 @@ def load_alerts(path: Path) -> list[Alert]:
 class AlertRelay:
     """Call `run` in a task."""
 
-    def __init__(self, context: NodeContext, link: ControllerLink, get_spec: Callable[[], ClusterSpec]) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        link: ControllerLink,
+        get_spec: Callable[[], ClusterSpec],
+        on_alert: Callable[[Alert], None],
+    ) -> None:
         self._server = context.node.server
         self._link = link
         self._get_spec = get_spec
+        self._on_alert = on_alert
         self._path = context.directory / FILE_NAME
         self._peers = PeerPool(context.network)
         self._windows_changed = Signal()
@@ -120,6 +127,7 @@ class AlertRelay:
         self._may_hold_windows = True
         for signal in (self._windows_changed, self._alert_added, self._save_requested):
             signal.notify()
+        self._on_alert(alert)
         return alert
 
     def _list_unrecorded_alerts(self, _connection: Connection, _request: GetUnrecordedAlerts) -> UnrecordedAlerts:
