@@ -78,6 +78,8 @@ class Injector:
             }
         elif fault.kind is FaultKind.SLOW_CPU:
             active.throttle = Throttle(fault.cpu_percent, partial(self._list_throttled_pids, active))
+        elif fault.kind is FaultKind.SLOW_LINK:
+            self._update_link_rates(selections, [*self._active_faults, active])
         self._active_faults.append(active)
         if fault.kind in HALTING_KINDS:
             effect_time = self._halt_processes(active)
@@ -136,12 +138,12 @@ class Injector:
         if kind in FRONTEND_KINDS and has_readout and (target == ALL_SERVERS or target.startswith("site/")):
             return [Selection(frontend) for frontend in self._machines.frontends.values()]
         # Power, network and clock belong to the machine that runs a process.
-        if kind in (*NETWORK_KINDS, FaultKind.CLOCK_STEP, FaultKind.POWER_LOSS):
+        if kind in (*NETWORK_KINDS, FaultKind.SLOW_LINK, FaultKind.CLOCK_STEP, FaultKind.POWER_LOSS):
             return [Selection(selection.machine) for selection in selections]
         return selections
 
     def _check_applicable(self, kind: FaultKind, selections: Iterable[Selection]) -> None:
-        if kind in NETWORK_KINDS and not self._machines.network:
+        if kind in (*NETWORK_KINDS, FaultKind.SLOW_LINK) and not self._machines.network:
             raise SimulationError(f"{kind} needs user and network namespaces, and this cluster runs without them")
         for selection in selections:
             machine, process_name = selection
@@ -204,6 +206,8 @@ class Injector:
             elif active.fault.kind in FRONTEND_REPLY_KINDS:
                 for selection in ended:
                     end_frontend_fault(selection.directory, active.period_indexes[selection])
+            elif active.fault.kind is FaultKind.SLOW_LINK:
+                self._update_link_rates(ended, self._active_faults)
             self._update_devices(active.fault.kind, ended)
         self._resume_processes(restored)
 
@@ -230,6 +234,17 @@ class Injector:
             add_drop_rules(active.firewall_table, flows, list_hosts(self._machines), loss_percent)
         if previous_table:
             delete_drop_rules(previous_table)
+
+    def _update_link_rates(self, selections: Iterable[Selection], active_faults: Collection[ActiveFault]) -> None:
+        """A machine under several `slow-link` faults gets the lowest of their rates."""
+        assert self._machines.network
+        for selection in selections:
+            rates = [
+                active.fault.bytes_per_s
+                for active in active_faults
+                if active.fault.kind is FaultKind.SLOW_LINK and selection in active.selections
+            ]
+            self._machines.network.set_link_rate(selection.machine.host, min(filter(None, rates), default=None))
 
     def _update_devices(self, kind: FaultKind, selections: Iterable[Selection]) -> None:
         """Set the clock or the disk of each machine in `selections` to the effect of all its active faults."""
