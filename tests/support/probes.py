@@ -6,6 +6,7 @@ import select
 import socket
 import subprocess
 import sys
+import threading
 import time
 from datetime import UTC, datetime
 from multiprocessing.connection import Client, Listener
@@ -67,6 +68,18 @@ class Probe:
 
     def open_connection(self, address):
         self.sockets["connection"] = socket.create_connection(address)
+
+    def start_upload(self, address, byte_count):
+        def upload_bytes():
+            with socket.create_connection(address) as connection:
+                connection.sendall(bytes(byte_count))
+
+        threading.Thread(target=upload_bytes).start()
+
+    def count_uploaded_bytes(self):
+        """Accept one connection on the listener, and read it until its end."""
+        with self.sockets.pop("listener") as listener, listener.accept()[0] as connection:
+            return sum(map(len, iter(lambda: connection.recv(2**20), b"")))
 
     def is_connection_closed(self):
         return bool(select.select([self.sockets["connection"]], [], [], 0.3)[0])
