@@ -81,13 +81,15 @@ class SlotProgress(Struct, array_like=True, gc=False):
     slot: SlotId
     epoch: Epoch
     state: CaptureState
-    # The extremes since the previous report to the controller.
+    # The extremes since the previous report to the controller. A peer report has the current age, and no headroom.
     unsaved_age_s: float
     ring_headroom_s: float
     streams: list[StreamProgress]
     frontend_fault: FrontendFault | None = None
     # This writer's fraction, from 0 to 1, of the ticks that all of the slot's writers saved in about the last second.
     saved_share: float = 0.0
+    # How long ago the writer began to read the oldest ticks that it has not saved yet.
+    claim_age_s: float = 0.0
 
 
 class PeerReport(Message, array_like=True):
@@ -114,7 +116,7 @@ class ReportProgress(Request[Done]):
     slots: list[SlotProgress]
     # Its other leases: another writer is saving these slots.
     idle_epochs: dict[SlotId, Epoch]
-    # The storage nodes of its leases that are disconnected or overdue, unless all are.
+    # The storage nodes of its leases that it avoids because they are slow or do not answer, unless none answers.
     late_nodes: list[str] = []
     # The storage nodes of its leases that do not answer this process, whether or not it is appending to them.
     unreachable_nodes: list[str] = []
