@@ -4,6 +4,8 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from runctl.api_server.alert_dispatch import AlertDispatcher
+from runctl.api_server.store_guard import StoreGuard
+from runctl.api_server.window_delivery import WindowDelivery
 from runctl.etcd.keys import STATE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.model.identifiers import NodeKind
@@ -32,10 +34,11 @@ def start_dispatcher(cluster, node):
         mirror=mirror,
         clock=cluster,
         node_context=SimpleNamespace(node=node, network=cluster.create_network(node.address.host)),
-        # The store guard matters only after a rollback of the store, which no seed has.
-        get_service=lambda _: SimpleNamespace(commit_verified=mirror.commit),
+        get_service=lambda service_type: services[service_type],
     )
+    # The store guard matters only after a rollback of the store, which no seed has.
+    services = {StoreGuard: SimpleNamespace(commit_verified=mirror.commit), WindowDelivery: WindowDelivery(context)}
     dispatcher = AlertDispatcher(context)
-    start_service(cluster, mirror.run())
-    start_service(cluster, dispatcher.run())
+    for service in (mirror, services[WindowDelivery], dispatcher):
+        start_service(cluster, service.run())
     return dispatcher

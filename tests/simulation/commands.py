@@ -14,7 +14,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_ticks
 from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
-from runctl.protocol.runs import DeliverAlert
+from runctl.protocol.windows import DeliverWindows
 from runctl.runs import dumps, transitions
 from runctl.runs.change import ControlChange
 from runctl.runs.tables import CONTROL
@@ -64,7 +64,7 @@ class Operator:
     async def deliver_alert(self, alert):
         """Give `alert` to the agents that can be reached, without etcd."""
         agents = list_relay_nodes(self._cluster)
-        calls = [self.peers.call(agent.address, DeliverAlert(alert), 1.0) for agent in agents]
+        calls = [self.peers.call(agent.address, DeliverWindows(alert, needs_sync=True), 1.0) for agent in agents]
         await asyncio.gather(*calls, return_exceptions=True)
 
     async def send_alert_by_both_paths(self, trigger_age_s=0.0, is_drill=False):

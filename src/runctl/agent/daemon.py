@@ -9,7 +9,6 @@ import time
 
 from msgspec.structs import replace
 
-from runctl.agent.alerts import AlertRelay
 from runctl.agent.cache import AgentCache
 from runctl.agent.dumps import DumpTracker
 from runctl.agent.environment import build_client_config, build_environment
@@ -23,6 +22,7 @@ from runctl.agent.reboot import RebootCommand
 from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
+from runctl.agent.windows import WindowRelay
 from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import DATA_KINDS, ClusterSpec, NodeSpec, iterate_server_nodes
@@ -89,7 +89,6 @@ class Agent:
         router.add(SpecVersion, self._accept_spec_version)
         router.add(ReplicaAssignment, self._accept_assignment)
         router.add(RunStateUpdate, lambda _, update: self._supervisor.follow_run_states(update.states))
-        router.add(ScheduleUpdate, self._accept_schedule)
         router.add(FailuresRecorded, lambda _, recorded: self._failure_log.remove_failures(recorded.ids))
         router.add(RestartAgent, lambda *_: self._exit_requested.set())
         router.add(RestartProcess, self._restart_process)
@@ -98,7 +97,8 @@ class Agent:
         self._link.marks = cache.record.marks
         self._link.run_state_cache = cache.record.run_state_cache
         self._link.on_leadership = self._accept_leadership
-        self._relay = AlertRelay(context, self._link, lambda: cache.spec, self._observe_alert)
+        self._link.on_schedule = self._accept_schedule
+        self._relay = WindowRelay(context, self._link, lambda: cache.spec, self._observe_alert)
 
     async def run(self) -> bool:
         """Return True if the agent must be restarted, in which case its processes are still running."""
@@ -182,7 +182,7 @@ class Agent:
         self._sent_report = None
         self._status_changed.notify()
 
-    def _accept_schedule(self, _connection: Connection, update: ScheduleUpdate) -> None:
+    def _accept_schedule(self, update: ScheduleUpdate) -> None:
         self._cache.set_marks(self._link.marks)
         self._cache.set_run_state_cache(self._link.run_state_cache)
         self._dumps.observe_schedule(update.schedule, update.present_tick, time.monotonic())

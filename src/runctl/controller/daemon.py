@@ -6,7 +6,7 @@ import logging
 
 from runctl.controller.active import ActiveTerm
 from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat
-from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.client import open_store
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, LIVE_PREFIX, LOSSES, SLOTS, SPEC, TERM, TermRecord
@@ -19,10 +19,19 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import MIN_HEARTBEAT_INTERVAL_S
 from runctl.node.context import NodeContext
-from runctl.node.signals import Broadcast
+from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.base import Message
 from runctl.protocol.clock import GetClusterTime
-from runctl.protocol.membership import NOT_ACTIVE, ControllerHeartbeat, Heartbeat, NodeExit, Register, StorageReport
+from runctl.protocol.membership import (
+    NOT_ACTIVE,
+    ControllerHeartbeat,
+    Heartbeat,
+    HighWaterMarks,
+    MarksReport,
+    NodeExit,
+    Register,
+    StorageReport,
+)
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import RefusedError
 from runctl.transport.network import DatagramListener
@@ -44,6 +53,9 @@ class Controller(Router):
         self._clock = DetectorClock(node)
         self._election = Election()
         self._checked = Broadcast()
+        self._store_check_requested = Signal()
+        # Registered members that get their desired state when the store has been checked against their marks.
+        self._unanswered_members: dict[str, Member] = {}
         self._message_counter = itertools.count(1)
         self._served_term = 0
         self._heartbeat_sequences = itertools.count()
@@ -56,6 +68,7 @@ class Controller(Router):
         self._mirror.get_view(LOSSES)
         self._reset_listeners()
         self.add(Register, self._register_member)
+        self.add(MarksReport, self._accept_marks)
         self.add(GetClusterTime, lambda *_: self._clock.report_time())
         self.add(NodeExit, self._membership.record_exit)
         self.add(StorageReport, self._membership.record_storage_report)
@@ -68,6 +81,7 @@ class Controller(Router):
                 group.create_task(self._mirror.run())
                 group.create_task(self._clock.run())
                 group.create_task(self.rollback_detector.follow_registry())
+                group.create_task(self._check_store())
                 group.create_task(self._observe_heartbeats(datagrams))
                 while True:
                     await self._serve_term(await self._acquire_term())
@@ -109,12 +123,32 @@ class Controller(Router):
 
     def _register_member(self, connection: Connection, registration: Register) -> None:
         if member := self._membership.record_registration(connection, registration):
-            # A daemon's marks come from what controllers have published, so a current store never lags them.
-            if self.rollback_detector.add_marks([registration.marks]) and self.rollback_detector.describe_regression():
-                self._abandon_term()
-            if self.active:
+            if self._add_marks(registration.marks):
+                # The store may be older than the cluster, and its content must then not be passed on.
+                self._unanswered_members[member.node.name] = member
+            elif self.active:
                 self.active.publisher.send_desired_state(member)
             self._membership.notify_change(member)
+
+    def _accept_marks(self, _: Connection, report: MarksReport) -> None:
+        self._add_marks(report.marks)
+
+    def _add_marks(self, marks: HighWaterMarks) -> bool:
+        """Return whether `marks` are new and ahead of the mirror, in which case the store is checked."""
+        is_ahead = self.rollback_detector.add_marks([marks]) and bool(self.rollback_detector.describe_regression())
+        if is_ahead:
+            self._store_check_requested.notify()
+        return is_ahead
+
+    async def _check_store(self) -> None:
+        while True:
+            await self._store_check_requested.wait()
+            if self._reconcilers and not self._reconcilers.done() and await self.rollback_detector.confirm_regression():
+                self._abandon_term()
+            members, self._unanswered_members = self._unanswered_members, {}
+            if self.active:
+                for member in members.values():
+                    self.active.publisher.send_desired_state(member)
 
     async def _observe_heartbeats(self, datagrams: DatagramListener) -> None:
         membership = self._membership
