@@ -16,11 +16,9 @@ from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.protocol.windows import DeliverWindows
 from runctl.runs import dumps, transitions
-from runctl.runs.change import ControlChange
-from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
-from tests.simulation.alert_path import list_relay_nodes
+from tests.simulation.alert_path import list_relay_nodes, prepare_change
 from tests.simulation.store import RemoteStore
 from tests.simulation.virtual_cluster import PARTITION
 
@@ -121,11 +119,8 @@ class Operator:
 
     async def commit_change(self, edit):
         with contextlib.suppress(TransportError, StoreUnavailableError):
-            [entry], _ = await self._store.get_keys([CONTROL.prefix])
-            control = CONTROL.decode(entry.value) if entry.value else None
-            change = ControlChange(control, self._cluster.spec, self._cluster.get_present_tick(), "operator")
-            edit(change)
-            result = await self._store.commit(change.build_transaction(entry.revision))
+            change, revision = await prepare_change(self._cluster, self._store, edit)
+            result = await self._store.commit(change.build_transaction(revision))
             if result.outcome is Outcome.APPLIED and change.control.last_run_number != change.original.last_run_number:
                 self.started_run_numbers.append(change.control.last_run_number)
             return result.outcome

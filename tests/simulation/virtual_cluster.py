@@ -96,8 +96,6 @@ class VirtualCluster:
         self.processes, self.daemons = {}, {}
         # By host: each agent's process, and the agent.
         self._agents = {}
-        # The ticks at which the control plane was paused and resumed.
-        self.control_outages = []
         self.errors = []
         # The virtual time for which each item of a controller's work queue blocks that controller.
         self.work_item_cost_s = 0.0
@@ -205,6 +203,7 @@ class VirtualCluster:
             network=network,
             frontend_network=network,
             read_work_clock=partial(self._read_work_clock, process),
+            read_cpu_time=lambda: process.cpu_time_s,
             read_wall_clock=lambda: self.spec.convert_tick_to_time(FIRST_TICK + to_ticks(self.loop.time())),
         )
         if node.kind is NodeKind.CONTROLLER:

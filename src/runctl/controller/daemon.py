@@ -5,8 +5,9 @@ import itertools
 import logging
 
 from runctl.controller.active import ActiveTerm
-from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat
+from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat, has_healthy_successor
 from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.starvation import StarvationDetector
 from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.client import open_store
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, LIVE_PREFIX, LOSSES, SLOTS, SPEC, TERM, TermRecord
@@ -52,6 +53,7 @@ class Controller(Router):
         self._membership = Membership(node.spec)
         self._clock = DetectorClock(node)
         self._election = Election()
+        self._starvation = StarvationDetector(CHECK_INTERVAL_S)
         self._checked = Broadcast()
         self._store_check_requested = Signal()
         # Registered members that get their desired state when the store has been checked against their marks.
@@ -156,6 +158,7 @@ class Controller(Router):
         while True:
             interval_s = membership.timing.heartbeat_interval_s
             membership.clock.advance(asyncio.get_running_loop().time(), max_step_s=1.5 * interval_s)
+            self._sample_cpu_time()
             for message in datagrams.receive_datagrams():
                 if isinstance(message, Heartbeat):
                     membership.record_heartbeat(message)
@@ -170,17 +173,34 @@ class Controller(Router):
     def _record_message(self) -> None:
         """With thousands of members, one iteration of the event loop can delay the heartbeat timer past the timeout."""
         if next(self._message_counter) % MESSAGES_PER_HEARTBEAT == 0:
+            self._sample_cpu_time()
             self._send_heartbeat()
 
+    def _sample_cpu_time(self) -> None:
+        was_starved = self._starvation.was_recently_starved
+        self._starvation.record_sample(asyncio.get_running_loop().time(), self._node.read_cpu_time())
+        if self._starvation.is_starved and not was_starved:
+            logger.warning("this controller is starved of CPU time, and leaves the term to any that is not")
+
+    def _should_yield_term(self) -> bool:
+        """An active controller yields by ceasing to claim its term, and works on until a standby has taken over."""
+        return self._starvation.is_starved and has_healthy_successor(
+            self._list_peer_reports(), self._membership.alive_count
+        )
+
     def _send_heartbeat(self) -> None:
+        claimed_term = 0
+        if self.active and self.active.is_claiming_term() and not self._should_yield_term():
+            claimed_term = self.active.store.term
         heartbeat = ControllerHeartbeat(
             self._node.node.name,
             self._node.incarnation,
             next(self._heartbeat_sequences),
-            active_term=self.active.store.term if self.active and self.active.is_claiming_term() else 0,
+            active_term=claimed_term,
             heard_term=0 if self.active else self._election.heard_term,
             alive_count=self._membership.alive_count,
             marks=self.rollback_detector.state.marks,
+            was_recently_starved=self._starvation.was_recently_starved,
         )
         controllers = self._membership.list_members(NodeKind.CONTROLLER)
         self._node.network.send_datagram([member.node.address for member in controllers], heartbeat)
@@ -208,6 +228,8 @@ class Controller(Router):
         is_delayed = server in directives.draining_servers or self.rollback_detector.has_missed_transitions(
             peer.heartbeat.marks for peer in peers
         )
+        if self._starvation.was_recently_starved and has_healthy_successor(peers, membership.alive_count):
+            is_delayed = True
         return self._node.node.name in membership.members and self._election.decide_campaign(
             membership.clock.time,
             record,

@@ -26,3 +26,5 @@ class NodeContext:
     read_wall_clock: Callable[[], datetime] = lambda: datetime.now(UTC)
     # Measures time budgets. Unlike the event loop's clock, it advances during a callback.
     read_work_clock: Callable[[], float] = time.monotonic
+    # The CPU time of all of this process's threads.
+    read_cpu_time: Callable[[], float] = time.process_time

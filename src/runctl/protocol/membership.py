@@ -78,6 +78,8 @@ class ControllerHeartbeat(Heartbeat):
     # The number of daemons that the sender hears.
     alive_count: int = 0
     marks: HighWaterMarks = HighWaterMarks()
+    # If true, a starved controller gains nothing by handing its term to the sender.
+    was_recently_starved: bool = False
 
 
 class NodeExit(Message):
