@@ -271,12 +271,13 @@ class ActiveTerm:
     def _create_slot_reconcilers(self, detector: RollbackDetector) -> list[Reconciler]:
         table, progress, requests, membership = self.slots, self._progress, self._requests, self.membership
         clock, specs = self._clock, self.store.mirror.get_view(SPEC)
-        assignments = AssignmentPublisher(table, progress, membership, lambda: self.store.directives)
+        assignments = AssignmentPublisher(table, progress, membership, self.work, lambda: self.store.directives)
         leases = LeaseReconciler(
             table,
             progress,
             WriterMonitor(table, progress, requests, membership, lambda address: address not in clock.unreachable),
             membership,
+            self.work,
             self.watchdog,
             lambda: self.store.directives,
             clock.get_confirmed_tick,
@@ -290,14 +291,14 @@ class ActiveTerm:
         health = ClusterHealth(self.store, self.membership, self.slots, self._list_drain_blockers)
         MoveService(self.router, table, membership, leases)
         self.publisher.senders.append(assignments.mark_member)
-        specs.listeners.append(leases.check_all_slots)
-        self.store.mirror.get_view(DIRECTIVES).listeners.append(leases.check_all_slots)
+        specs.listeners.append(leases.queue_refresh)
+        self.store.mirror.get_view(DIRECTIVES).listeners.append(leases.queue_refresh)
         self._condition_sources += [
             lambda: health.list_conditions(leases.unreserved_slots),
             leases.list_conditions,
             logs.list_conditions,
         ]
-        return [assignments, leases, logs]
+        return [leases, logs]
 
     def _create_repair_reconciler(self, archive: ArchiveReconciler) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots
