@@ -118,7 +118,7 @@ class ActiveTerm:
         self._outcomes = OutcomeTracker()
         self._lag = LagEstimator(self.membership, self._progress, self._requests)
         self._hazards = DrainHazards(self.store, self.membership, self.slots, self._progress)
-        self._followers = FollowerMonitor(mirror, self.store.batches, membership, self.slots, self._progress)
+        self._followers = FollowerMonitor(self.store, membership, self.slots, self._progress, clock)
         # Queries are answered while the store is recovered, so these lists grow when the reconcilers are created.
         self._condition_sources: list[Callable[[], Iterable[Condition]]] = [self.work.list_conditions]
         self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = []

@@ -26,10 +26,12 @@ class FollowerProgress(NamedTuple):
     lag_limit_s: float
     # The highest tick that it has processed on any slot.
     processed_tick: int
+    # False while an outage of etcd can explain an old checkpoint.
+    is_current: bool = True
 
     @property
     def is_behind(self) -> bool:
-        return self.lag_s > self.lag_limit_s
+        return self.is_current and self.lag_s > self.lag_limit_s
 
 
 class ReplicaObservation(NamedTuple):
