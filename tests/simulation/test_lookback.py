@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from runctl.controller.archive.catalogue import CATALOGUE
+from runctl.etcd.archive_tables import CATALOGUE
 from runctl.etcd.keys import LOSSES, TERM, TRIMS, parse_log_key
 from runctl.etcd.store import Transaction
 from runctl.model.archive import ArchiveFile, FileState, build_file_ranges
