@@ -149,6 +149,7 @@ class Scheduler:
                 targets = [
                     f"{method}/{roles}" for method in methods for roles in ("controller", "etcd", "controller,etcd")
                 ]
+                targets += [f"{FaultKind.SLOW_CPU}/controller"] * len(methods)
             case "first-rack":
                 targets = [f"rack/{spec.servers[0].rack}"]
             case "snapshot":
