@@ -5,15 +5,15 @@ about ten iterations of that loop, and times out if each of them applies every w
 queued here in small items, and each iteration runs only as many as fit its time budget.
 
 An item is a handler and a key, such as a slot. It is queued at most once, so the handler must read the current state
-and not depend on the event that queued it. Handlers do not await: one that needs I/O starts it, and queues an item
-when the result arrives.
+and not depend on the event that queued it. Handlers do not await: one that needs I/O calls `start_task`, and the task
+queues an item when the result arrives.
 """
 
 import asyncio
 import heapq
 import itertools
 from collections import OrderedDict
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Coroutine, Hashable, Iterator
 from enum import IntEnum
 from typing import Any, NamedTuple, TypeVar
 
@@ -60,6 +60,7 @@ class WorkQueue:
         self._read_clock = read_clock
         self._loop = asyncio.get_running_loop()
         self._changed = Signal()
+        self._tasks = asyncio.TaskGroup()
         self._sequences = itertools.count()
         # For each priority, its items in order of arrival, each with a sequence number that orders all priorities.
         self._ready: list[OrderedDict[WorkItem, int]] = [OrderedDict() for _ in WorkPriority]
@@ -85,7 +86,15 @@ class WorkQueue:
             self._due_times[item, priority] = due_time
             heapq.heappush(self._timers, (due_time, next(self._sequences), item, priority))
 
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run a handler's I/O. The task is cancelled with `run`."""
+        self._tasks.create_task(coroutine)
+
     async def run(self) -> None:
+        async with self._tasks:
+            await self._run_forever()
+
+    async def _run_forever(self) -> None:
         while True:
             self._expire_timers()
             if self._priorities:

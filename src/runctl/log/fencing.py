@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from runctl.model.extents import Extent, StorageReplica, count_racks, merge_extents
 from runctl.model.identifiers import Epoch, Stream
-from runctl.model.leases import Lease
+from runctl.model.leases import UNKNOWN_BOOT_ID, Lease
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, TickSet
 from runctl.protocol.storage import FenceEntry, LogInventory
 
@@ -50,6 +50,30 @@ def compute_fenced_tick(
         if not unanswered or count_racks(unproven) < lease.replica_count:
             return tick
     return MIN_TICK
+
+
+def list_blocking_nodes(
+    lease: Lease, answers: Mapping[str, FenceAnswer], silent_nodes: Collection[str], lost_nodes: Collection[str]
+) -> list[str]:
+    """Return the `silent_nodes` of `lease` if it cannot be fenced without them, even once all others have answered.
+
+    With the nodeset a, b, c and two replicas, every copyset has a or b. So a silent c blocks nothing, unless a or b is
+    silent too, or has restarted, or has damage.
+    """
+
+    def can_prove_absence(replica: StorageReplica) -> bool:
+        if replica.node in silent_nodes or replica.node in lost_nodes:
+            return False
+        answer = answers.get(replica.node)
+        if answer is None:
+            return replica.boot_id != UNKNOWN_BOOT_ID
+        return answer.replica == replica and not answer.has_damage
+
+    if count_racks(replica for replica in lease.nodeset if not can_prove_absence(replica)) < lease.replica_count:
+        return []
+    return [
+        replica.node for replica in lease.nodeset if replica.node in silent_nodes and replica.node not in lost_nodes
+    ]
 
 
 def list_found_extents(answers: Collection[FenceAnswer], stream: Stream, excluded: list[TickRange]) -> list[Extent]:

@@ -23,7 +23,7 @@ from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap, clip_gaps, merge_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.leases import SlotRecord, Writer, WriterRole
-from runctl.model.ticks import MAX_TICK, Tick, TickRange, intersect_ranges, subtract_ranges
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, subtract_ranges
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
 from runctl.protocol.membership import NOT_ACTIVE
@@ -63,14 +63,12 @@ class ProgressTable:
         self._table = table
         self._membership = membership
         self._clock = membership.clock
-        self._work = work
+        self.work = work
         self._queued_reports: deque[QueuedReport] = deque()
         self._rates: dict[SlotId, float] = {}
         self._state_change_times: dict[SlotId, float] = {}
         self.extents: defaultdict[LogId, list[Extent]] = defaultdict(list)
         self.losses: defaultdict[LogId, list[Gap]] = defaultdict(list)
-        # The ticks whose commit is requested as soon as they are saved.
-        self._awaited_ranges: dict[LogId, list[TickRange]] = {}
         # Each result of `list_unsaved_ranges`, after the two lists that it derives from.
         self._unsaved_ranges: dict[LogId, tuple[list[TickRange], list[Extent], list[TickRange]]] = {}
         # By node name: the slots that the writer owned and was capturing without a fault at its latest report.
@@ -86,16 +84,6 @@ class ProgressTable:
 
     def add_extents(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
         self.extents[slot, stream] = extend_extents(self.extents[slot, stream], extents)
-        if awaited := self._awaited_ranges.pop((slot, stream), None):
-            awaited = intersect_ranges(self._table.list_uncommitted_ranges(slot, stream), awaited)
-            self._awaited_ranges[slot, stream] = awaited
-            if any(extent.start_tick < end <= extent.end_tick for extent in extents for _, end in awaited):
-                self._table.request_commit([slot])
-
-    def commit_when_saved(self, slot: SlotId, stream: Stream, ranges: list[TickRange]) -> None:
-        self._awaited_ranges[slot, stream] = [*self._awaited_ranges.get((slot, stream), ()), *ranges]
-        if self.get_saved_tick(slot, stream) >= ranges[-1][1]:
-            self._table.request_commit([slot])
 
     def list_extents(self, slot: SlotId, stream: Stream) -> list[Extent]:
         """Return disjoint extents in order, with the epochs that readers show."""
@@ -169,7 +157,7 @@ class ProgressTable:
         """A writer awaits the reply before it sends another report, so a controller that is behind gets fewer."""
         report = QueuedReport(message, self._clock.time, asyncio.get_running_loop().create_future())
         self._queued_reports.append(report)
-        self._work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
+        self.work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
         return report.reply
 
     def refuse_queued_reports(self, *_: object) -> None:
@@ -180,7 +168,7 @@ class ProgressTable:
     def _apply_next_report(self, _key: None) -> None:
         report = self._queued_reports.popleft()
         if self._queued_reports:
-            self._work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
+            self.work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
         report.reply.set_result(None)
         self._apply_report(report.message, report.arrival_time)
 
