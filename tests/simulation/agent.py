@@ -27,7 +27,7 @@ class SimulatedAgent:
         link.call = ControllerClient(self._peers, self._controller_addresses).call
         alerts = list(previous_agent.relay.alerts._synced_alerts) if previous_agent else []
         with patch("runctl.agent.alerts.load_alerts", lambda _: alerts):
-            self.relay = WindowRelay(context, link, lambda: spec)
+            self.relay = WindowRelay(context, link, lambda: spec, lambda *_: None)
 
     async def run(self):
         router = Router()

@@ -5,8 +5,8 @@ import re
 from collections import defaultdict, deque
 from unittest.mock import patch
 
-from runctl.log import replication
-from runctl.readout import capture, poller
+from runctl.log import completion, replication, window
+from runctl.readout import capture, scheduler
 from runctl.sim.frontend import generator
 from runctl.storage import copier, group_commit
 from runctl.storage.batch import count_payload_bytes
@@ -16,7 +16,7 @@ from runctl.transport.codec import encode_value
 from tests.simulation import network
 
 BYTE_SCALE = 512
-SCALED_MODULES = (replication, capture, poller, generator, copier, group_commit)
+SCALED_MODULES = (completion, replication, window, capture, scheduler, generator, copier, group_commit)
 SEGMENT_BYTES = 2**19
 
 

@@ -43,7 +43,7 @@ class Readout:
         self._alert_windows: list[Window] = []
         self._assignment: Assignment | None = None
         self._is_report_acknowledged = False
-        self.slots = CaptureSet(context, self._link, self._group, self._create_frontend)
+        self.slots = CaptureSet(context, self._link, self._create_frontend)
         self._link.on_leadership = self.slots.changed.notify
         self._link.on_schedule = self._set_schedule
         router.add(Assignment, self._set_assignment)
@@ -60,6 +60,7 @@ class Readout:
         try:
             async with self._group:
                 self._group.create_task(self._link.run())
+                self._group.create_task(self.slots.scheduler.run())
                 self._group.create_task(self._clock.follow_controller(self._link.call))
                 await self._report_progress()
         finally:
@@ -93,7 +94,7 @@ class Readout:
             failed_states.add(CaptureState.FRONTEND_UNREACHABLE)
         captures = self.slots.captures
         leases = {slot: capture.lease for slot, capture in captures.items() if capture.state not in failed_states}
-        return HeldSlots(await confirm_leases(leases, self.slots._replicator._connections.get_connection))
+        return HeldSlots(await confirm_leases(leases, self.slots.get_storage_connection))
 
     def _reconcile_slots(self) -> None:
         if self._assignment and self._schedule:
@@ -122,8 +123,7 @@ class Readout:
             await self.slots.changed.wait(link.get_phase_delay(link.timing.progress_interval_s))
             elapsed_s, report_time = loop.time() - report_time, loop.time()
             if self._schedule:
-                progress = *self.slots.collect_progress(elapsed_s), self.slots.list_late_nodes()
-                report = ReportProgress(self.slots.writer, sequence, self._schedule.version, *progress)
+                report = self.slots.build_report(sequence, self._schedule.version, elapsed_s)
                 # With one report in flight, a slow controller gets fewer reports instead of a backlog.
                 if call is None or call.done():
                     call = self._group.create_task(self._send_report(report))
