@@ -119,6 +119,7 @@ def start_probe_cluster(directory, spec, subnet):
             is_directory_created=False,
         )
     )
+    layout.frontends_directory.mkdir()
     layout.spec_path.write_bytes(msgspec.json.encode(spec))
     environment = os.environ | {CLUSTER_ID_VARIABLE: cluster_id, "SPT_NOENV": "1", "OPENBLAS_NUM_THREADS": "1"}
     environment["PYTHONPATH"] = os.pathsep.join(sys.path)

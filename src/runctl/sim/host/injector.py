@@ -10,6 +10,7 @@ from pathlib import Path
 
 from runctl.api.errors import BadInputError
 from runctl.model.spec import iterate_server_nodes
+from runctl.model.ticks import MAX_TICK, Tick
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import (
     ALL_SERVERS,
@@ -22,6 +23,8 @@ from runctl.sim.faults import (
     Fault,
     FaultKind,
 )
+from runctl.sim.frontend.clock import open_clock
+from runctl.sim.frontend.fault_log import append_fault_ticks
 from runctl.sim.frontend.settings import read_plan
 from runctl.sim.host import disk_contents
 from runctl.sim.host.disk import DiskFault
@@ -68,7 +71,9 @@ class Injector:
         self._check_applicable(fault.kind, selections)
         _check_slots(fault, selections)
         if fault.kind in DISK_CONTENT_KINDS:
-            return self._change_disk_contents(fault.kind, selections)
+            effect_time = self._change_disk_contents(fault.kind, selections)
+            self._log_affected_hosts(selections)
+            return effect_time
         active = ActiveFault(fault, selections)
         if fault.kind in NETWORK_KINDS:
             self._update_firewall(active)
@@ -90,6 +95,7 @@ class Injector:
             effect_time = time.monotonic()
         if fault.duration_s is not None:
             active.end_time = effect_time + fault.duration_s
+        self._log_affected_hosts(selections)
         return effect_time
 
     def restore_targets(self, targets: Collection[str]) -> float:
@@ -210,6 +216,17 @@ class Injector:
                 self._update_link_rates(ended, self._active_faults)
             self._update_devices(active.fault.kind, ended)
         self._resume_processes(restored)
+        self._log_affected_hosts(restored)
+
+    def _log_affected_hosts(self, selections: Iterable[Selection]) -> None:
+        """Call this when a fault on `selections` has begun or ended."""
+        directory = self._machines.layout.frontends_directory
+        present_tick = open_clock(directory).get_present_tick()
+        faulty_machines = {selection.machine for selection in self._select_affected(*FaultKind)}
+        last_fault_ticks: dict[str, Tick] = {}
+        for machine, _ in selections:
+            last_fault_ticks |= dict.fromkeys(machine.hosts, MAX_TICK if machine in faulty_machines else present_tick)
+        append_fault_ticks(directory, last_fault_ticks)
 
     def _resume_processes(self, selections: Collection[Selection]) -> None:
         """Continue and restart `selections`, as far as no active fault prevents it."""
