@@ -74,7 +74,9 @@ class ChaosTrial:
         self._cluster = cluster = experiment.cluster
         self._settings = settings
         kinds: list[ActionKind] = [*FaultKind, *FREQUENT_KINDS, *CompoundFault, *OperatorCommand]
-        kinds = [kind for kind in kinds if cluster.has_private_network or kind not in NETWORK_KINDS]
+        kinds = [
+            kind for kind in kinds if cluster.has_private_network or kind not in (*NETWORK_KINDS, FaultKind.SLOW_LINK)
+        ]
         self._scheduler = Scheduler(cluster.spec, settings.generator, kinds)
         self._monitor = RecoveryMonitor(cluster)
         self._sampler = ResourceSampler(cluster)
