@@ -51,7 +51,15 @@ class ClockHealth:
             if now - time < FAULT_HOLD_S:
                 cause = f"front-end {address} answered a clock request with a reply that violates the protocol"
                 yield from build_condition("frontend_reply", address, cause, "check the front-end with `runctl doctor`")
-        if (step := clock.state.latest_step) and now - step.time < STEP_NOTICE_S:
+        if now - clock.state.server_fault_time < STEP_NOTICE_S:
+            yield Condition(
+                key=f"server_clock/{clock.server_name}",
+                health=Health.HEALTHY,
+                cause=f"the clock of server {clock.server_name} drifted from the front-ends and the other controllers",
+                remedy="check the time service of that server; its controller corrects the error meanwhile",
+                subjects=(clock.server_name,),
+            )
+        if (step := clock.state.latest_step) and not step.is_local and now - step.time < STEP_NOTICE_S:
             cause = f"the cluster clock stepped by {to_seconds(step.step_ticks):+.1f} s to follow the front-ends"
             yield Condition(key="clock_step", health=Health.HEALTHY, cause=cause, remedy="check the timing system")
         yield from self._list_repeated_tick_conditions(now)

@@ -78,6 +78,7 @@ class DetectorClock(ProcessClock):
 
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
+        self.server_name = context.node.server.name
         self._frontend_peers = PeerPool(context.frontend_network)
         self._controller_peers = PeerPool(context.network)
         # The front-ends that gave no valid answer to their latest poll.
@@ -115,7 +116,7 @@ class DetectorClock(ProcessClock):
     def _update_clock(self) -> None:
         self._read_wall_clock()
         self.state.update_offset(now := get_monotonic_time())
-        self.latest_errors |= {address: (now, ticks) for address, ticks in self.state.list_errors().items()}
+        self.latest_errors |= {address: (now, ticks) for address, ticks in self.state.list_frontend_errors().items()}
         self.updated.notify()
 
     async def _poll_controllers(self) -> None:

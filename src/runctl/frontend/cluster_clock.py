@@ -7,9 +7,14 @@ So no front-end, wall clock or controller can move the clock alone in less than 
 A cold start has no agreed time, so a first clock that is ahead of the wall clock is unconfirmed until it has lasted.
 One that is behind the wall clock causes no false loss, but until it has lasted it cannot prove that no data is due.
 
+A time daemon that corrects a server's wall clock also changes the rate of its monotonic clock, by far more than
+MAX_DRIFT. Every front-end then seems to drift. The other controllers' clocks tell the two cases apart: a front-end is
+wrong only if it disagrees with them too.
+
 Times are seconds on the monotonic clock. An offset is the detector time minus the monotonic time, in ticks.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple, Self
 
@@ -66,6 +71,8 @@ class OffsetCandidate(NamedTuple):
 class ClockStep(NamedTuple):
     time: float
     step_ticks: int
+    # The step corrected this server's clock, so the time of the rest of the cluster has not changed.
+    is_local: bool = False
 
 
 class ClusterClock:
@@ -73,6 +80,8 @@ class ClusterClock:
         # The number of configured front-ends. It is 0 in a process that reads only some, and so takes no vote.
         self.frontend_count = 0
         self.latest_step: ClockStep | None = None
+        # When this server's own clock was last found to be wrong.
+        self.server_fault_time = -math.inf
         self.is_confirmed = False
         self._bounds: OffsetBounds | None = None
         self._start_time = 0.0
@@ -80,6 +89,10 @@ class ClusterClock:
         self._wall_bounds = OffsetBounds(0, 0, 0.0)
         # The least by which the wall clock has been ahead of this clock since its latest step.
         self._wall_lead_ticks: int = MAX_TICK
+        # The recent readings of other controllers' clocks.
+        self._references: list[OffsetBounds] = []
+        # When most front-ends last disagreed with this clock, and with all of `_references`.
+        self._frontend_fault_time = -math.inf
         self._has_reference = False
         self._had_majority = False
         self._is_outvoted = False
@@ -124,11 +137,23 @@ class ClusterClock:
             if self._bounds and not self._agrees_with(sample.latest)
         }
 
+    def list_frontend_errors(self) -> dict[Address, int]:
+        """Return those of `list_errors` that are errors by the other controllers' clocks too."""
+        return {
+            address: error_ticks
+            for address, error_ticks in self.list_errors().items()
+            if not any(self._samples[address].latest.agrees_with(reference) for reference in self._references)
+        }
+
     def needs_reference(self, now: float) -> bool:
         time = self.get_time(now)
         if time is None or not time.is_confirmed or (not self._has_reference and time.age_s < LASTING_S):
             return True
-        return time.latest_tick - time.earliest_tick > TOLERANCE_TICKS or bool(self.list_errors())
+        if time.latest_tick - time.earliest_tick > TOLERANCE_TICKS:
+            return True
+        # A process that judges the front-ends asks early, so that it has the references before it must blame one.
+        tolerance_ticks = TOLERANCE_TICKS // 2 if self.frontend_count else TOLERANCE_TICKS
+        return not all(self._agrees_with(sample.latest, tolerance_ticks) for sample in self._samples.values())
 
     def set_wall_tick(self, wall_tick: Tick, now: float) -> None:
         self._wall_bounds = OffsetBounds.from_round_trip(wall_tick, wall_tick, now, now)
@@ -143,6 +168,8 @@ class ClusterClock:
     def add_reference(self, reference: ClusterTime, request_time: float, now: float) -> None:
         """Take a controller's clock if this one is newer, or if it has more front-ends and another reason for trust."""
         bounds = OffsetBounds.from_round_trip(reference.earliest_tick, reference.latest_tick, request_time, now)
+        self._references.append(bounds)
+        self._attribute_errors(now)
         is_older = reference.age_s >= min(LASTING_S, now - self._start_time)
         if self._agrees_with(bounds):
             self._narrow_bounds(bounds, now)
@@ -160,6 +187,7 @@ class ClusterClock:
 
     def update_offset(self, now: float) -> None:
         self._count_votes(now)
+        self._attribute_errors(now)
         self._wall_lead_ticks = self.get_possible_lag_ticks(now)
         if self._bounds and not self.is_confirmed:
             # Waiting for longer than the lead could lose more than a wrong clock would.
@@ -167,6 +195,17 @@ class ClusterClock:
             delay_s = min(LASTING_S, to_seconds(lead_ticks)) if lead_ticks > WALL_CLOCK_TOLERANCE_TICKS else 0.0
             is_undisputed = not self.list_errors() or self._agrees_with(self._find_candidate().bounds)
             self.is_confirmed = is_undisputed and now - self._start_time >= delay_s
+
+    def _attribute_errors(self, now: float) -> None:
+        """If most front-ends disagree with this clock, record whether they or this server caused that."""
+        self._references = [bounds for bounds in self._references if now - bounds.time < MAX_SAMPLE_AGE_S]
+        if not self.frontend_count or 2 * len(self.list_errors()) <= len(self._samples):
+            return
+        if 2 * len(self.list_frontend_errors()) > len(self._samples):
+            self._frontend_fault_time = now
+        # After a real step of the front-ends, another controller may adopt it a moment before this one does.
+        elif self._had_majority and now - self._frontend_fault_time > MAX_SAMPLE_AGE_S:
+            self.server_fault_time = now
 
     def _count_votes(self, now: float) -> None:
         self._samples = {
@@ -201,8 +240,10 @@ class ClusterClock:
             return candidate.constant_s >= CONFIRMED_S and candidate.vote_count >= agreeing_count + self._had_majority
         return candidate.constant_s >= LASTING_S and 2 * candidate.vote_count > self.frontend_count
 
-    def _agrees_with(self, bounds: OffsetBounds) -> bool:
-        return self._bounds is not None and self._bounds.extrapolate_to(bounds.time).agrees_with(bounds)
+    def _agrees_with(self, bounds: OffsetBounds, tolerance_ticks: int = TOLERANCE_TICKS) -> bool:
+        if self._bounds is None:
+            return False
+        return self._bounds.extrapolate_to(bounds.time).agrees_with(bounds, tolerance_ticks)
 
     def _is_preferred_by_wall_clock(self, bounds: OffsetBounds) -> bool:
         """The smaller tolerance decides between two offsets that are both within the larger one."""
@@ -228,6 +269,6 @@ class ClusterClock:
 
     def _step_clock(self, bounds: OffsetBounds, age_s: float, now: float) -> None:
         if self._bounds:
-            self.latest_step = ClockStep(now, bounds.low - self._bounds.low)
+            self.latest_step = ClockStep(now, bounds.low - self._bounds.low, is_local=self.server_fault_time == now)
         self._bounds, self._start_time, self.is_confirmed = bounds, now - age_s, False
         self._wall_lead_ticks = MAX_TICK
