@@ -2,6 +2,7 @@
 
 import time
 
+from runctl.model.timing import MAX_EVICTION_TIMEOUT_S
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.promises import (
     RESUME_BOUND_S,
@@ -55,8 +56,8 @@ def list_moved_slots(cluster, initial_slots):
 
 
 def wait_for_moves(cluster, initial_slots, orphans, fault_time):
-    """Require that exactly `orphans` have moved, once each, within the 10 s of P5 from `fault_time`."""
-    timeout_s = fault_time + RESUME_BOUND_S - time.monotonic()
+    """Require that exactly `orphans` have moved, once each, within the eviction timeout plus 1 s of `fault_time`."""
+    timeout_s = fault_time + MAX_EVICTION_TIMEOUT_S + 1 - time.monotonic()
     wait_until(lambda: list_moved_slots(cluster, initial_slots) >= orphans, timeout_s)
     assert count_moves(cluster, initial_slots) == dict.fromkeys(orphans, 1)
 
