@@ -35,12 +35,23 @@ class AssignmentPublisher:
         self._work = work
         # What the latest assignment of each slot had, if it had any.
         self._unavailable_ranges: dict[SlotId, dict[Stream, list[TickRange]]] = {}
+        membership.change_listeners.append(self._handle_storage_failure)
         table.record_listeners.append(self._mark_writers)
         progress.listeners.append(self._check_report)
 
     def mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
             self._work.add_item(self._send_assignment, member.node.name, WorkPriority.LEASES)
+
+    def _handle_storage_failure(self, member: Member) -> None:
+        """If a whole copyset is down, its writers must save its ticks again before they leave the ring."""
+        if member.node.kind is not NodeKind.STORAGE or member.is_alive:
+            return
+        nodes = self._membership.list_members(NodeKind.STORAGE)
+        failed_racks = {other.node.server.rack for other in nodes if not other.is_alive}
+        if len(failed_racks) >= self._membership.spec.replica_count:
+            for writer in self._membership.list_members(NodeKind.READOUT):
+                self.mark_member(writer)
 
     def _send_assignment(self, node: str) -> None:
         # A process without a connection is marked again when it registers. A silent one gets nothing until it returns,
