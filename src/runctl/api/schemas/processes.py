@@ -4,7 +4,7 @@ import base64
 from datetime import datetime
 from typing import Literal, Self
 
-from runctl.api.schemas.base import CommandRequest, ExpectedValue, NormalizedName, ResponseModel
+from runctl.api.schemas.base import CommandRequest, NormalizedName, RequestModel, ResponseModel
 from runctl.model.control import PartitionState
 from runctl.model.identifiers import NodeKind
 from runctl.protocol.processes import ProcessState
@@ -57,16 +57,10 @@ class ProcessOutput(ResponseModel):
         return base64.b64decode(self.data_base64) if self.data_base64 else self.text.encode()
 
 
-class RestartProcessRequest(CommandRequest):
-    """The command is refused unless the process is running, and still has `pid`, if given."""
+class RestartProcessRequest(RequestModel):
+    """The process is restarted only if it still has `pid`, so the request can be resent."""
 
-    pid: int | None = None
-
-
-class CancelRestartRequest(CommandRequest):
-    """The command is refused unless `restart_id`, if given, is the `id` of the rolling restart that is running."""
-
-    restart_id: ExpectedValue = None
+    pid: int
 
 
 class RebootRequest(CommandRequest):
@@ -76,7 +70,6 @@ class RebootRequest(CommandRequest):
 
 
 class RollingRestartInfo(ResponseModel):
-    id: str = ""
     state: Literal["running", "finished", "cancelled", "failed"]
     operator: str
     start_time: datetime
