@@ -82,7 +82,7 @@ def test_events_say_what_recovered_use_times_and_list_every_server(api, page):
 
     expect(events.get_by_role("row", name="rack_down/r1")).to_contain_text(["Recovered", "rack r1 is down"])
     expect(events.get_by_role("row", name="is down")).to_have_count(1)
-    expect(events.get_by_role("row", name="run started")).to_contain_text(f"at {run.start_time:%Y-%m-%d %H:%M:%S}")
+    expect(events.get_by_role("row", name="run started")).to_contain_text(f"at {run.start_time:%Y-%m-%dT%H:%M:%SZ}")
     expect(events).not_to_contain_text("tick")
     events.get_by_text("and 5 more").click()
     expect(events.get_by_role("link")).to_have_text(list(servers))

@@ -30,7 +30,10 @@ def test_start_form_sends_only_what_differs_from_the_type(api, page, values, exp
     expect(page.get_by_label("raw stream")).to_be_checked()
     with page.expect_request("**/runs/start*") as request:
         expect(submit_dialog(page, "Start run", values)).to_have_count(0)
-    assert request.value.post_data_json.keys() - {"partition", "request_id", "run_type"} == expected_overrides
+    assert (
+        request.value.post_data_json.keys() - {"partition", "request_id", "run_type", "last_run_number"}
+        == expected_overrides
+    )
     (run,) = api.client.list_runs()
     assert (run.run_type, run.is_raw, run.duration_s, run.rolls_over) == ("pedestal", *expected_settings)
 

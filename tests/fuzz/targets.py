@@ -45,7 +45,7 @@ MESSAGES = [
     ReadLog(*LOG_ID, 0, 3),
     RingData(3, 0, 3, [RING_CHUNKS, None]),
     Heartbeat("storage-r1-s1", 1, 1),
-    Assignment([], {}, 2, 1),
+    Assignment([], {}, 2, 1, 1),
 ]
 
 

@@ -1,4 +1,4 @@
-"""The parts of an agent that capture depends on: the real alert relay, and the report of a daemon's exit."""
+"""The parts of an agent that capture depends on: the real window relay, and the report of a daemon's exit."""
 
 import asyncio
 import contextlib
@@ -6,10 +6,10 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from runctl.agent.alerts import AlertRelay
+from runctl.agent.windows import WindowRelay
 from runctl.model.identifiers import NodeKind
-from runctl.model.timing import derive_timing
 from runctl.node.controller_client import ControllerClient
+from runctl.node.link import ControllerLink
 from runctl.protocol.membership import NodeExit
 from runctl.transport.connection import Router
 from runctl.transport.errors import TransportError
@@ -21,12 +21,13 @@ class SimulatedAgent:
         """It starts with the alerts that `previous_agent` had synced."""
         self._node, self._network, self._peers = node, network, PeerPool(network)
         self._controller_addresses = [node.address for node in spec.list_nodes(NodeKind.CONTROLLER)]
-        link = ControllerClient(self._peers, self._controller_addresses)
-        link.timing = derive_timing(spec)
-        context = SimpleNamespace(node=node, directory=Path("/nonexistent"), network=network)
-        alerts = list(previous_agent.relay._synced_alerts) if previous_agent else []
+        context = SimpleNamespace(node=node, directory=Path("/nonexistent"), network=network, spec=spec)
+        # The link does not run, so this agent is no member, and gets schedules only by the direct path.
+        link = ControllerLink(context, Router())
+        link.call = ControllerClient(self._peers, self._controller_addresses).call
+        alerts = list(previous_agent.relay.alerts._synced_alerts) if previous_agent else []
         with patch("runctl.agent.alerts.load_alerts", lambda _: alerts):
-            self.relay = AlertRelay(context, link, lambda: spec)
+            self.relay = WindowRelay(context, link, lambda: spec, lambda *_: None)
 
     async def run(self):
         router = Router()

@@ -1,19 +1,28 @@
-"""An API server's real alert dispatcher on each controller's server."""
+"""An API server's real direct path on each controller's server."""
 
+from functools import cache
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from runctl.api_server.alert_dispatch import AlertDispatcher
+from runctl.api_server.control_commands import build_stored_result, confirm_opened_windows
+from runctl.api_server.store_guard import StoreGuard
+from runctl.api_server.window_delivery import WindowDelivery
 from runctl.etcd.keys import STATE_PREFIX
 from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import Outcome, StoreUnavailableError
 from runctl.model.identifiers import NodeKind
+from runctl.runs.change import ControlChange
+from runctl.runs.tables import CONTROL
+from runctl.transport.errors import TransportError
 from tests.simulation.store import RemoteStore
 
 
-def start_dispatchers(cluster):
-    """Network faults and power losses cut them off, but nothing kills them."""
+@cache
+def get_api_servers(cluster):
+    """They start at the first call. Network faults and power losses cut them off, but nothing kills them."""
     patch("time.monotonic", cluster.loop.time).start()
-    return [start_dispatcher(cluster, node) for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
+    return [SimulatedApiServer(cluster, node) for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
 
 
 def list_relay_nodes(cluster):
@@ -25,17 +34,42 @@ def start_service(cluster, coroutine):
     task.add_done_callback(lambda _: cluster.errors.append(task.exception()))
 
 
-def start_dispatcher(cluster, node):
-    mirror = Mirror(RemoteStore(cluster.store, cluster.fabric, node.address.host), STATE_PREFIX)
-    context = SimpleNamespace(
-        spec=cluster.spec,
-        mirror=mirror,
-        clock=cluster,
-        node_context=SimpleNamespace(node=node, network=cluster.create_network(node.address.host)),
+class SimulatedApiServer:
+    def __init__(self, cluster, node):
+        self._cluster = cluster
+        self._mirror = Mirror(RemoteStore(cluster.store, cluster.fabric, node.address.host), STATE_PREFIX)
+        context = SimpleNamespace(
+            spec=cluster.spec,
+            mirror=self._mirror,
+            clock=cluster,
+            node_context=SimpleNamespace(node=node, network=cluster.create_network(node.address.host)),
+            get_service=lambda service_type: services[service_type],
+        )
+        self._delivery = WindowDelivery(context)
         # The store guard matters only after a rollback of the store, which no seed has.
-        get_service=lambda _: SimpleNamespace(commit_verified=mirror.commit),
-    )
-    dispatcher = AlertDispatcher(context)
-    start_service(cluster, mirror.run())
-    start_service(cluster, dispatcher.run())
-    return dispatcher
+        services = {StoreGuard: SimpleNamespace(commit_verified=self._mirror.commit), WindowDelivery: self._delivery}
+        self.dispatcher = AlertDispatcher(context)
+        for service in (self._mirror, self._delivery, self.dispatcher):
+            start_service(cluster, service.run())
+
+    async def commit_change(self, edit, on_commit=lambda: None):
+        """Return whether `edit` was committed. Raise OutcomeUnknownError if writers do not confirm its windows."""
+        try:
+            change, revision = await prepare_change(self._cluster, self._mirror.store, edit)
+        except (TransportError, StoreUnavailableError):
+            return False
+        result = build_stored_result(change, {})
+        if (await self._mirror.commit(change.build_transaction(revision))).outcome is not Outcome.APPLIED:
+            return False
+        on_commit()
+        await confirm_opened_windows(self._delivery, result)
+        return True
+
+
+async def prepare_change(cluster, store, edit):
+    """Return the change that `edit` makes to the control record in `store`, and that record's revision."""
+    [entry], _ = await store.get_keys([CONTROL.prefix])
+    control = CONTROL.decode(entry.value) if entry.value else None
+    change = ControlChange(control, cluster.spec, cluster.get_present_tick(), "operator")
+    edit(change)
+    return change, entry.revision

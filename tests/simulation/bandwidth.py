@@ -5,8 +5,8 @@ import re
 from collections import defaultdict, deque
 from unittest.mock import patch
 
-from runctl.log import replication
-from runctl.readout import capture, poller
+from runctl.log import completion, replication, window
+from runctl.readout import capture, scheduler
 from runctl.sim.frontend import generator
 from runctl.storage import copier, group_commit
 from runctl.storage.batch import count_payload_bytes
@@ -16,7 +16,7 @@ from runctl.transport.codec import encode_value
 from tests.simulation import network
 
 BYTE_SCALE = 512
-SCALED_MODULES = (replication, capture, poller, generator, copier, group_commit)
+SCALED_MODULES = (completion, replication, window, capture, scheduler, generator, copier, group_commit)
 SEGMENT_BYTES = 2**19
 
 
@@ -58,10 +58,14 @@ class LimitedConnection(network.SimulatedConnection):
         delay_s = max(
             [self.fabric.links[host].reserve_bytes(byte_count, self._loop.now) for host in hosts], default=0.0
         )
-        self._loop.call_later(delay_s, self._finish_segment, frames, context=self.peer.process.context)
+        self._loop.call_later(delay_s, self._finish_segment, frames, byte_count, context=self.peer.process.context)
 
-    def _finish_segment(self, frames):
+    def _finish_segment(self, frames, byte_count):
         self._segments.popleft()
+        cpu = self.fabric.cpus[self.peer.process.name]
+        cpu.byte_count += byte_count
+        if cpu_time_s := byte_count / cpu.bytes_per_s:
+            self.peer.process.charge_cpu_time(cpu_time_s)
         if not frames and not self.fabric.cut_counts[self.process.host, self.peer.process.host]:
             self.peer._record_partial_frame()
         for frame in frames:
@@ -78,6 +82,8 @@ def limit_rates(cluster, links, disks):
                 patch.object(module, name, getattr(module, name) // BYTE_SCALE).start()
     patch.object(generator, "SPARSE_FRAGMENT_BYTES", generator.MIN_PAYLOAD_BYTES).start()
     cluster.fabric.links = defaultdict(RateLimiter, links)
+    # By process: the received bytes that it can handle per second.
+    cluster.fabric.cpus = defaultdict(RateLimiter)
     patch.object(network, "SimulatedConnection", LimitedConnection).start()
     limiters, write_commit = {cluster.disks[name]: disk for name, disk in disks.items()}, LogFiles.write_commit
 

@@ -14,7 +14,7 @@ from runctl.runs.tables import CONTROL
 from runctl.sim.properties.alerts import AcknowledgedAlert
 from runctl.sim.properties.health import HealthClaim
 from runctl.transport.errors import TransportError
-from tests.simulation.alert_path import list_relay_nodes, start_dispatchers
+from tests.simulation.alert_path import get_api_servers, list_relay_nodes
 from tests.simulation.commands import MAX_TRIGGER_AGE_S, Operator
 from tests.simulation.virtual_cluster import PARTITION
 
@@ -41,7 +41,7 @@ class RecordingClients:
     async def send_commands(self, injection):
         """Send overlapping commands until the task `injection` is done."""
         random = self._cluster.random
-        self._dispatchers = start_dispatchers(self._cluster)
+        self._dispatchers = [server.dispatcher for server in get_api_servers(self._cluster)]
         commands = [self.start_run, self.start_run, self.send_alert, self.send_alert, self.exclude_slot]
         async with asyncio.TaskGroup() as group:
             while not (await asyncio.wait([injection], timeout=random.expovariate(1.0)))[0]:

@@ -14,13 +14,11 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_ticks
 from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
-from runctl.protocol.runs import DeliverAlert
+from runctl.protocol.windows import DeliverWindows
 from runctl.runs import dumps, transitions
-from runctl.runs.change import ControlChange
-from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
-from tests.simulation.alert_path import list_relay_nodes
+from tests.simulation.alert_path import list_relay_nodes, prepare_change
 from tests.simulation.store import RemoteStore
 from tests.simulation.virtual_cluster import PARTITION
 
@@ -64,7 +62,7 @@ class Operator:
     async def deliver_alert(self, alert):
         """Give `alert` to the agents that can be reached, without etcd."""
         agents = list_relay_nodes(self._cluster)
-        calls = [self.peers.call(agent.address, DeliverAlert(alert), 1.0) for agent in agents]
+        calls = [self.peers.call(agent.address, DeliverWindows(alert, needs_sync=True), 1.0) for agent in agents]
         await asyncio.gather(*calls, return_exceptions=True)
 
     async def send_alert_by_both_paths(self, trigger_age_s=0.0, is_drill=False):
@@ -121,11 +119,8 @@ class Operator:
 
     async def commit_change(self, edit):
         with contextlib.suppress(TransportError, StoreUnavailableError):
-            [entry], _ = await self._store.get_keys([CONTROL.prefix])
-            control = CONTROL.decode(entry.value) if entry.value else None
-            change = ControlChange(control, self._cluster.spec, self._cluster.get_present_tick(), "operator")
-            edit(change)
-            result = await self._store.commit(change.build_transaction(entry.revision))
+            change, revision = await prepare_change(self._cluster, self._store, edit)
+            result = await self._store.commit(change.build_transaction(revision))
             if result.outcome is Outcome.APPLIED and change.control.last_run_number != change.original.last_run_number:
                 self.started_run_numbers.append(change.control.last_run_number)
             return result.outcome

@@ -1,6 +1,5 @@
 """Seeded faults. Each is a generator that applies the fault, yields while it lasts, and then repairs it."""
 
-import asyncio
 import itertools
 import logging
 
@@ -9,6 +8,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from runctl.sim.bench.chaos.schedule import FRONTEND_CLOCK_OPTIONS
 from runctl.sim.faults import FaultKind
+from tests.simulation import control_faults
 from tests.simulation.commands import OPERATOR_HOST, update_directives
 from tests.simulation.store import STORE_HOST
 from tests.simulation.virtual_cluster import FRONTEND
@@ -118,9 +118,8 @@ def cut_owner_from_standby(cluster):
 
 
 def pause_control_plane(cluster):
-    start_tick, pause = cluster.get_present_tick(), pause_nodes(cluster, cluster.list_names(NodeKind.CONTROLLER))
+    pause = pause_nodes(cluster, cluster.list_names(NodeKind.CONTROLLER))
     yield from zip(pause, cut_links(cluster, [STORE_HOST], list_hosts(cluster)), strict=True)
-    cluster.control_outages.append((start_tick, cluster.get_present_tick()))
 
 
 def fail_rack_without_control_plane(cluster):
@@ -129,20 +128,24 @@ def fail_rack_without_control_plane(cluster):
 
 
 def slow_down_cpu(cluster):
-    """As with `sim fault slow-cpu`, the process runs for only a share of every 100 ms."""
-    process, running_s = cluster.processes[choose_node(cluster)], cluster.random.choice([0.002, 0.01, 0.03])
+    return control_faults.throttle_nodes(cluster, [choose_node(cluster)], cluster.random.choice([0.002, 0.01, 0.03]))
 
-    async def throttle_process():
-        while True:
-            process.is_paused = True
-            await asyncio.sleep(0.1 - running_s)
-            process.resume()
-            await asyncio.sleep(running_s)
 
-    throttle = cluster.loop.create_task(throttle_process())
-    yield
-    throttle.cancel()
-    process.resume()
+def open_window_before_control_outage(cluster):
+    return control_faults.open_window_before(cluster, pause_control_plane(cluster))
+
+
+def overload_controllers(cluster):
+    faults = [
+        control_faults.starve_active_controller,
+        control_faults.starve_all_controllers,
+        control_faults.saturate_all_controllers,
+    ]
+    return cluster.random.choice(faults)(cluster)
+
+
+def open_window_before_controller_overload(cluster):
+    return control_faults.open_window_before(cluster, overload_controllers(cluster))
 
 
 def hold_frontend_fault(cluster, kind, **options):
@@ -367,6 +370,9 @@ TOLERATED_FAULTS = [
     fail_standby,
     cut_owner_from_standby,
     pause_control_plane,
+    open_window_before_control_outage,
+    overload_controllers,
+    open_window_before_controller_overload,
     fail_rack_without_control_plane,
 ]
 ALL_FAULTS = [
@@ -400,6 +406,8 @@ MIXTURES = {
         delay_packets,
     ],
     "leadership": [
+        overload_controllers,
+        open_window_before_control_outage,
         pause_controller_and_kill_owner,
         cut_controller_from_store,
         lose_store_quorum,

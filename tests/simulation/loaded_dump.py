@@ -30,8 +30,10 @@ from runctl.sim.frontend.server import Rings
 from runctl.sim.frontend.settings import Burst, TrafficSettings, build_frontend_plans
 from tests.simulation.bandwidth import BYTE_SCALE, RateLimiter, limit_rates
 from tests.simulation.commands import Operator
-from tests.simulation.faults import cut_power
+from tests.simulation.faults import cut_power, pause_control_plane
 from tests.simulation.scenario import SEED_OFFSET, wait_until_capturing
+from tests.simulation.slowdowns import Slowdown, apply_slowdown, list_impaired_writers
+from tests.simulation.spare_rate import SpareRateMonitor
 from tests.simulation.virtual_cluster import GRID_TICKS, VirtualCluster, build_spec
 from tests.simulation.virtual_loop import VirtualLoop
 
@@ -60,10 +62,13 @@ class Load:
     # What one server sends and receives together.
     link_bytes_per_s: float = math.inf
     link_factors: dict = field(default_factory=dict)
-    # All storage nodes share one disk, as on one machine.
+    # If it is finite, all storage nodes share one disk, as on one machine.
     disk_bytes_per_s: float = math.inf
     disk_capacity_bytes: float = 1e12
     lost_rack: str | None = None
+    slowdowns: tuple[Slowdown, ...] = ()
+    # From this time after the alert until the dump's end, the controllers and etcd are paused.
+    control_outage_start_s: float | None = None
     seed: int = 0
 
 
@@ -73,6 +78,10 @@ class DumpMetrics:
     lost_s: Counter = field(default_factory=Counter)
     audit_violations: list = field(default_factory=list)
     min_ring_headroom_s: float = math.inf
+    # By slot, counted from the later of a fragment's end and the alert.
+    peak_unsaved_ages_s: Counter = field(default_factory=Counter)
+    # The ticks that left the ring unsaved although a writer had the spare rate for them.
+    avoidable_overruns: list = field(default_factory=list)
     healthy_move_count: int = 0
     saved_bytes: float = 0.0
     # From the alert to the last save.
@@ -140,7 +149,12 @@ class LoadedWorld(VirtualCluster):
         }
         for disk in self.disks.values():
             disk.total_bytes = int(load.disk_capacity_bytes / BYTE_SCALE)
-        limit_rates(self, self._links, dict.fromkeys(self.disks, RateLimiter(load.disk_bytes_per_s)))
+        if load.disk_bytes_per_s == math.inf:
+            self.disk_limiters = {name: RateLimiter() for name in self.disks}
+        else:
+            self.disk_limiters = dict.fromkeys(self.disks, RateLimiter(load.disk_bytes_per_s))
+        limit_rates(self, self._links, self.disk_limiters)
+        self._spare_rates = SpareRateMonitor(self)
         # Its probes would measure the real machine.
         patch.object(CapacityMonitor, "run", lambda _: asyncio.Event().wait()).start()
         patch.object(SaveTrace, "record_save", self._record_save).start()
@@ -152,9 +166,15 @@ class LoadedWorld(VirtualCluster):
         await wait_until_capturing(self, operator)
         await asyncio.sleep(1)
         lost_nodes = [name for name, node in self.nodes.items() if node.server.rack == self.load.lost_rack]
-        healthy_keys = [key for key, record in self.read_table(SLOTS).items() if record.owner.node not in lost_nodes]
+        impaired = {*lost_nodes, *list_impaired_writers(self, self.load.slowdowns)}
+        healthy_keys = [key for key, record in self.read_table(SLOTS).items() if record.owner.node not in impaired]
         self._alert_time, initial_epoch_count = self.loop.time(), self._count_epochs()
         await operator.send_alert()
+        self._start_background_task(self._spare_rates.sample_rates())
+        for slowdown in self.load.slowdowns:
+            self._schedule_fault(apply_slowdown(self, slowdown), slowdown.start_s, slowdown.end_s)
+        if self.load.control_outage_start_s is not None:
+            self._schedule_fault(pause_control_plane(self), self.load.control_outage_start_s, math.inf)
         await asyncio.sleep(self.random.random())
         next(_power_loss := cut_power(self, lost_nodes))
         while self.read_table(CONTROL)[CONTROL.prefix].list_records() and metrics.settle_s < MAX_SETTLE_S:
@@ -166,7 +186,25 @@ class LoadedWorld(VirtualCluster):
         metrics.traffic_ratio = sum(link.byte_count for link in self._links.values()) / (5 * metrics.saved_bytes)
         metrics.new_epoch_count = self._count_epochs() - initial_epoch_count
         self._audit_losses()
+        metrics.avoidable_overruns = self._spare_rates.list_avoidable_overruns()
         return metrics
+
+    def _start_background_task(self, coroutine):
+        def record_error(task):
+            if task.exception():
+                self.errors.append(task.exception())
+
+        self.loop.create_task(coroutine).add_done_callback(record_error)
+
+    def _schedule_fault(self, fault, start_s, end_s):
+        """The times count from now. No fault outlasts the dump."""
+
+        async def hold_fault():
+            await asyncio.sleep(start_s)
+            for _ in fault:
+                await asyncio.sleep(min(end_s, self.load.duration_s) - start_s)
+
+        self._start_background_task(hold_fault())
 
     def _serve_request(self, _periods, connection, request):
         return self._rings.read_rings(request.reads, self.get_present_tick(), connection)
@@ -185,10 +223,13 @@ class LoadedWorld(VirtualCluster):
     def _record_save(self, slot, _stream_code, epoch, start_tick, end_tick):
         metrics = self.metrics
         self._saves[slot].append(ContentRange(start_tick, end_tick, None, epoch))
+        self._spare_rates.record_save(slot, start_tick, end_tick)
         if new_ranges := subtract_ranges([(start_tick, end_tick)], self._saved_ranges[slot]):
             self._saved_ranges[slot] = merge_ranges(self._saved_ranges[slot] + new_ranges)
             headroom_s = RING_DEPTH_S - to_seconds(self.get_present_tick() - new_ranges[0][0])
             metrics.min_ring_headroom_s = min(metrics.min_ring_headroom_s, headroom_s)
+            age_s = min(RING_DEPTH_S - headroom_s - to_seconds(GRID_TICKS), self.loop.time() - self._alert_time)
+            metrics.peak_unsaved_ages_s[slot] = max(metrics.peak_unsaved_ages_s[slot], age_s)
             bytes_per_s = BYTE_SCALE * self.spec.slots[slot].raw_bytes_per_s
             metrics.saved_bytes += bytes_per_s * to_seconds(count_ticks(new_ranges))
             metrics.saved_bytes_per_s = metrics.saved_bytes / (self.loop.time() - self._alert_time)

@@ -125,22 +125,11 @@ class Oracle:
             self._check_dropped_epoch(log, extent.epoch)
 
     def _compute_age(self, ranges):
-        return to_seconds(self._cluster.get_present_tick() - self._find_due_tick(ranges[0][0])) if ranges else 0.0
+        return to_seconds(self._cluster.get_present_tick() - ranges[0][0]) if ranges else 0.0
 
     def _list_run_ranges(self, slot, stream):
         coverages = [compute_coverage(run, slot).get(stream) for run in self._cluster.read_table(RUNS).values()]
         return merge_ranges([tick_range for coverage in coverages if coverage for tick_range in coverage.requested])
-
-    def _find_due_tick(self, tick):
-        """A run that starts or resumes as the control plane fails reaches the writers only when that returns."""
-        for start_tick, end_tick in self._cluster.control_outages:
-            runs = self._cluster.read_table(RUNS).values() if tick < end_tick else ()
-            # After `next`, the writers' old schedule still requests the ticks.
-            resume_ticks = {run.start_tick for run in runs} - {run.stop_tick for run in runs}
-            resume_ticks.update(end for run in runs for _, end in run.pauses)
-            if any(start_tick - GRID_TICKS <= resume_tick <= tick for resume_tick in resume_ticks):
-                return end_tick
-        return tick
 
     def _check_dropped_epoch(self, log, epoch):
         """A late acknowledgement is the only way for an epoch to save after it has left the record."""

@@ -14,8 +14,8 @@ from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.schedule import Window
 from runctl.model.ticks import MAX_TICK, MIN_TICK, floor_to_grid, to_ticks
-from runctl.protocol.membership import SetAlertWindows
 from runctl.protocol.storage import Fence, FenceEntry, ReadLog
+from runctl.protocol.windows import SetWindows
 from tests.simulation import faults, scenario
 from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
 
@@ -155,7 +155,7 @@ async def save_window_that_etcd_never_records(cluster, operator):
     await asyncio.sleep(1)
     with cut_writers(cluster, NodeKind.CONTROLLER):
         for name in cluster.list_names(NodeKind.READOUT):
-            await operator.peers.call(cluster.nodes[name].address, SetAlertWindows([window]), 1.0)
+            await operator.peers.call(cluster.nodes[name].address, SetWindows([window]), 1.0)
         await asyncio.sleep(3)
         await operator.send_alert()
         await asyncio.sleep(2 * cluster.spec.ring_depth_s)

@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from runctl.controller.archive.catalogue import CATALOGUE
+from runctl.etcd.archive_tables import CATALOGUE
 from runctl.etcd.keys import LOSSES, TERM, TRIMS, parse_log_key
 from runctl.etcd.store import Transaction
 from runctl.model.archive import ArchiveFile, FileState, build_file_ranges
@@ -13,9 +13,9 @@ from runctl.model.blocks import LogRange
 from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.ticks import to_seconds
-from runctl.protocol.membership import SetAlertWindows
 from runctl.protocol.queries import GetLogLayouts, MoveSlots
 from runctl.protocol.runs import GetLogProgress
+from runctl.protocol.windows import SetWindows
 from runctl.runs import transitions
 from runctl.runs.accounting import CaptureSnapshot, LogGap
 from runctl.runs.tables import DUMPS
@@ -49,7 +49,7 @@ async def list_dump_gaps(cluster, operator, dump, streams=tuple(Stream)):
 async def send_alert_to_owners(cluster, operator, alert):
     """Agents deliver an alert in this way, without etcd or a controller."""
     for name in cluster.list_names(NodeKind.READOUT):
-        await operator.peers.call(cluster.nodes[name].address, SetAlertWindows([alert.build_window()]), 1.0)
+        await operator.peers.call(cluster.nodes[name].address, SetWindows([alert.build_window()]), 1.0)
 
 
 async def begin_dump(_cluster, operator):

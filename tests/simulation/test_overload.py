@@ -1,6 +1,8 @@
 """Dumps near and beyond what the links and disks can carry. The cluster has 8 servers unless a test says otherwise."""
 
-from tests.simulation.loaded_dump import RING_DEPTH_S, Load, simulate_dump
+from runctl.etcd.keys import SLOTS
+from runctl.model.leases import WriterRole
+from tests.simulation.loaded_dump import RING_DEPTH_S, Load, LoadedWorld, simulate_dump
 
 # A server receives each byte that it relays, sends it twice, and stores two copies for others.
 LINK_BYTES_PER_RELAYED_BYTE = 5
@@ -19,7 +21,14 @@ def test_saturated_disks_save_at_their_rate_with_bounded_queues():
     assert metrics.peak_queued_bytes < 5 * 80e6
 
 
-def test_saturated_disk_beside_idle_ones_keeps_its_nodesets():
+def sum_owner_and_standby_epochs(cluster):
+    """A new nodeset raises both, and an auxiliary writer neither."""
+    roles, records = (WriterRole.OWNER, WriterRole.STANDBY), cluster.read_table(SLOTS).values()
+    return sum(lease.epoch for record in records for lease in record.leases if lease.role in roles)
+
+
+def test_saturated_disk_beside_idle_ones_keeps_its_nodesets(monkeypatch):
+    monkeypatch.setattr(LoadedWorld, "_count_epochs", sum_owner_and_standby_epochs)
     load = Load(
         offered_bytes_per_s=90e6,
         disk_bytes_per_s=2 * 60e6,

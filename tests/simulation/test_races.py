@@ -118,8 +118,8 @@ async def cut_owner_from_frontend_before_late_alert(cluster, operator):
         await asyncio.sleep(4)
 
 
-async def take_over_idle_log_with_damaged_end(cluster, operator):
-    """Damage below the final tick does not keep a node from proving that a lease is fenced."""
+async def damage_end_of_idle_log(cluster, operator):
+    """Flip a byte on one replica of slot 1, and return the other replica."""
     await asyncio.sleep(1)
     await operator.stop_run()
     await asyncio.sleep(1)
@@ -129,9 +129,43 @@ async def take_over_idle_log_with_damaged_end(cluster, operator):
     [(file_name, data)] = [item for item in disk.files.items() if payload in item[1]]
     disk.flip_byte(file_name, data.index(payload))
     cluster.damaged_nodes.append(damaged_node)
+    return down_node
+
+
+async def take_over_idle_log_with_damaged_end(cluster, operator):
+    """Damage below the final tick does not keep a node from proving that a lease is fenced.
+
+    A silent owner keeps its lease for the eviction timeout, so the fence's 2 s start when that lease is retired.
+    """
+    down_node = await damage_end_of_idle_log(cluster, operator)
     for _ in faults.cut_power(cluster, [cluster.read_slot_record(1).owner.node, down_node]):
-        await asyncio.sleep(5)
-        assert cluster.read_slot_record(1).leases[0].epoch > 1
+        async with asyncio.timeout(5):
+            while cluster.read_slot_record(1).list_valid_leases()[0].epoch == 1:
+                await asyncio.sleep(0.01)
+            async with asyncio.timeout(2):
+                while cluster.read_slot_record(1).leases[0].epoch == 1:
+                    await asyncio.sleep(0.01)
+
+
+async def replace_exited_owner_of_log_with_damaged_end(cluster, operator):
+    down_node = await damage_end_of_idle_log(cluster, operator)
+    owner = cluster.read_slot_record(1).owner.node
+    for _ in faults.cut_power(cluster, [down_node]):
+        for _ in faults.kill_nodes(cluster, [owner]):
+            cluster.report_exit(owner)
+            await asyncio.sleep(2)
+            assert cluster.read_slot_record(1).leases[0].epoch > 1
+
+
+def test_log_with_damaged_end_saves_within_2_s_of_its_owners_power_loss():
+    async def play_script(cluster, operator):
+        down_node = await damage_end_of_idle_log(cluster, operator)
+        for _ in faults.cut_power(cluster, [cluster.read_slot_record(1).owner.node, down_node]):
+            await operator.start_run()
+            assert len(operator.started_run_numbers) == 2
+            await asyncio.sleep(5)
+
+    run_script(play_script, max_age_s=2.0)
 
 
 async def deliver_heartbeat_of_ended_process(cluster, operator):
@@ -158,6 +192,7 @@ async def deliver_heartbeat_of_ended_process(cluster, operator):
         deliver_heartbeat_of_ended_process,
         cut_owner_from_frontend_before_late_alert,
         take_over_idle_log_with_damaged_end,
+        replace_exited_owner_of_log_with_damaged_end,
     ],
 )
 def test_race_loses_nothing(play_script):

@@ -36,6 +36,8 @@ FRONTEND = Address("frontend", 7300)
 PARTITION = "main"
 GRID_TICKS = to_ticks(0.05)
 FIRST_TICK = to_ticks(1_800_000_000)
+# What a work item takes from its queue's time budget, even if it takes no virtual time.
+MIN_WORK_ITEM_COST_S = 0.0002
 
 
 def build_spec(replica_count, ring_depth_s, pretrigger_fraction=0.5):
@@ -94,9 +96,10 @@ class VirtualCluster:
         self.processes, self.daemons = {}, {}
         # By host: each agent's process, and the agent.
         self._agents = {}
-        # The ticks at which the control plane was paused and resumed.
-        self.control_outages = []
         self.errors = []
+        # The virtual time for which each item of a controller's work queue blocks that controller.
+        self.work_item_cost_s = 0.0
+        self._work_time = 0.0
         self.frontend_fault_periods = {slot.frontend: [] for slot in spec.slots}
         self._pids = itertools.count(1)
 
@@ -199,6 +202,8 @@ class VirtualCluster:
             pid=process.pid,
             network=network,
             frontend_network=network,
+            read_work_clock=partial(self._read_work_clock, process),
+            read_cpu_time=lambda: process.cpu_time_s,
             read_wall_clock=lambda: self.spec.convert_tick_to_time(FIRST_TICK + to_ticks(self.loop.time())),
         )
         if node.kind is NodeKind.CONTROLLER:
@@ -209,6 +214,13 @@ class VirtualCluster:
             daemon = Readout(context)
         self.daemons[node.name] = daemon
         await daemon.run()
+
+    def _read_work_clock(self, process):
+        """The work queue reads this clock after each item."""
+        if self.work_item_cost_s:
+            process.charge_cpu_time(self.work_item_cost_s)
+        self._work_time += max(self.work_item_cost_s, MIN_WORK_ITEM_COST_S)
+        return self._work_time
 
     def _serve_request(self, periods, _, request):
         return build_faulty_reply(self._read_rings, request.reads, periods, self.get_present_tick())

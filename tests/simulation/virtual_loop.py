@@ -13,6 +13,10 @@ class Process:
     def __init__(self, name, host):
         self.name, self.host, self.pid = name, host, None
         self.is_killed = self.is_paused = False
+        # The virtual time until which it is computing, or None.
+        self.busy_end_time = None
+        # The fraction of a core that it gets, the CPU time that each of its callbacks takes, and its total so far.
+        self.cpu_share, self.callback_cost_s, self.cpu_time_s = 1.0, 0.0, 0.0
         self.deferred_handles = []
         self.context = contextvars.Context()
         self.context.run(CURRENT_PROCESS.set, self)
@@ -24,8 +28,23 @@ class Process:
     def resume(self):
         if not self.is_killed:
             self.is_paused = False
-            asyncio.get_running_loop()._ready.extend(self.deferred_handles)
-            self.deferred_handles = []
+            self._release_handles()
+
+    def charge_cpu_time(self, duration_s):
+        """Its next callback runs `duration_s` / `cpu_share` later than it otherwise could."""
+        loop = asyncio.get_running_loop()
+        self.busy_end_time = (self.busy_end_time or loop.time()) + duration_s / self.cpu_share
+        self.cpu_time_s += duration_s
+        loop.call_at(self.busy_end_time, self._end_computation, self.busy_end_time, context=contextvars.Context())
+
+    def _end_computation(self, end_time):
+        if self.busy_end_time == end_time:
+            self.busy_end_time = None
+            self._release_handles()
+
+    def _release_handles(self):
+        asyncio.get_running_loop()._ready.extend(self.deferred_handles)
+        self.deferred_handles = []
 
 
 class OrderedTask(asyncio.Task):
@@ -100,10 +119,12 @@ class VirtualLoop(asyncio.BaseEventLoop):
                 return
             handle = ready.popleft()
             process = handle.context.get(CURRENT_PROCESS)
-            if process and process.is_paused:
+            if process and (process.is_paused or process.busy_end_time):
                 process.deferred_handles.append(handle)
             elif handle.callback:
                 handle.context.run(handle.callback, *handle.args)
+                if process and process.callback_cost_s:
+                    process.charge_cpu_time(process.callback_cost_s)
         raise AssertionError(
             f"livelock: {MAX_CALLBACKS_PER_INSTANT} callbacks ran at one instant, lastly {handle.callback}"
         )

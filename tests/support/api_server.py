@@ -23,7 +23,7 @@ from runctl.node.credentials import CA_BUNDLE_FILE, generate_credentials, read_e
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.protocol.membership import GetLeadership, GetMarks, HighWaterMarks, MarksReport
 from runctl.protocol.queries import GetHealth, HealthReport
-from runctl.protocol.runs import DeliverAlert, HeldAlert
+from runctl.protocol.windows import DeliverWindows, DeliveryReceipt
 from runctl.transport.connection import Router
 from runctl.transport.errors import UnreachableError
 from runctl.transport.tcp import TcpNetwork
@@ -90,9 +90,9 @@ class ApiHarness:
         self.router.add(GetMarks, lambda *_: MarksReport(self.marks))
         self.frontend_error_ticks = 0
         self.router.add(ReadRings, lambda *_: RingData(self._get_present_tick() + self.frontend_error_ticks, 0, 0, []))
-        # The slots whose writers confirm an alert.
+        # The slots whose writers confirm a window.
         self.held_slots = list(self.spec.slots_by_id)
-        self.router.add(DeliverAlert, lambda _, request: HeldAlert(request.alert, self.held_slots))
+        self.router.add(DeliverWindows, lambda _, request: DeliveryReceipt(request.alert, self.held_slots))
         self._network = _ScriptedNetwork([bytes(32)])
         self._server_tasks = {}
         self._resources = contextlib.ExitStack()

@@ -6,6 +6,7 @@ import select
 import socket
 import subprocess
 import sys
+import threading
 import time
 from datetime import UTC, datetime
 from multiprocessing.connection import Client, Listener
@@ -68,6 +69,18 @@ class Probe:
     def open_connection(self, address):
         self.sockets["connection"] = socket.create_connection(address)
 
+    def start_upload(self, address, byte_count):
+        def upload_bytes():
+            with socket.create_connection(address) as connection:
+                connection.sendall(bytes(byte_count))
+
+        threading.Thread(target=upload_bytes).start()
+
+    def count_uploaded_bytes(self):
+        """Accept one connection on the listener, and read it until its end."""
+        with self.sockets.pop("listener") as listener, listener.accept()[0] as connection:
+            return sum(map(len, iter(lambda: connection.recv(2**20), b"")))
+
     def is_connection_closed(self):
         return bool(select.select([self.sockets["connection"]], [], [], 0.3)[0])
 
@@ -106,6 +119,7 @@ def start_probe_cluster(directory, spec, subnet):
             is_directory_created=False,
         )
     )
+    layout.frontends_directory.mkdir()
     layout.spec_path.write_bytes(msgspec.json.encode(spec))
     environment = os.environ | {CLUSTER_ID_VARIABLE: cluster_id, "SPT_NOENV": "1", "OPENBLAS_NUM_THREADS": "1"}
     environment["PYTHONPATH"] = os.pathsep.join(sys.path)

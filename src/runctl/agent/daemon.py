@@ -9,8 +9,8 @@ import time
 
 from msgspec.structs import replace
 
-from runctl.agent.alerts import AlertRelay
 from runctl.agent.cache import AgentCache
+from runctl.agent.dumps import DumpTracker
 from runctl.agent.environment import build_client_config, build_environment
 from runctl.agent.failure_log import FailureLog
 from runctl.agent.fork_server import ForkServer
@@ -22,6 +22,8 @@ from runctl.agent.reboot import RebootCommand
 from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
+from runctl.agent.windows import WindowRelay
+from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import DATA_KINDS, ClusterSpec, NodeSpec, iterate_server_nodes
 from runctl.node.context import NodeContext
@@ -75,6 +77,7 @@ class Agent:
         self._replicas: list[ProcessIdentity] = []
         self._spec_version: SpecVersion | None = None
         self._sent_report: ProcessReport | None = None
+        self._dumps = DumpTracker()
         self._failure_log = FailureLog()
         self._ports = PortAllocator(context.node.server.host)
         self._reboot_command = RebootCommand(context.node.server, get_output_path(settings.server_directory, "reboot"))
@@ -86,7 +89,6 @@ class Agent:
         router.add(SpecVersion, self._accept_spec_version)
         router.add(ReplicaAssignment, self._accept_assignment)
         router.add(RunStateUpdate, lambda _, update: self._supervisor.follow_run_states(update.states))
-        router.add(ScheduleUpdate, self._save_run_state)
         router.add(FailuresRecorded, lambda _, recorded: self._failure_log.remove_failures(recorded.ids))
         router.add(RestartAgent, lambda *_: self._exit_requested.set())
         router.add(RestartProcess, self._restart_process)
@@ -95,7 +97,8 @@ class Agent:
         self._link.marks = cache.record.marks
         self._link.run_state_cache = cache.record.run_state_cache
         self._link.on_leadership = self._accept_leadership
-        self._relay = AlertRelay(context, self._link, lambda: cache.spec)
+        self._link.on_schedule = self._accept_schedule
+        self._relay = WindowRelay(context, self._link, lambda: cache.spec, self._observe_alert)
 
     async def run(self) -> bool:
         """Return True if the agent must be restarted, in which case its processes are still running."""
@@ -114,6 +117,7 @@ class Agent:
             fork_server=self._fork_server,
             ports=self._ports,
             prepare_launch=self._prepare_launch,
+            find_active_dump=lambda: self._dumps.find_active_dump(time.monotonic()),
             report_exit=lambda name, pid: self._link.broadcast(NodeExit(name, pid)),
             report_failure=lambda name, cause: self._failure_log.add_failure(
                 name, cause, time.time(), time.monotonic()
@@ -163,7 +167,10 @@ class Agent:
             host, ports = self._context.node.server.host, self._ports.ports_by_replica[identity.name]
             environment = build_environment(self._settings, self._cache.spec, host, identity.replica, ports)
             client_config = build_client_config(self._settings, self._cache.spec, identity.replica)
-            return Launch(identity=identity, environment=environment, client_config=client_config, ports=ports)
+            dump = self._dumps.find_active_dump(time.monotonic())
+            return Launch(
+                identity=identity, environment=environment, client_config=client_config, ports=ports, dump=dump
+            )
         if identity.kind is NodeKind.READOUT:
             self._relay.notify()
         record = self._cache.record
@@ -175,9 +182,15 @@ class Agent:
         self._sent_report = None
         self._status_changed.notify()
 
-    def _save_run_state(self, _connection: Connection, _update: ScheduleUpdate) -> None:
+    def _accept_schedule(self, update: ScheduleUpdate) -> None:
         self._cache.set_marks(self._link.marks)
         self._cache.set_run_state_cache(self._link.run_state_cache)
+        self._dumps.observe_schedule(update.schedule, update.present_tick, time.monotonic())
+        self._supervisor.announce_dump()
+
+    def _observe_alert(self, alert: Alert) -> None:
+        self._dumps.observe_alert(alert.build_window(), time.monotonic())
+        self._supervisor.announce_dump()
 
     def _accept_spec_version(self, _: Connection, version: SpecVersion) -> None:
         self._spec_version = version

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from runctl.agent.launcher import CLIENT_CONFIG_FILE, CONTROL_FD, AgentSettings
+from runctl.agent.launcher import CLIENT_CONFIG_FILE, CONTROL_FD, DUMP_FD, AgentSettings
 from runctl.model.processes import ReplicaRecord, format_port_variable
 from runctl.model.spec import ClusterSpec
 from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, read_keys
@@ -25,6 +25,7 @@ def build_environment(
         "RUNCTL_REPLICA_INDEX": str(replica.index),
         "RUNCTL_CONFIG": str(settings.get_working_directory(replica.name) / CLIENT_CONFIG_FILE),
         "RUNCTL_EPOCH": str(replica.epoch),
+        "RUNCTL_DUMP_FD": str(DUMP_FD),
         **{format_port_variable(name): str(port) for name, port in ports.items()},
     }
     if process.follows_run_state:

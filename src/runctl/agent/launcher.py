@@ -18,6 +18,7 @@ from runctl.node.main import run_node, set_process_title
 from runctl.node.spec_codec import unpack_spec
 
 CONTROL_FD = 3
+DUMP_FD = 4
 CLIENT_CONFIG_FILE = "runctl-client.yaml"
 FORKABLE_MODULE_PREFIX = "runctl.sdk."
 

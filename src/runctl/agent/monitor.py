@@ -6,6 +6,7 @@ an event loop, because thousands of monitors may share one machine.
 """
 
 import contextlib
+import fcntl
 import os
 import select
 import signal
@@ -14,14 +15,16 @@ import time
 from collections.abc import Callable
 
 from runctl import __version__
-from runctl.agent.cgroups import ReplicaCgroup, find_delegated_cgroup
-from runctl.agent.launcher import CONTROL_FD, AgentSettings, is_preloaded_command, run_process
+from runctl.agent.dump_announcer import DumpAnnouncer
+from runctl.agent.launcher import CONTROL_FD, DUMP_FD, AgentSettings, is_preloaded_command, run_process
 from runctl.agent.limits import LimitSampler
 from runctl.agent.monitor_protocol import (
     COMMAND_DECODER,
+    ActiveDump,
     FollowRunState,
     Launch,
     MonitorStatus,
+    SetDump,
     Terminate,
     encode_line,
     is_peer_trusted,
@@ -99,6 +102,16 @@ def _launch_process(settings: AgentSettings, launch: Launch, listener: socket.so
         monitor_process(lambda: None)
 
 
+def _install_descriptors(sockets: dict[int, socket.socket]) -> None:
+    """Give each socket its descriptor, and close all others above standard error."""
+    # One socket may have the descriptor that another needs, so each is first copied above them all.
+    copies = {target: fcntl.fcntl(source, fcntl.F_DUPFD, DUMP_FD + 1) for target, source in sockets.items()}
+    os.closerange(CONTROL_FD, DUMP_FD + 1)
+    for target, copy in copies.items():
+        os.dup2(copy, target)
+    os.closerange(DUMP_FD + 1, os.sysconf("SC_OPEN_MAX"))
+
+
 class Monitor:
     def __init__(self, settings: AgentSettings, launch: Launch, listener: socket.socket, agent: LineSocket) -> None:
         identity = launch.identity
@@ -112,20 +125,22 @@ class Monitor:
         self._sent_status = b""
         self._control: LineSocket | None = None
         self._driver: TransitionDriver | None = None
+        self._dump_events: LineSocket | None = None
+        self._announcer = DumpAnnouncer()
+        # Keyed by the descriptor that each has in the child.
+        self._child_sockets: dict[int, socket.socket] = {}
         # The monitor keeps the child's ends open too, so its own ends never report the end of the stream.
         self._output_fd, self._child_output_fd = os.pipe()
         os.set_blocking(self._output_fd, False)
         if identity.replica:
             os.nice(DECLARED_NICENESS)
+            self._dump_events = self._open_channel(DUMP_FD)
+            self._announce_dump(launch.dump)
             if identity.replica.process.follows_run_state:
-                control, self._child_control = socket.socketpair()
-                self._control = LineSocket(control)
+                self._control = self._open_channel(CONTROL_FD)
                 self._driver = TransitionDriver(identity.replica.process.transition_timeout_s)
         self._limits = identity.replica.process.limits if identity.replica else LimitsSpec()
-        self._cgroup: ReplicaCgroup | None = None
-        self._sampler: LimitSampler | None = None
-        if self._limits != LimitsSpec():
-            self._set_up_limits(identity.name)
+        self._sampler = None if self._limits == LimitsSpec() else LimitSampler(self._limits, time.monotonic())
         monitor_pid = os.getpid()
         pid = process_tree.fork_child(lambda: self._run_child(settings, launch, monitor_pid))
         self._status = MonitorStatus(
@@ -135,6 +150,7 @@ class Monitor:
             last_error=launch.last_error,
             software_version=__version__,
             ports=launch.ports,
+            dump=launch.dump,
         )
         self._signal_fd, wakeup_fd = os.pipe2(os.O_NONBLOCK)
         signal.set_wakeup_fd(wakeup_fd)
@@ -146,6 +162,7 @@ class Monitor:
         self._reap_children()
         while process_tree.has_children():
             self._enforce_limits()
+            self._announce_dump(self._status.dump)
             self._drive_transitions()
             self._send_status()
             if self._kill_time is not None and time.monotonic() >= self._kill_time:
@@ -153,26 +170,20 @@ class Monitor:
                 self._kill_time = time.monotonic() + RETRY_INTERVAL_S
             self._handle_events()
         self._read_output()
-        if self._cgroup:
-            self._cgroup.remove()
 
-    def _set_up_limits(self, name: str) -> None:
-        try:
-            if parent := find_delegated_cgroup():
-                self._cgroup = ReplicaCgroup(parent, name, self._limits)
-                return
-        except OSError as error:
-            append_output(self._output_path, f"runctl: enforcing limits without a cgroup: {error}\n".encode())
-        self._sampler = LimitSampler(self._limits, time.monotonic())
+    def _open_channel(self, child_descriptor: int) -> LineSocket:
+        own_socket, self._child_sockets[child_descriptor] = socket.socketpair()
+        return LineSocket(own_socket)
+
+    def _announce_dump(self, dump: ActiveDump | None) -> None:
+        if self._dump_events and (event := self._announcer.build_event(dump, time.monotonic())):
+            self._dump_events.send_line(event)
 
     def _enforce_limits(self) -> None:
         now = time.monotonic()
         if self._sampler and now >= self._sampler.sample_time and self._sampler.enforce_limits(now):
-            self._terminate(self._describe_memory_failure())
+            self._terminate(f"exceeded limits.memory_bytes={self._limits.memory_bytes}")
             self._kill_time = 0.0
-
-    def _describe_memory_failure(self) -> str:
-        return f"exceeded limits.memory_bytes={self._limits.memory_bytes}"
 
     def _run_child(self, settings: AgentSettings, launch: Launch, monitor_pid: int) -> None:
         os.setpgid(0, 0)
@@ -180,19 +191,15 @@ class Monitor:
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         os.dup2(self._child_output_fd, 1)
         os.dup2(self._child_output_fd, 2)
-        if self._control:
-            os.set_inheritable(os.dup2(self._child_control.fileno(), CONTROL_FD), True)
-        os.closerange(CONTROL_FD + bool(self._control), os.sysconf("SC_OPEN_MAX"))
+        _install_descriptors(self._child_sockets)
         if launch.identity.replica:
             process_tree.maximize_oom_score()
-        if self._cgroup:
-            self._cgroup.add_current_process()
         run_process(settings, launch)
 
     def _handle_events(self) -> None:
         now = time.monotonic()
         handlers: dict[int, Callable[[], None]] = {self._signal_fd: self._handle_signals}
-        deadlines = [self._kill_time, self._sampler.sample_time if self._sampler else None]
+        deadlines = [self._kill_time, self._announcer.deadline, self._sampler.sample_time if self._sampler else None]
         if self._agent:
             handlers[self._agent.socket.fileno()] = self._receive_commands
             if self._agent.unsent:
@@ -233,6 +240,8 @@ class Monitor:
                     self._terminate(failure)
                 case FollowRunState(desired):
                     self._status.desired = desired
+                case SetDump(dump):
+                    self._status.dump = dump
 
     def _send_status(self) -> None:
         self._status.run_state = self._driver.state if self._driver else None
@@ -281,8 +290,6 @@ class Monitor:
         if not self._status.is_terminating:
             last_line = self._output_tail.decode(errors="replace").strip().rpartition("\n")[2]
             self._status.last_error = f"{description}: {last_line}" if last_line and exit_code > 0 else description
-            if self._cgroup and self._cgroup.has_exceeded_memory():
-                self._status.last_error = self._describe_memory_failure()
             self._status.has_failed = self._status.is_terminating = True
             self._kill_time = 0.0
         self._status.has_exited = True

@@ -19,6 +19,7 @@ from msgspec import Struct
 from runctl.model.control import ProcessTarget
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.processes import DesiredRunState, ReplicaRecord
+from runctl.model.ticks import Tick
 
 PEER_CREDENTIALS = struct.Struct("iII")
 DAEMON_TERMINATION_TIMEOUT_S = 5.0
@@ -37,6 +38,13 @@ class ProcessIdentity(Struct, frozen=True):
         return self.replica.process.termination_timeout_s if self.replica else DAEMON_TERMINATION_TIMEOUT_S
 
 
+class ActiveDump(Struct, frozen=True):
+    start_tick: Tick
+    stop_tick: Tick
+    # When the detector reaches `stop_tick`, on this server's monotonic clock.
+    end_time: float
+
+
 class Launch(Struct, tag=True, kw_only=True):
     identity: ProcessIdentity
     restart_count: int = 0
@@ -48,6 +56,7 @@ class Launch(Struct, tag=True, kw_only=True):
     environment: dict[str, str] = {}
     client_config: bytes = b""
     ports: dict[str, int] = {}
+    dump: ActiveDump | None = None
 
 
 class Terminate(Struct, tag=True):
@@ -57,6 +66,10 @@ class Terminate(Struct, tag=True):
 
 class FollowRunState(Struct, tag=True):
     desired: DesiredRunState
+
+
+class SetDump(Struct, tag=True):
+    dump: ActiveDump | None
 
 
 class MonitorStatus(Struct, kw_only=True):
@@ -73,9 +86,10 @@ class MonitorStatus(Struct, kw_only=True):
     run_state: ProcessTarget | None = None
     desired: DesiredRunState | None = None
     ports: dict[str, int] = {}
+    dump: ActiveDump | None = None
 
 
-MonitorCommand = Launch | Terminate | FollowRunState
+MonitorCommand = Launch | Terminate | FollowRunState | SetDump
 COMMAND_DECODER: msgspec.json.Decoder[MonitorCommand] = msgspec.json.Decoder(MonitorCommand)
 STATUS_DECODER = msgspec.json.Decoder(MonitorStatus)
 

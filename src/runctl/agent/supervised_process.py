@@ -15,10 +15,12 @@ from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor_client import MonitorClient
 from runctl.agent.monitor_protocol import (
+    ActiveDump,
     FollowRunState,
     Launch,
     MonitorStatus,
     ProcessIdentity,
+    SetDump,
     Terminate,
     build_socket_address,
 )
@@ -49,6 +51,7 @@ class SupervisionContext:
     fork_server: ForkServer
     ports: PortAllocator
     prepare_launch: Callable[[ProcessIdentity], Launch]
+    find_active_dump: Callable[[], ActiveDump | None]
     report_exit: Callable[[str, int], None]
     report_failure: Callable[[str, str], None]
     report_change: Callable[[], None]
@@ -65,6 +68,7 @@ class SupervisedProcess:
         self._status = adopted
         self._desired: DesiredRunState | None = None
         self._is_ready = self._get_readiness_check() is None
+        self._sent_dump: ActiveDump | None = None
         self._is_crash_looping = False
         self._restart_count = adopted.restart_count if adopted else 0
         self._consecutive_failure_count = 0
@@ -99,6 +103,13 @@ class SupervisedProcess:
     def follow_run_state(self, desired: DesiredRunState) -> None:
         self._desired = desired
         self._send_desired_state()
+
+    def send_dump(self) -> None:
+        """A monitor keeps the dump of an earlier agent until this one knows of a dump too."""
+        dump = self._context.find_active_dump()
+        if self._monitor and self.identity.replica and dump != self._sent_dump:
+            self._sent_dump = dump
+            self._monitor.send_command(SetDump(dump))
 
     def restart(self, pid: int) -> None:
         if self._monitor and self._status and self._status.pid == pid:
@@ -178,6 +189,8 @@ class SupervisedProcess:
                 stack.callback(self._loop.call_later(RECOVERED_UPTIME_S, self._end_crash_loop).cancel)
             if self.identity.replica is None:
                 stack.enter_context(self._report_exit_early(status.pid))
+            self._sent_dump = None
+            self.send_dump()
             self._send_desired_state()
             self._accept_status(status)
             while update := await monitor.receive_status():

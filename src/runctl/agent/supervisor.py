@@ -57,6 +57,10 @@ class Supervisor:
             if process := self.processes.get(name):
                 process.follow_run_state(desired)
 
+    def announce_dump(self) -> None:
+        for process in self.processes.values():
+            process.send_dump()
+
     def is_working(self, name: str) -> bool:
         return name in self.processes and self.processes[name].is_working()
 

@@ -16,19 +16,17 @@ import msgspec
 from msgspec.structs import replace
 
 from runctl.api.errors import OutcomeUnknownError
-from runctl.api_server.alert_delivery import CALL_TIMEOUT_S, RETRY_INTERVAL_S, AlertDelivery, Confirmation
 from runctl.api_server.context import ApiContext
 from runctl.api_server.store_guard import StoreGuard
+from runctl.api_server.window_delivery import CALL_TIMEOUT_S, RETRY_INTERVAL_S, Confirmation, WindowDelivery
 from runctl.etcd.store import StoreUnavailableError, Transaction, TransactionResult
 from runctl.model.control import Alert, AlertRecord, ControlRecord
 from runctl.model.identifiers import DumpNumber, SlotId
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, to_seconds, to_ticks
-from runctl.protocol.runs import DeliverAlert
 from runctl.runs.alert_commit import commit_alert
 from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acceptance, sort_acceptances
 from runctl.runs.tables import CONTROL
-from runctl.transport.peers import PeerPool
 
 logger = logging.getLogger(__name__)
 
@@ -80,17 +78,15 @@ class PendingAlert:
 class AlertDispatcher:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
-        self._peers = PeerPool(context.node_context.network)
-        self._delivery = AlertDelivery(lambda: context.spec, self._peers)
+        self._delivery = context.get_service(WindowDelivery)
         self._recordings: dict[tuple[str, bool], tuple[PendingAlert, asyncio.Task[AlertRecord | None]]] = {}
 
     async def run(self) -> None:
         try:
-            await self._delivery.run()
+            await asyncio.Future()
         finally:
             for _, task in self._recordings.values():
                 task.cancel()
-            self._peers.close()
 
     async def dispatch_alert(self, alert: Alert) -> Acknowledgement:
         """Return the first acceptance of the alert's ID. Raise OutcomeUnknownError if no writer confirms it."""
@@ -120,7 +116,7 @@ class AlertDispatcher:
         A command calls this before it decides, so that it is ordered after every alert that was acknowledged earlier.
         """
         context = self._context
-        alerts = await self._delivery.fetch_unrecorded_alerts()
+        alerts = await self._delivery.fetch_unrecorded_alerts() | set(self.list_unrecorded_alerts())
         for alert in sort_acceptances(alerts):
             await commit_alert(context.mirror, context.get_service(StoreGuard).commit_verified, context.spec, alert)
         return bool(alerts)
@@ -156,9 +152,9 @@ class AlertDispatcher:
 
     async def _propose_alert(self, pending: PendingAlert) -> Confirmation:
         """Start the capture, and adopt the acceptance that every server which hears the same agents adopts."""
-        confirmation = await self._deliver_alert(DeliverAlert(pending.get_alert(), needs_sync=False))
-        if confirmation.replies:
-            pending.set_shared_alert(sort_acceptances({reply.alert for reply in confirmation.replies.values()})[0])
+        confirmation = await self._deliver_alert(pending.get_alert(), needs_sync=False)
+        if held_alerts := {reply.alert for reply in confirmation.replies.values() if reply.alert}:
+            pending.set_shared_alert(sort_acceptances(held_alerts)[0])
         return confirmation
 
     async def _acknowledge_alert(
@@ -167,7 +163,7 @@ class AlertDispatcher:
         """`timed_out_slots` have already had CONFIRMATION_TIMEOUT_S, so the reply does not wait for them again."""
         if number and (self._get_remaining_s(alert) <= 0 or has_dump_ended(self._get_control(), number)):
             return Acknowledgement(alert, number, [])
-        confirmation = await self._deliver_alert(DeliverAlert(alert, needs_sync=number is None), timed_out_slots)
+        confirmation = await self._deliver_alert(alert, needs_sync=number is None, timed_out_slots=timed_out_slots)
         if not confirmation.is_capturing:
             recorded = f"etcd records it as dump {number}" if number else "etcd did not answer"
             raise self._build_error(alert, f"{recorded}, and no slot's writer confirmed it")
@@ -178,10 +174,12 @@ class AlertDispatcher:
         logger.info("%s%s", LOG_PREFIX, msgspec.json.encode(acknowledgement).decode())
         return acknowledgement
 
-    async def _deliver_alert(self, request: DeliverAlert, timed_out_slots: Collection[SlotId] = ()) -> Confirmation:
-        slots = collect_required_slots(self._context.spec, self._get_control(), request.alert) - set(timed_out_slots)
-        remaining_s = self._get_remaining_s(request.alert)
-        return await self._delivery.deliver_alert(request, slots, CONFIRMATION_TIMEOUT_S, remaining_s)
+    async def _deliver_alert(
+        self, alert: Alert, needs_sync: bool, timed_out_slots: Collection[SlotId] = ()
+    ) -> Confirmation:
+        slots = collect_required_slots(self._context.spec, self._get_control(), alert) - set(timed_out_slots)
+        remaining_s = self._get_remaining_s(alert)
+        return await self._delivery.deliver_alert(alert, needs_sync, slots, CONFIRMATION_TIMEOUT_S, remaining_s)
 
     def _get_control(self) -> ControlRecord:
         return self._context.mirror.get_view(CONTROL).get() or ControlRecord()

@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from runctl.api.errors import CommandRefusedError, UnavailableError
+from runctl.api.errors import CommandRefusedError, OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
 from runctl.api_server.alert_dispatch import AlertDispatcher
@@ -17,12 +17,15 @@ from runctl.api_server.context import ApiContext
 from runctl.api_server.health_reports import fetch_health_report
 from runctl.api_server.locks import check_control_lock
 from runctl.api_server.store_guard import StoreGuard
+from runctl.api_server.window_delivery import WindowDelivery
 from runctl.etcd.keys import SPEC
 from runctl.model.control import ControlRecord
-from runctl.model.health import Condition
+from runctl.model.health import Condition, format_slots
+from runctl.model.names import parse_slots
 from runctl.model.ticks import MIN_TICK, Tick, to_seconds
 from runctl.protocol.runs import GetLogProgress
 from runctl.runs.change import ControlChange
+from runctl.runs.opened_slots import list_opened_slots
 from runctl.runs.tables import CONTROL
 from runctl.runs.transitions import SAVE_TIMEOUT_S, compute_process_timeout
 from runctl.transport.errors import RefusedError, TransportError
@@ -30,11 +33,18 @@ from runctl.transport.errors import RefusedError, TransportError
 # Allows for a change of controller, which restarts the controller's timeouts.
 WAIT_MARGIN_S = 10.0
 HEALTH_TIMEOUT_S = 2.0
+# Longer than the replacement of both writers of a slot.
+WINDOW_CONFIRMATION_TIMEOUT_S = 5.0
+# No dump defers or refuses these commands, so they do not ask the agents for unrecorded alerts.
+DUMP_INDEPENDENT_KINDS = ("configure", "start")
 
 
 class StoredResult(ResponseModel):
     refusal: str | None = None
     response: dict[str, Any] = {}
+    # The slots, in range notation, whose writers must confirm `schedule_version` before the command succeeds.
+    opened_slots: str = ""
+    schedule_version: int = 0
 
 
 async def commit_control_command(
@@ -48,14 +58,17 @@ async def commit_control_command(
     partitions: Sequence[str] = (),
     needs_health: bool = False,
 ) -> ResponseT:
-    """Apply a command once. It needs the control locks of `partitions`, and gets conditions if `needs_health`."""
+    """Apply a command once. It needs the control locks of `partitions`, and gets conditions if `needs_health`.
+
+    A command that opens a window returns only when the writers have confirmed it, and so does each of its retries.
+    """
 
     async def decide_change() -> Decision[StoredResult]:
         try:
             lock_compares = await check_control_lock(context, principal, partitions)
         except CommandRefusedError as error:
             return Decision(StoredResult(refusal=str(error)))
-        control, revision = await read_control_for_change(context)
+        control, revision = await read_control_for_change(context, kind not in DUMP_INDEPENDENT_KINDS)
         # After the reads of etcd, which can take seconds, so that health is current at `present_tick`.
         conditions = await _fetch_conditions(context) if needs_health else []
         clock = context.clock
@@ -71,19 +84,38 @@ async def commit_control_command(
             if error.code == UnavailableError.kind:
                 raise UnavailableError(error.reason) from error
             return Decision(StoredResult(refusal=error.reason), compares=compares)
-        result = StoredResult(response=response.model_dump(mode="json"))
+        result = build_stored_result(change, response.model_dump(mode="json"))
         return Decision(result, compares=compares, puts=change.build_transaction(revision).puts)
 
     stored = await commit_command(context, principal, kind, request, StoredResult, decide_change)
     if stored.refusal is not None:
         raise CommandRefusedError(stored.refusal)
+    await confirm_opened_windows(context.get_service(WindowDelivery), stored)
     return response_type.model_validate(stored.response)
 
 
-async def read_control_for_change(context: ApiContext) -> tuple[ControlRecord | None, int]:
-    """Return the control record and its revision. It includes the alerts that were acknowledged without etcd."""
+def build_stored_result(change: ControlChange, response: dict[str, Any]) -> StoredResult:
+    control = change.build_control()
+    opened_slots = format_slots(list_opened_slots(change.spec, change.original, control))
+    return StoredResult(response=response, opened_slots=opened_slots, schedule_version=control.schedule_version)
+
+
+async def confirm_opened_windows(delivery: WindowDelivery, result: StoredResult) -> None:
+    """Raise OutcomeUnknownError unless a writer of each slot that the command opened confirms its window."""
+    if not result.opened_slots:
+        return
+    slots = set(parse_slots(result.opened_slots))
+    if unconfirmed := await delivery.confirm_schedule(result.schedule_version, slots, WINDOW_CONFIRMATION_TIMEOUT_S):
+        raise OutcomeUnknownError(
+            f"the command is recorded, but no writer of slots {format_slots(unconfirmed)} has confirmed its window, "
+            "so they may not be capturing; see `runctl get slots`"
+        )
+
+
+async def read_control_for_change(context: ApiContext, needs_alerts: bool = True) -> tuple[ControlRecord | None, int]:
+    """Return the control record and its revision. With `needs_alerts`, it has those acknowledged without etcd."""
     result = await context.read_record(CONTROL)
-    if await context.get_service(AlertDispatcher).record_held_alerts():
+    if needs_alerts and await context.get_service(AlertDispatcher).record_held_alerts():
         result = await context.read_record(CONTROL)
     await context.get_service(StoreGuard).verify_store()
     return result

@@ -1,7 +1,7 @@
 """Merges the keys of a backup into the store. Nothing that the store holds is replaced by an older version.
 
 Leases, extents, trims and the catalogue are left out, because the controller rebuilds them from the disks. So are
-locks, alarms and directives, which describe a past moment.
+locks, alarms and directives, which describe a past moment. Of the catalogue, only the off-site marks are restored.
 """
 
 from collections import defaultdict
@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from runctl.etcd.archive_tables import CATALOGUE, RESTORED_OFFSITE_COPIES
 from runctl.etcd.keys import ARCHIVE_LOSSES, EVENTS, LOSSES, SPEC, Table, parse_log_key
 from runctl.etcd.shift_tables import (
     ALARM_HISTORY,
@@ -31,23 +32,28 @@ from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, settle_record
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS
 
 RESTORED_TABLES: tuple[Table[Any], ...] = (
-    *(SPEC, CONTROL, TOKENS, LOSSES, ARCHIVE_LOSSES, RUNS, DUMPS, ALERTS),
+    *(SPEC, CONTROL, TOKENS, LOSSES, ARCHIVE_LOSSES, RUNS, DUMPS, ALERTS, RESTORED_OFFSITE_COPIES),
     *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX, SAMPLES, RUN_TAGS),
 )
 
 
 def decode_restored_values(values: Mapping[str, str]) -> dict[str, tuple[Table[Any], Any]]:
     """Return the table and the record of each key that is restored. Raise ValueError for an invalid one."""
-    records = {}
+    records: dict[str, tuple[Table[Any], Any]] = {}
     for key, value in values.items():
-        for table in RESTORED_TABLES:
+        for table in (*RESTORED_TABLES, CATALOGUE):
             if key.startswith(table.prefix) if table.prefix.endswith("/") else key == table.prefix:
                 try:
-                    records[key] = table, table.decode(value.encode())
+                    record = table.decode(value.encode())
                     if table is LOSSES:
                         parse_log_key(LOSSES, key)
                 except ValueError as error:
                     raise ValueError(f"key {key!r} of the backup is invalid: {error}") from error
+                if table is not CATALOGUE:
+                    records[key] = table, record
+                elif record.offsite_copy:
+                    mark_key = RESTORED_OFFSITE_COPIES.build_key(record.name, record.sha256)
+                    records[mark_key] = RESTORED_OFFSITE_COPIES, record.offsite_copy
     return records
 
 

@@ -17,7 +17,7 @@ DEFAULT_NOISE_DURATION = "30m"
 DEFAULT_FAULT_COUNT = 100
 _NAME_HELP = (
     "rack-loss, leader-rack-loss, no-control-rack-loss, process-kill, row-loss, peer-rack-loss, "
-    "loaded-rack-loss, overload, noise, chaos, transitions or throughput."
+    "slow-server, loaded-rack-loss, overload, noise, chaos, transitions or throughput."
 )
 _TRIAL_COLUMNS = (
     "peak_unsaved_age_s",
@@ -57,6 +57,17 @@ def run_bench(
             help="Limit the disks so that they can save this many bytes per second, and use that as the roofline.",
         ),
     ] = None,
+    slow_resource: Annotated[
+        str | None,
+        typer.Option("--resource", metavar="NAME", help="slow-server: link, disk or cpu. Default: each in turn."),
+    ] = None,
+    has_control_plane: Annotated[
+        bool | None,
+        typer.Option(
+            "--control-plane/--no-control-plane",
+            help="slow-server: whether the controllers and etcd run during the fault. Default: each in turn.",
+        ),
+    ] = None,
     overrides: OverridesOption = None,
     directory: Annotated[
         Path,
@@ -85,6 +96,8 @@ def run_bench(
         controller_cpu_percent=controller_cpu_percent,
         load_fraction=load_fraction,
         roofline_bytes_per_s=roofline_bytes_per_s,
+        slow_resource=slow_resource,
+        has_control_plane=has_control_plane,
         parent_directory=directory,
         report_progress=print_notice,
     )

@@ -15,25 +15,40 @@ from runctl.config import build_json_schema, load_config_file, read_config_text
 from runctl.config.document import RoundTripLoader
 
 DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Show the changes without making them.")]
+ExpectedGenerationOption = Annotated[
+    int | None, typer.Option("--expect-generation", metavar="N", help="Refuse unless N is the current generation.")
+]
 
 
 def apply_config(
     path: ConfigFileOption,
+    expected_generation: ExpectedGenerationOption = None,
     dry_run: DryRunOption = False,
     request_id: RequestIdOption = None,
 ) -> None:
     """Validate a configuration file and make it the declared state."""
-    result = create_client().apply_config(read_config_text(path), str(path), dry_run=dry_run, request_id=request_id)
+    result = create_client().apply_config(
+        read_config_text(path),
+        str(path),
+        expected_generation=expected_generation,
+        dry_run=dry_run,
+        request_id=request_id,
+    )
     _print_apply_result(result)
 
 
 def roll_back_config(
     generation: Annotated[int | None, typer.Option(metavar="N", help="Default: the previous generation.")] = None,
+    expected_generation: ExpectedGenerationOption = None,
     dry_run: DryRunOption = False,
     request_id: RequestIdOption = None,
 ) -> None:
     """Return to the previous configuration file."""
-    _print_apply_result(create_client().roll_back_config(generation, dry_run=dry_run, request_id=request_id))
+    _print_apply_result(
+        create_client().roll_back_config(
+            generation, expected_generation=expected_generation, dry_run=dry_run, request_id=request_id
+        )
+    )
 
 
 def _print_apply_result(result: ApplyResult) -> None:

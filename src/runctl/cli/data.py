@@ -10,15 +10,15 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from runctl.api.errors import BadInputError
-from runctl.api.schemas.data import DataSelection, VerificationReport
+from runctl.api.schemas.data import DataSelection
 from runctl.api.targets import parse_slots_argument
 from runctl.cli.options import GLOBAL_OPTIONS, parse_optional_tick
-from runctl.cli.output import format_bytes, print_notice, print_result, print_text
+from runctl.cli.output import print_notice, print_result, print_text
 from runctl.cli.progress import show_transfer_progress
+from runctl.model.formatting import format_slot_time
 from runctl.model.gaps import Gap
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Stream, StreamName
-from runctl.model.ticks import to_seconds
 
 if TYPE_CHECKING:
     from runctl.client.data import DataMethods
@@ -58,23 +58,9 @@ def _build_selection(
 
 def _warn_of_missing_ticks(lost_ticks: int, pending_ticks: int) -> None:
     if lost_ticks:
-        print_notice(f"{to_seconds(lost_ticks):g} slot-seconds were lost; `runctl get gaps` lists them.")
+        print_notice(f"Lost: {format_slot_time(lost_ticks)}; `runctl get gaps` lists the ranges.")
     if pending_ticks:
-        print_notice(f"{to_seconds(pending_ticks):g} slot-seconds are still pending; repeat the command later.")
-
-
-def _summarize_verification(report: VerificationReport) -> str:
-    """The line starts with "OK" only if every requested tick was read and is intact."""
-    findings = [] if report.ok else [f"FAILED with {len(report.violations)} violations"]
-    for label, tick_count, state in (
-        ("DATA LOST", report.lost_ticks, "were lost"),
-        ("PENDING", report.pending_ticks, "are not saved yet"),
-        ("NOT READ", report.released_ticks, "are in released files"),
-    ):
-        if tick_count:
-            findings.append(f"{label}: {to_seconds(tick_count):g} slot-seconds {state}")
-    verdict = f"{'; '.join(findings)};" if findings else "OK:"
-    return f"{verdict} read {report.fragment_count:,} fragments with {format_bytes(report.payload_bytes)}."
+        print_notice(f"Still pending: {format_slot_time(pending_ticks)}; repeat the command later.")
 
 
 def verify_data(
@@ -89,10 +75,10 @@ def verify_data(
     selection = _build_selection(run, dump, slots, module, start, end)
     with show_transfer_progress("Verifying") as on_progress:
         report = _create_data_client().verify_data(selection, on_progress)
-    print_result(report, "\n".join([_summarize_verification(report), *report.violations]))
+    print_result(report, "\n".join([report.summary, *report.violations]))
     _warn_of_missing_ticks(report.lost_ticks, report.pending_ticks)
     if report.released_ticks:
-        print_notice(f"{to_seconds(report.released_ticks):.2f} slot-seconds were not read: their files are released.")
+        print_notice(f"Released files were not read: {format_slot_time(report.released_ticks)}.")
     if not report.ok:
         raise typer.Exit(1)
 

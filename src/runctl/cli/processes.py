@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from runctl.api.errors import BadInputError, CommandRefusedError, UnavailableError
+from runctl.api.errors import BadInputError, UnavailableError
 from runctl.api.schemas.processes import DEFAULT_LINE_COUNT, ProcessOutput, RollingRestartInfo
 from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
 from runctl.cli.output import escape_controls, print_json, print_notice, print_result, print_table
@@ -68,13 +68,14 @@ def _write_output(page: ProcessOutput) -> None:
     sys.stdout.flush()
 
 
-def restart_process(name: Annotated[str, typer.Argument(help="A name from `runctl get processes`.")]) -> None:
+def restart_process(
+    name: Annotated[str, typer.Argument(help="A name from `runctl get processes`.")],
+    pid: Annotated[int | None, typer.Option(metavar="N", help="Refuse unless the process still has this PID.")] = None,
+    request_id: RequestIdOption = None,
+) -> None:
     """Restart one process on its server."""
-    client = create_client()
-    process = client.get_process(name)
-    if process.pid is None:
-        raise CommandRefusedError(f"process {name} is not running: its state is {process.state}")
-    print_result(client.restart_process(name, process.pid), f"Restarting {name} on server {process.server}.")
+    process = create_client().restart_process(name, pid, request_id=request_id)
+    print_result(process, f"Restarting {name} on server {process.server}.")
 
 
 def restart_cluster(
@@ -113,12 +114,17 @@ def _follow_restart(restart: RollingRestartInfo, wait: bool) -> None:
 def show_restart() -> None:
     """Show the progress of the latest rolling restart or reboot."""
     restart = create_client().get_rolling_restart()
-    print_result(restart, _describe_restart(restart))
+    print_result(restart, f"{_describe_restart(restart)} Its ID is {restart.id}.")
 
 
-def cancel_restart(request_id: RequestIdOption = None) -> None:
+def cancel_restart(
+    restart_id: Annotated[
+        str | None, typer.Option("--id", metavar="ID", help="Refuse unless this restart is the running one.")
+    ] = None,
+    request_id: RequestIdOption = None,
+) -> None:
     """Stop the rolling restart or reboot where it is."""
-    restart = create_client().cancel_rolling_restart(request_id=request_id)
+    restart = create_client().cancel_rolling_restart(restart_id=restart_id, request_id=request_id)
     print_result(restart, _describe_restart(restart))
 
 

@@ -121,7 +121,10 @@ def inject_fault(
     delay_s: Annotated[
         float | None, typer.Option(help="slow-disk: seconds added to each sync. Default: 1, or 0 with --bytes-per-s.")
     ] = None,
-    bytes_per_s: Annotated[float | None, typer.Option(help="slow-disk: the write rate. Default: unlimited.")] = None,
+    bytes_per_s: Annotated[
+        float | None,
+        typer.Option(help="slow-link: the rate each way, required. slow-disk: the write rate, by default unlimited."),
+    ] = None,
     free_bytes: Annotated[int | None, typer.Option(help="full-disk: the space left. Default: 0.")] = None,
     rate: Annotated[float | None, typer.Option(help="frontend-clock: seconds counted per second; 0 stops it.")] = None,
     slots: Annotated[

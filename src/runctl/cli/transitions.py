@@ -1,23 +1,32 @@
 """Commands of the partition state machine, and the run queue."""
 
+import re
 from collections.abc import Callable
 from typing import Annotated
 
 import typer
 
-from runctl.api.schemas.runs import PartitionInfo, RunResult
+from runctl.api.errors import BadInputError
+from runctl.api.schemas.runs import QUEUE_ID_PATTERN, PartitionInfo, RunResult
 from runctl.cli.options import PartitionOption, RequestIdOption, create_client, parse_duration
 from runctl.cli.output import format_table, print_notice, print_result, print_table
 from runctl.cli.runs import RUN_COLUMNS
 from runctl.cli.wait_notice import explain_long_wait
 
-_QUEUE_COLUMNS = ["run_type", "is_raw", "duration_s", "rolls_over", "operator", "comment"]
+_QUEUE_COLUMNS = ["id", "run_type", "is_raw", "duration_s", "rolls_over", "parameter_overrides", "operator", "comment"]
 
 WaitOption = Annotated[bool, typer.Option("--wait/--no-wait", help="Wait until the transition has finished.")]
 RunOption = Annotated[int | None, typer.Option("--run", metavar="N", help="Refuse unless N is the current run.")]
 TypeOption = Annotated[str | None, typer.Option("--type", metavar="NAME", help="The run type, such as calibration.")]
 RawOption = Annotated[
     bool | None, typer.Option("--raw/--no-raw", help="Capture the raw stream too. Default: as the type says.")
+]
+ParametersOption = Annotated[
+    list[str] | None,
+    typer.Option("--parameter", metavar="KEY=VALUE", help="Override a parameter of the run type. Repeatable."),
+]
+ExpectedQueueOption = Annotated[
+    str | None, typer.Option("--expect-queue", metavar="IDS", help="Refuse unless the queue is, say, q3,q4 or empty.")
 ]
 CommentOption = Annotated[str, typer.Option(help="Stored in the run registry.")]
 RolloverOption = Annotated[
@@ -27,12 +36,15 @@ RolloverOption = Annotated[
 
 def configure_partition(
     run_type: TypeOption = None,
+    parameters: ParametersOption = None,
     partition: PartitionOption = None,
     request_id: RequestIdOption = None,
     wait: WaitOption = True,
 ) -> None:
     """Make a partition's declared processes ready for a run."""
-    result = create_client().configure_partition(partition, run_type=run_type, request_id=request_id, wait=wait)
+    result = create_client().configure_partition(
+        partition, run_type=run_type, parameters=parameters, request_id=request_id, wait=wait
+    )
     print_result(result, f"Partition {result.name} is {result.state}.")
 
 
@@ -52,6 +64,11 @@ def start_run(
     rollover: RolloverOption = None,
     comment: CommentOption = "",
     from_queue: Annotated[bool, typer.Option("--queued", help="Start the first run of the queue.")] = False,
+    parameters: ParametersOption = None,
+    queue_digest: ExpectedQueueOption = None,
+    last_run_number: Annotated[
+        int | None, typer.Option("--after-run", metavar="N", help="Refuse if the partition has had a run after N.")
+    ] = None,
     partition: PartitionOption = None,
     request_id: RequestIdOption = None,
     wait: WaitOption = True,
@@ -66,6 +83,9 @@ def start_run(
         comment=comment,
         from_queue=from_queue,
         is_untimed=is_untimed,
+        parameters=parameters,
+        queue_digest=queue_digest,
+        last_run_number=last_run_number,
         request_id=request_id,
         wait=wait,
     )
@@ -93,11 +113,21 @@ def _define_run_command(command: str, help_text: str, *, is_deferrable: bool = F
 
 
 stop_run = _define_run_command("stop", "Stop the current run.", is_deferrable=True)
-start_next_run = _define_run_command(
-    "next", "End the current run and start another, at the same tick unless it needs a configure."
-)
 pause_run = _define_run_command("pause", "Pause the current run.", is_deferrable=True)
 resume_run = _define_run_command("resume", "Resume the paused run.")
+
+
+def start_next_run(
+    run: RunOption = None,
+    queue_digest: ExpectedQueueOption = None,
+    partition: PartitionOption = None,
+    request_id: RequestIdOption = None,
+    wait: WaitOption = True,
+) -> None:
+    """End the current run and start another, at the same tick unless it needs a configure."""
+    with explain_long_wait(partition):
+        result = create_client().next_run(partition, run, queue_digest=queue_digest, request_id=request_id, wait=wait)
+    _print_run_result(result)
 
 
 def enqueue_run(
@@ -105,6 +135,7 @@ def enqueue_run(
     run_type: TypeOption = None,
     is_raw: RawOption = None,
     rollover: RolloverOption = False,
+    parameters: ParametersOption = None,
     comment: CommentOption = "",
     partition: PartitionOption = None,
     request_id: RequestIdOption = None,
@@ -116,6 +147,7 @@ def enqueue_run(
         run_type=run_type,
         is_raw=is_raw,
         rolls_over=bool(rollover),
+        parameters=parameters,
         comment=comment,
         request_id=request_id,
     )
@@ -123,18 +155,23 @@ def enqueue_run(
 
 
 def remove_queued_run(
-    position: Annotated[int, typer.Argument(help="The run's position in `runctl queue`; the first is 1.")],
+    run_id: Annotated[str, typer.Argument(metavar="ID", help="The run's ID in `runctl queue`, such as q2.")],
     partition: PartitionOption = None,
     request_id: RequestIdOption = None,
 ) -> None:
     """Remove one queued run."""
-    result = create_client().remove_queued_run(position, partition, request_id=request_id)
+    is_position = bool(re.fullmatch("[0-9]{1,9}", run_id))
+    if not is_position and not re.fullmatch(QUEUE_ID_PATTERN, run_id):
+        raise BadInputError(f"invalid ID {run_id[:100]!r}: expected one from `runctl queue`, such as q2")
+    result = create_client().remove_queued_run(int(run_id) if is_position else run_id, partition, request_id=request_id)
     print_result(result, _format_queue(result))
 
 
-def clear_queue(partition: PartitionOption = None, request_id: RequestIdOption = None) -> None:
+def clear_queue(
+    queue_digest: ExpectedQueueOption = None, partition: PartitionOption = None, request_id: RequestIdOption = None
+) -> None:
     """Remove every queued run of a partition."""
-    result = create_client().clear_queue(partition, request_id=request_id)
+    result = create_client().clear_queue(partition, queue_digest=queue_digest, request_id=request_id)
     print_result(result, _format_queue(result))
 
 

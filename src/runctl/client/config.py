@@ -6,16 +6,36 @@ from runctl.client.base import ClientBase, build_command
 
 class ConfigMethods(ClientBase):
     def apply_config(
-        self, text: str, filename: str = "configuration", *, dry_run: bool = False, request_id: str | None = None
+        self,
+        text: str,
+        filename: str = "configuration",
+        *,
+        expected_generation: int | None = None,
+        dry_run: bool = False,
+        request_id: str | None = None,
     ) -> ApplyResult:
-        body = build_command(ApplyRequest, request_id, text=text, filename=filename, dry_run=dry_run)
+        body = build_command(
+            ApplyRequest,
+            request_id,
+            text=text,
+            filename=filename,
+            expected_generation=expected_generation,
+            dry_run=dry_run,
+        )
         return self.post("/config", ApplyResult, body)
 
     def roll_back_config(
-        self, generation: int | None = None, *, dry_run: bool = False, request_id: str | None = None
+        self,
+        generation: int | None = None,
+        *,
+        expected_generation: int | None = None,
+        dry_run: bool = False,
+        request_id: str | None = None,
     ) -> ApplyResult:
         """Apply the file of `generation`, by default the one before the current one."""
-        body = build_command(RollbackRequest, request_id, generation=generation, dry_run=dry_run)
+        body = build_command(
+            RollbackRequest, request_id, generation=generation, expected_generation=expected_generation, dry_run=dry_run
+        )
         return self.post("/config/rollback", ApplyResult, body)
 
     def get_config(self, generation: int | None = None) -> ConfigText:

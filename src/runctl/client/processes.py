@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from runctl.api.schemas.base import CommandRequest
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
+    CancelRestartRequest,
     ProcessInfo,
     ProcessOutput,
     RebootRequest,
@@ -32,9 +33,9 @@ class ProcessMethods(ClientBase):
         parameters = {"cursor": cursor, "line_count": line_count}
         return self.get(f"/processes/{quote_segment(name)}/logs", ProcessOutput, parameters)
 
-    def restart_process(self, name: str, pid: int) -> ProcessInfo:
-        body = RestartProcessRequest(pid=pid)
-        return self.post(f"/processes/{quote_segment(name)}/restart", ProcessInfo, body, is_idempotent=True)
+    def restart_process(self, name: str, pid: int | None = None, *, request_id: str | None = None) -> ProcessInfo:
+        body = build_command(RestartProcessRequest, request_id, pid=pid)
+        return self.post(f"/processes/{quote_segment(name)}/restart", ProcessInfo, body)
 
     def get_rolling_restart(self) -> RollingRestartInfo:
         return self.get("/restart", RollingRestartInfo)
@@ -47,6 +48,8 @@ class ProcessMethods(ClientBase):
         """Reboot `racks`, or all. It is followed and cancelled like a rolling restart."""
         return self.post("/reboot", RollingRestartInfo, build_command(RebootRequest, request_id, racks=list(racks)))
 
-    def cancel_rolling_restart(self, *, request_id: str | None = None) -> RollingRestartInfo:
-        body = build_command(CommandRequest, request_id)
+    def cancel_rolling_restart(
+        self, *, restart_id: str | None = None, request_id: str | None = None
+    ) -> RollingRestartInfo:
+        body = build_command(CancelRestartRequest, request_id, restart_id=restart_id)
         return self.post("/restart/cancel", RollingRestartInfo, body)

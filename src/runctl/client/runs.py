@@ -1,6 +1,7 @@
 """Client methods for partitions, runs, exclusions, gaps and uptime."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from typing import Any
 
 import msgspec
 
@@ -14,8 +15,10 @@ from runctl.api.schemas.runs import (
     GapGroup,
     GapInfo,
     IncludeRequest,
+    NextRunRequest,
     PartitionInfo,
     PartitionRequest,
+    QueueRequest,
     QueueRunRequest,
     RemoveQueuedRunRequest,
     RunDescription,
@@ -34,6 +37,9 @@ from runctl.client.paging import collect_pages
 from runctl.model.control import RunRecord
 from runctl.model.health import format_slots
 
+# Values by key, or texts KEY=VALUE as `--parameter` takes them.
+ParameterOverrides = Mapping[str, Any] | list[str] | None
+
 
 def _send_transition(client: ClientBase, command: str, body: PartitionRequest, wait: bool) -> RunResult:
     result = client.post(f"/runs/{command}?wait={wait}", RunResult, body, timeout_s=LONG_OPERATION_TIMEOUT_S)
@@ -43,6 +49,10 @@ def _send_transition(client: ClientBase, command: str, body: PartitionRequest, w
             f"see `runctl status`, and repeat the command with --request-id {body.request_id} to wait again"
         )
     return result
+
+
+def _build_parameter_fields(parameters: ParameterOverrides) -> dict[str, object]:
+    return {"parameter_assignments": parameters} if isinstance(parameters, list) else {"parameters": parameters or {}}
 
 
 def _build_gap_query(
@@ -85,10 +95,13 @@ class RunMethods(ClientBase):
         partition: str | None = None,
         *,
         run_type: str | None = None,
+        parameters: ParameterOverrides = None,
         request_id: str | None = None,
         wait: bool = True,
     ) -> PartitionInfo:
-        body = build_command(ConfigureRequest, request_id, partition=partition, run_type=run_type)
+        body = build_command(
+            ConfigureRequest, request_id, partition=partition, run_type=run_type, **_build_parameter_fields(parameters)
+        )
         return self.post(f"/partitions/configure?wait={wait}", PartitionInfo, body, timeout_s=LONG_OPERATION_TIMEOUT_S)
 
     def scrap_partition(
@@ -107,7 +120,10 @@ class RunMethods(ClientBase):
         is_untimed: bool = False,
         rolls_over: bool | None = None,
         comment: str = "",
+        parameters: ParameterOverrides = None,
         from_queue: bool = False,
+        queue_digest: str | None = None,
+        last_run_number: int | None = None,
         request_id: str | None = None,
         wait: bool = True,
     ) -> RunResult:
@@ -119,6 +135,9 @@ class RunMethods(ClientBase):
             comment=comment,
             from_queue=from_queue,
             is_untimed=is_untimed,
+            queue_digest=queue_digest,
+            last_run_number=last_run_number,
+            **_build_parameter_fields(parameters),
             **settings,
         )
         return _send_transition(self, "start", body, wait)
@@ -127,10 +146,18 @@ class RunMethods(ClientBase):
     def stop_run(self) -> RunTransition:
         return RunTransition(self, "stop")
 
-    @property
-    def next_run(self) -> RunTransition:
+    def next_run(
+        self,
+        partition: str | None = None,
+        run_number: int | None = None,
+        *,
+        queue_digest: str | None = None,
+        request_id: str | None = None,
+        wait: bool = True,
+    ) -> RunResult:
         """End the current run and return the next, which starts at the same tick unless it needs a configure."""
-        return RunTransition(self, "next")
+        fields = {"partition": partition, "run_number": run_number, "queue_digest": queue_digest}
+        return _send_transition(self, "next", build_command(NextRunRequest, request_id, **fields), wait)
 
     @property
     def pause_run(self) -> RunTransition:
@@ -153,26 +180,37 @@ class RunMethods(ClientBase):
         is_raw: bool | None = None,
         rolls_over: bool = False,
         comment: str = "",
+        parameters: ParameterOverrides = None,
         request_id: str | None = None,
     ) -> PartitionInfo:
         settings = {"run_type": run_type, "is_raw": is_raw, "duration_s": duration_s, "rolls_over": rolls_over}
-        body = build_command(QueueRunRequest, request_id, partition=partition, comment=comment, **settings)
+        body = build_command(
+            QueueRunRequest,
+            request_id,
+            partition=partition,
+            comment=comment,
+            **settings,
+            **_build_parameter_fields(parameters),
+        )
         return self.post("/queue", PartitionInfo, body)
 
     def remove_queued_run(
         self,
-        position: int,
+        position: int | str,
         partition: str | None = None,
         *,
         queue_digest: str | None = None,
         request_id: str | None = None,
     ) -> PartitionInfo:
-        """`position` counts from 1. With `queue_digest`, the command is refused if the queue has changed."""
-        fields = {"partition": partition, "position": position, "queue_digest": queue_digest}
+        """`position` is the run's ID, or a number from 1, which needs `queue_digest` once the queue has moved."""
+        target_field = "id" if isinstance(position, str) else "position"
+        fields = {"partition": partition, target_field: position, "queue_digest": queue_digest}
         return self.post("/queue/remove", PartitionInfo, build_command(RemoveQueuedRunRequest, request_id, **fields))
 
-    def clear_queue(self, partition: str | None = None, *, request_id: str | None = None) -> PartitionInfo:
-        body = build_command(PartitionRequest, request_id, partition=partition)
+    def clear_queue(
+        self, partition: str | None = None, *, queue_digest: str | None = None, request_id: str | None = None
+    ) -> PartitionInfo:
+        body = build_command(QueueRequest, request_id, partition=partition, queue_digest=queue_digest)
         return self.post("/queue/clear", PartitionInfo, body)
 
     def list_runs(

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 
 from runctl.config.errors import KeyPath, Problem
 from runctl.config.schema import MAX_PORT, ConfigFile, PlacementSection, RackSection, ServerSection
+from runctl.model.control import MAX_PARAMETER_BYTES
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
 from runctl.model.names import MAX_SLOT_COUNT, describe_unknown_name, parse_slots
@@ -24,8 +25,6 @@ from runctl.model.timing import derive_timing
 
 MAX_SERVER_COUNT = 5000
 MAX_REPLICA_TOTAL = 50_000
-# A run's parameters are part of the control record.
-MAX_PARAMETER_BYTES = 8192
 
 
 def _iterate_racks(config: ConfigFile) -> Iterator[tuple[KeyPath, RackSection]]:

@@ -22,7 +22,7 @@ from pydantic import (
 from runctl.model.control import MAX_RUN_DURATION_S, MIN_RUN_DURATION_S
 from runctl.model.identifiers import Address, StreamName
 from runctl.model.names import parse_slots, validate_name
-from runctl.model.spec import DEFAULT_MIN_READY_S
+from runctl.model.spec import DEFAULT_MIN_READY_S, DEFAULT_READY_TIMEOUT_S
 
 MAX_PORT = 65535
 MAX_DISK_COUNT = 128
@@ -233,6 +233,7 @@ class ProcessSection(Section):
     limits: LimitsSection = Field(default_factory=LimitsSection)
     ports: list[Annotated[str, AfterValidator(_validate_port_name)]] = Field([], max_length=32)
     min_ready_s: float = Field(DEFAULT_MIN_READY_S, ge=0, le=86400)
+    ready_timeout_s: float = Field(DEFAULT_READY_TIMEOUT_S, gt=0, le=86400)
 
 
 class RunTypeSection(Section):

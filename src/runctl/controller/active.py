@@ -17,6 +17,7 @@ from runctl.controller.processes.absence_observer import AbsenceObserver
 from runctl.controller.processes.failures import FailureRecorder
 from runctl.controller.processes.followers import FollowerMonitor
 from runctl.controller.processes.replicas import ReplicaReconciler
+from runctl.controller.processes.rollout_records import RolloutRecorder
 from runctl.controller.processes.service import ProcessService
 from runctl.controller.processes.transition_reports import TransitionReports
 from runctl.controller.processes.transitions import TransitionReconciler
@@ -50,6 +51,7 @@ from runctl.controller.store_latency import StoreLatencyMonitor
 from runctl.controller.term_store import TermStore
 from runctl.controller.trends import TrendRecorder
 from runctl.controller.watchdog import Watchdog
+from runctl.controller.work_queue import WorkQueue
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.frontend.clock import DetectorClock
@@ -104,8 +106,9 @@ class ActiveTerm:
         # Receives every request and notification that reaches this controller.
         self.router = TermRouter()
         self.store = TermStore(mirror, term, node.node.name)
+        self.work = WorkQueue(node.read_work_clock)
         self.slots = SlotTable(mirror, self.store.batches)
-        self._progress = ProgressTable(self.slots, membership)
+        self._progress = ProgressTable(self.slots, membership, self.work)
         self._requests = RequestIndex(Schedule(), membership.spec)
         self.watchdog = Watchdog(membership.clock)
         self.publisher = DesiredStatePublisher(
@@ -115,9 +118,9 @@ class ActiveTerm:
         self._outcomes = OutcomeTracker()
         self._lag = LagEstimator(self.membership, self._progress, self._requests)
         self._hazards = DrainHazards(self.store, self.membership, self.slots, self._progress)
-        self._followers = FollowerMonitor(mirror, self.store.batches, membership, self.slots, self._progress)
+        self._followers = FollowerMonitor(self.store, membership, self.slots, self._progress, clock)
         # Queries are answered while the store is recovered, so these lists grow when the reconcilers are created.
-        self._condition_sources: list[Callable[[], Iterable[Condition]]] = []
+        self._condition_sources: list[Callable[[], Iterable[Condition]]] = [self.work.list_conditions]
         self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = []
         self._drain_blocker_sources: list[Callable[[str], Iterable[str]]] = []
 
@@ -125,6 +128,7 @@ class ActiveTerm:
         """An exception in any reconciler ends the process, and a standby takes over."""
         self._create_services(detector)
         async with asyncio.TaskGroup() as group:
+            group.create_task(self.work.run()).add_done_callback(self._progress.refuse_queued_reports)
             group.create_task(self.store.batches.run())
             group.create_task(self.store.monitor_reachability(self.membership.clock))
             recovery = StoreRecovery(self.store, self.membership, self.slots, self.router, detector)
@@ -226,7 +230,8 @@ class ActiveTerm:
     def _create_process_reconcilers(self) -> list[Reconciler]:
         store, membership, slots = self.store, self.membership, self.slots
         agents = AgentTable(store, membership, self.router)
-        replicas = ReplicaReconciler(store, membership, self.watchdog, agents)
+        rollouts = RolloutRecorder(store, membership, agents, self._followers.progress)
+        replicas = ReplicaReconciler(store, membership, self.watchdog, agents, rollouts)
         transitions = TransitionReconciler(store, membership, self._transitions, agents)
         redundancy = RedundancyChecker(store, membership, slots, self._progress, self._list_conditions)
         restart = RestartReconciler(
@@ -243,7 +248,7 @@ class ActiveTerm:
         absences = AbsenceObserver(store, membership, self._clock, self._transitions, agents)
         failures = FailureRecorder(store, membership, agents, absences.observe_failure)
         service = ProcessService(membership, self.router, agents, replicas)
-        self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, replicas)]
+        self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, rollouts)]
         self._drain_blocker_sources.append(replicas.list_drain_blockers)
         self.publisher.senders += [agents.send_spec_version, replicas.send_desired_state, transitions.forget_agent]
         return [replicas, transitions, restart, failures, self._followers]
@@ -266,12 +271,13 @@ class ActiveTerm:
     def _create_slot_reconcilers(self, detector: RollbackDetector) -> list[Reconciler]:
         table, progress, requests, membership = self.slots, self._progress, self._requests, self.membership
         clock, specs = self._clock, self.store.mirror.get_view(SPEC)
-        assignments = AssignmentPublisher(table, progress, membership, lambda: self.store.directives)
+        assignments = AssignmentPublisher(table, progress, membership, self.work, lambda: self.store.directives)
         leases = LeaseReconciler(
             table,
             progress,
             WriterMonitor(table, progress, requests, membership, lambda address: address not in clock.unreachable),
             membership,
+            self.work,
             self.watchdog,
             lambda: self.store.directives,
             clock.get_confirmed_tick,
@@ -285,14 +291,14 @@ class ActiveTerm:
         health = ClusterHealth(self.store, self.membership, self.slots, self._list_drain_blockers)
         MoveService(self.router, table, membership, leases)
         self.publisher.senders.append(assignments.mark_member)
-        specs.listeners.append(leases.check_all_slots)
-        self.store.mirror.get_view(DIRECTIVES).listeners.append(leases.check_all_slots)
+        specs.listeners.append(leases.queue_refresh)
+        self.store.mirror.get_view(DIRECTIVES).listeners.append(leases.queue_refresh)
         self._condition_sources += [
             lambda: health.list_conditions(leases.unreserved_slots),
             leases.list_conditions,
             logs.list_conditions,
         ]
-        return [assignments, leases, logs]
+        return [leases, logs]
 
     def _create_repair_reconciler(self, archive: ArchiveReconciler) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots

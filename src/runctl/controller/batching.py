@@ -5,10 +5,12 @@ import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Container, Iterable
 
-from runctl.etcd.store import Outcome, Transaction, TransactionResult
+from runctl.etcd.store import Outcome, Transaction, TransactionResult, validate_transaction
 from runctl.node.signals import Broadcast
 
+# A transaction that exceeds either limit is a batch of its own.
 MAX_BATCH_KEYS = 300
+MAX_BATCH_VALUE_BYTES = 2**20
 CONCURRENT_BATCHES = 4
 # A busy event loop makes each round trip slow, so more batches run while the queue is this long.
 BACKLOG_LENGTH = 150
@@ -41,7 +43,11 @@ class BatchCommitter:
         self._window_keys, self._sent_keys = math.inf, 0
 
     def submit(self, transaction: Transaction, *, is_urgent: bool = False) -> asyncio.Future[Outcome]:
-        """`transaction` is refused only if one of its own compares fails, or the term has ended."""
+        """`transaction` is refused only if one of its own compares fails, or the term has ended.
+
+        Raise ValueError if it exceeds etcd's limits, so that it fails alone and not with its batch.
+        """
+        validate_transaction(transaction)
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         if self._is_stopped:
             future.set_result(Outcome.REFUSED)
@@ -86,10 +92,13 @@ class BatchCommitter:
     def _take_batch(self) -> list[QueuedTransaction]:
         batch: list[QueuedTransaction] = []
         batch_keys: set[str] = set()
+        value_bytes = 0
         while self._queue and len(batch_keys) < min(MAX_BATCH_KEYS, self._window_keys - self._sent_keys):
             transaction = self._queue[0][0]
             keys = {*transaction.compares, *transaction.puts, *transaction.deletes}
-            if not batch_keys.isdisjoint(keys):
+            value_bytes += sum(map(len, transaction.puts.values()))
+            is_full = len(batch_keys) + len(keys) > MAX_BATCH_KEYS or value_bytes > MAX_BATCH_VALUE_BYTES
+            if (batch and is_full) or not batch_keys.isdisjoint(keys):
                 break
             batch_keys |= keys
             batch.append(self._queue.popleft())

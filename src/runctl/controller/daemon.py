@@ -5,8 +5,9 @@ import itertools
 import logging
 
 from runctl.controller.active import ActiveTerm
-from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat
-from runctl.controller.servers.membership import Membership
+from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat, has_healthy_successor
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.starvation import StarvationDetector
 from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.client import open_store
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, LIVE_PREFIX, LOSSES, SLOTS, SPEC, TERM, TermRecord
@@ -19,10 +20,19 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import MIN_HEARTBEAT_INTERVAL_S
 from runctl.node.context import NodeContext
-from runctl.node.signals import Broadcast
+from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.base import Message
 from runctl.protocol.clock import GetClusterTime
-from runctl.protocol.membership import NOT_ACTIVE, ControllerHeartbeat, Heartbeat, NodeExit, Register, StorageReport
+from runctl.protocol.membership import (
+    NOT_ACTIVE,
+    ControllerHeartbeat,
+    Heartbeat,
+    HighWaterMarks,
+    MarksReport,
+    NodeExit,
+    Register,
+    StorageReport,
+)
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import RefusedError
 from runctl.transport.network import DatagramListener
@@ -43,7 +53,11 @@ class Controller(Router):
         self._membership = Membership(node.spec)
         self._clock = DetectorClock(node)
         self._election = Election()
+        self._starvation = StarvationDetector(CHECK_INTERVAL_S)
         self._checked = Broadcast()
+        self._store_check_requested = Signal()
+        # Registered members that get their desired state when the store has been checked against their marks.
+        self._unanswered_members: dict[str, Member] = {}
         self._message_counter = itertools.count(1)
         self._served_term = 0
         self._heartbeat_sequences = itertools.count()
@@ -56,6 +70,7 @@ class Controller(Router):
         self._mirror.get_view(LOSSES)
         self._reset_listeners()
         self.add(Register, self._register_member)
+        self.add(MarksReport, self._accept_marks)
         self.add(GetClusterTime, lambda *_: self._clock.report_time())
         self.add(NodeExit, self._membership.record_exit)
         self.add(StorageReport, self._membership.record_storage_report)
@@ -68,6 +83,7 @@ class Controller(Router):
                 group.create_task(self._mirror.run())
                 group.create_task(self._clock.run())
                 group.create_task(self.rollback_detector.follow_registry())
+                group.create_task(self._check_store())
                 group.create_task(self._observe_heartbeats(datagrams))
                 while True:
                     await self._serve_term(await self._acquire_term())
@@ -109,12 +125,32 @@ class Controller(Router):
 
     def _register_member(self, connection: Connection, registration: Register) -> None:
         if member := self._membership.record_registration(connection, registration):
-            # A daemon's marks come from what controllers have published, so a current store never lags them.
-            if self.rollback_detector.add_marks([registration.marks]) and self.rollback_detector.describe_regression():
-                self._abandon_term()
-            if self.active:
+            if self._add_marks(registration.marks):
+                # The store may be older than the cluster, and its content must then not be passed on.
+                self._unanswered_members[member.node.name] = member
+            elif self.active:
                 self.active.publisher.send_desired_state(member)
             self._membership.notify_change(member)
+
+    def _accept_marks(self, _: Connection, report: MarksReport) -> None:
+        self._add_marks(report.marks)
+
+    def _add_marks(self, marks: HighWaterMarks) -> bool:
+        """Return whether `marks` are new and ahead of the mirror, in which case the store is checked."""
+        is_ahead = self.rollback_detector.add_marks([marks]) and bool(self.rollback_detector.describe_regression())
+        if is_ahead:
+            self._store_check_requested.notify()
+        return is_ahead
+
+    async def _check_store(self) -> None:
+        while True:
+            await self._store_check_requested.wait()
+            if self._reconcilers and not self._reconcilers.done() and await self.rollback_detector.confirm_regression():
+                self._abandon_term()
+            members, self._unanswered_members = self._unanswered_members, {}
+            if self.active:
+                for member in members.values():
+                    self.active.publisher.send_desired_state(member)
 
     async def _observe_heartbeats(self, datagrams: DatagramListener) -> None:
         membership = self._membership
@@ -122,6 +158,7 @@ class Controller(Router):
         while True:
             interval_s = membership.timing.heartbeat_interval_s
             membership.clock.advance(asyncio.get_running_loop().time(), max_step_s=1.5 * interval_s)
+            self._sample_cpu_time()
             for message in datagrams.receive_datagrams():
                 if isinstance(message, Heartbeat):
                     membership.record_heartbeat(message)
@@ -136,17 +173,34 @@ class Controller(Router):
     def _record_message(self) -> None:
         """With thousands of members, one iteration of the event loop can delay the heartbeat timer past the timeout."""
         if next(self._message_counter) % MESSAGES_PER_HEARTBEAT == 0:
+            self._sample_cpu_time()
             self._send_heartbeat()
 
+    def _sample_cpu_time(self) -> None:
+        was_starved = self._starvation.was_recently_starved
+        self._starvation.record_sample(asyncio.get_running_loop().time(), self._node.read_cpu_time())
+        if self._starvation.is_starved and not was_starved:
+            logger.warning("this controller is starved of CPU time, and leaves the term to any that is not")
+
+    def _should_yield_term(self) -> bool:
+        """An active controller yields by ceasing to claim its term, and works on until a standby has taken over."""
+        return self._starvation.is_starved and has_healthy_successor(
+            self._list_peer_reports(), self._membership.alive_count
+        )
+
     def _send_heartbeat(self) -> None:
+        claimed_term = 0
+        if self.active and self.active.is_claiming_term() and not self._should_yield_term():
+            claimed_term = self.active.store.term
         heartbeat = ControllerHeartbeat(
             self._node.node.name,
             self._node.incarnation,
             next(self._heartbeat_sequences),
-            active_term=self.active.store.term if self.active and self.active.is_claiming_term() else 0,
+            active_term=claimed_term,
             heard_term=0 if self.active else self._election.heard_term,
             alive_count=self._membership.alive_count,
             marks=self.rollback_detector.state.marks,
+            was_recently_starved=self._starvation.was_recently_starved,
         )
         controllers = self._membership.list_members(NodeKind.CONTROLLER)
         self._node.network.send_datagram([member.node.address for member in controllers], heartbeat)
@@ -174,6 +228,8 @@ class Controller(Router):
         is_delayed = server in directives.draining_servers or self.rollback_detector.has_missed_transitions(
             peer.heartbeat.marks for peer in peers
         )
+        if self._starvation.was_recently_starved and has_healthy_successor(peers, membership.alive_count):
+            is_delayed = True
         return self._node.node.name in membership.members and self._election.decide_campaign(
             membership.clock.time,
             record,

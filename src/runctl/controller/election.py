@@ -91,3 +91,11 @@ class Election:
         if now - self._term_time < size_factor * BACKOFF_WINDOW_S and not is_active_server_down:
             timeout_s += size_factor * BACKOFFS_S[self._short_term_count]
         return now > WARM_UP_S and now - self._confirmed_time > timeout_s and not is_confirmed_by_peer
+
+
+def has_healthy_successor(peers: Sequence[PeerHeartbeat], alive_count: int) -> bool:
+    """Return whether one of `peers` has CPU time, and hears about `alive_count` daemons or more."""
+    return any(
+        not peer.heartbeat.was_recently_starved and peer.heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count
+        for peer in peers
+    )

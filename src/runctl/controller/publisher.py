@@ -79,7 +79,8 @@ class DesiredStatePublisher:
 
     def build_leadership(self) -> Leadership:
         controllers = self._membership.list_members(NodeKind.CONTROLLER)
-        return Leadership(self._store.term, self._membership.timing, [member.node.address for member in controllers])
+        addresses = [member.node.address for member in controllers]
+        return Leadership(self._store.term, self._membership.timing, addresses, self._membership.spec.generation)
 
     def _apply_spec(self, *_: object) -> None:
         self._requests.set_inputs(self._requests.schedule, self._membership.spec, self._membership.clock.time)

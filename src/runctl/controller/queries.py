@@ -22,7 +22,7 @@ from runctl.model.identifiers import FRONTEND_STREAMS, NodeKind, SlotId, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.outcomes import OutcomeTracker
 from runctl.model.spec import NodeSpec, ServerSpec, SlotSpec, iterate_server_nodes
-from runctl.model.ticks import Tick
+from runctl.model.ticks import Tick, clip_ranges
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import (
     GetHealth,
@@ -265,6 +265,8 @@ class SlotQueries:
 
     def _build_log_layout(self, slot: SlotId, stream: Stream, start_tick: Tick, end_tick: Tick) -> LogLayout:
         *pending, (saved_tick, _) = self._progress.list_unsaved_ranges(slot, stream)
+        if clip_ranges(pending, start_tick, end_tick):
+            self._table.record_waiting_reader(slot, stream)
         extents = self._progress.list_extents(slot, stream)
         return LogLayout(
             slot=slot,

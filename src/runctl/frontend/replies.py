@@ -89,7 +89,10 @@ class ReplyChecker:
         cluster_tick = self._clock.get_present_tick(now)
         self._check_latency(reply, geometry, now)
         self.fault = self._check_ring_position(reply, cluster_tick, geometry, request_time, now)
-        confirmed_tick = cluster_tick if cluster_tick and self._clock.is_confirmed else MIN_TICK
+        confirmed_tick = MIN_TICK
+        if cluster_tick and self._clock.is_confirmed:
+            # After a cold start, this front-end may have set the cluster clock slightly ahead. A loss is irreversible.
+            confirmed_tick = Tick(cluster_tick - self._clock.get_possible_lead_ticks(now))
         oldest_tick = self._check_oldest_tick(reply, confirmed_tick, geometry, now)
         max_gap_tick = floor_to_grid(confirmed_tick, geometry.grid_ticks)
         results: list[list[Chunk] | None] = []

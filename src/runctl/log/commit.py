@@ -5,6 +5,7 @@ below its end and no answer holds its ticks (F5), a retired lease is dropped onl
 decided (F6), and an extent is committed only when `replica_count` nodes have synced it (F7).
 """
 
+from bisect import bisect_right
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
@@ -20,7 +21,7 @@ from runctl.model.extents import (
     merge_extents,
     select_extents,
 )
-from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_gap_ranges, merge_gaps
+from runctl.model.gaps import Gap, GapReason, clip_gaps, intersect_gaps, list_gap_ranges, merge_gaps, select_gaps
 from runctl.model.identifiers import Epoch, Stream
 from runctl.model.leases import Lease, LogState, SlotRecord, WriterRole
 from runctl.model.ticks import (
@@ -37,6 +38,9 @@ from runctl.protocol.storage import FenceEntry
 
 # An alert that etcd learns of only after an outage can reach further back than `LogFacts.requestable_tick`.
 MIN_SKIPPED_COUNT = 8
+# For each log, one decision adds, finalizes and trims at most this many extents each, and adds at most this many
+# losses. So it fits in an etcd transaction, however long the control plane was down.
+MAX_CHANGE_COUNT = 1000
 
 
 class LogFacts(Struct, kw_only=True):
@@ -69,6 +73,10 @@ class SlotDecision:
     trimmed_ticks: dict[Stream, Tick] = field(default_factory=dict)
     # False if the change only records reported extents, which can wait.
     is_urgent: bool = False
+    # MAX_CHANGE_COUNT has left changes for another decision, which must follow this one's commit.
+    is_partial: bool = False
+    # For each such log, the first tick of the extents that were left out.
+    omitted_ticks: dict[Stream, Tick] = field(default_factory=dict)
     # The fence that the listed leases' nodes must answer before more can be decided.
     fence: FenceEntry | None = None
     # Data that too few nodes hold. Once it is copied, it counts as a reported extent.
@@ -95,11 +103,12 @@ def decide_slot(
         # A lease that explains a hole, by a lost node or by a forgotten record, stays until the hole is committed.
         excluded_nodes = () if has_requested_hole else lost_nodes
         is_fenced = all(compute_fenced_tick(lease, stream, answers, excluded_nodes) == MAX_TICK for stream in logs)
-        return is_fenced and not decision.copies and not (has_requested_hole and lease.writer is None)
+        explains_hole = has_requested_hole and lease.writer is None
+        return is_fenced and not decision.copies and not decision.is_partial and not explains_hole
 
     leases = tuple(lease for lease in record.leases if lease.role is not WriterRole.RETIRED or not is_finished(lease))
     decision.record = replace(decision.record, leases=leases)
-    decision.is_urgent |= leases != record.leases
+    decision.is_urgent |= decision.is_partial or leases != record.leases
     if not decision.copies and (any(fence_ticks.values()) or any(lease.role is WriterRole.RETIRED for lease in leases)):
         final_ticks = {stream: record.logs[stream].final_tick for stream in logs}
         decision.fence = FenceEntry(record.slot, record.list_retired_epochs(), fence_ticks, final_ticks)
@@ -114,11 +123,12 @@ def _add_extents(
     trimmed_tick = max([facts.trimmed_tick, *(answer.inventories[stream].trimmed_tick for answer in answers)])
     if trimmed_tick > facts.trimmed_tick:
         decision.trimmed_ticks[stream], decision.is_urgent = trimmed_tick, True
-    extents = [extent for extent in facts.committed_extents if extent.end_tick > trimmed_tick]
-    decision.is_urgent |= len(extents) < len(facts.committed_extents)
+    trimmed_count = bisect_right(facts.committed_extents, trimmed_tick, key=lambda extent: extent.end_tick)
+    decision.is_partial |= trimmed_count > MAX_CHANGE_COUNT
+    extents = facts.committed_extents[min(trimmed_count, MAX_CHANGE_COUNT) :]
     final_tick = max(decision.record.logs[stream].final_tick, trimmed_tick)
     covered = [(MIN_TICK, final_tick), *list_extent_ranges(extents), *list_gap_ranges(facts.committed_losses)]
-    extents += select_extents(facts.reported_extents, covered)
+    added = select_extents(facts.reported_extents, covered)
     covered += list_extent_ranges(facts.reported_extents)
     # No hole is closed from `queued_tick` on, and a copy of an append that is still in flight would only add load.
     has_retired_lease = any(lease.role is WriterRole.RETIRED for lease in decision.record.leases)
@@ -126,11 +136,14 @@ def _add_extents(
     for extent in list_found_extents(answers, stream, covered + in_flight):
         covered.append((extent.start_tick, extent.end_tick))
         if count_racks(extent.replicas) >= replica_count:
-            extents.append(extent)
+            added.append(extent)
             decision.is_urgent = True
         else:
             decision.copies.append((stream, extent))
-    if (extents := merge_extents(extents)) != facts.committed_extents:
+    added.sort()
+    if len(added) > MAX_CHANGE_COUNT:
+        decision.is_partial, decision.omitted_ticks[stream] = True, added[MAX_CHANGE_COUNT].start_tick
+    if (extents := merge_extents(extents + added[:MAX_CHANGE_COUNT])) != facts.committed_extents:
         decision.extents[stream] = extents
     return subtract_ranges([(MIN_TICK, MAX_TICK)], covered)
 
@@ -172,33 +185,63 @@ def _close_holes(
     closable = list_closable_holes(facts, holes)
     uncopied_tick = min([MAX_TICK, *(extent.start_tick for copied, extent in decision.copies if copied is stream)])
     closed = closable and clip_ranges(closable, MIN_TICK, find_fenced_tick(lost_nodes))
-    final_tick = min(subtract_ranges(holes, closed)[0][0], uncopied_tick)
     fence_tick = MIN_TICK if closed == closable else closable[-1][1]
+    has_damage = any(answer.has_damage for answer in answers.values())
+    destroyed = closed and clip_ranges(closed, MIN_TICK if has_damage else find_fenced_tick(()), MAX_TICK)
+    losses = _list_new_losses(facts, [*state.skipped, *closed], destroyed, record.no_capacity_tick)
     # Data that full disks cannot copy holds back the final tick, but not the losses after it.
-    closed = merge_ranges([*clip_ranges(closed, MIN_TICK, final_tick), *intersect_ranges(closed, facts.requested)])
+    final_tick = min(subtract_ranges(holes, closed)[0][0], uncopied_tick)
+    limit_tick = _find_limit_tick(decision, stream, facts, final_tick, losses)
+    decision.is_partial |= limit_tick < MAX_TICK
+    final_tick = max(state.final_tick, decision.trimmed_ticks.get(stream, MIN_TICK), min(final_tick, limit_tick))
+    losses, closed = clip_gaps(losses, MIN_TICK, limit_tick), clip_ranges(closed, MIN_TICK, final_tick)
     skipped = merge_ranges([*state.skipped, *closed])
-    # A window that etcd learned of late may have requested `alert_late` ticks in time.
-    late_losses = [gap for gap in facts.committed_losses if gap.reason is GapReason.ALERT_LATE]
-    # The loss index lets no other reason replace `alert_late`.
-    losses = [replace(gap, reason=GapReason.RING_OVERRUN) for gap in intersect_gaps(late_losses, facts.timely)]
-    if lost := intersect_ranges(skipped, facts.requested):
-        has_damage = any(answer.has_damage for answer in answers.values())
-        destroyed = clip_ranges(closed, MIN_TICK if has_damage else find_fenced_tick(()), MAX_TICK)
-        losses += _classify_losses(lost, facts, destroyed, record.no_capacity_tick)
     if losses:
-        decision.losses[stream] = merge_gaps(losses)
+        decision.losses[stream] = losses
     if closed or losses:
         decision.is_urgent = True
-        skipped = subtract_ranges(skipped, facts.requested)
+        skipped = subtract_ranges(skipped, clip_ranges(facts.requested, MIN_TICK, limit_tick))
         skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > facts.requestable_tick for _, end in skipped)) :]
     record.logs[stream] = LogState(final_tick, _finalize_epochs(decision, stream, facts, final_tick), tuple(skipped))
     return fence_tick
 
 
+def _list_new_losses(
+    facts: LogFacts, gap_ranges: list[TickRange], destroyed: list[TickRange], no_capacity_tick: Tick
+) -> list[Gap]:
+    """Return the requested ticks of `gap_ranges` as losses, and the committed losses whose reason must change."""
+    # A window that etcd learned of late may have requested `alert_late` ticks in time.
+    late_losses = [gap for gap in facts.committed_losses if gap.reason is GapReason.ALERT_LATE]
+    # The loss index lets no other reason replace `alert_late`.
+    losses = [replace(gap, reason=GapReason.RING_OVERRUN) for gap in intersect_gaps(late_losses, facts.timely)]
+    if lost := intersect_ranges(facts.requested, gap_ranges):
+        losses += _classify_losses(lost, facts, destroyed, no_capacity_tick)
+    return merge_gaps(losses)
+
+
+def _find_limit_tick(
+    decision: SlotDecision, stream: Stream, facts: LogFacts, final_tick: Tick, losses: list[Gap]
+) -> Tick:
+    """Return the tick at which the decision must stop to stay within MAX_CHANGE_COUNT, or MAX_TICK."""
+    finalized = _list_finalized_extents(decision, stream, facts, final_tick)
+    limit_tick = decision.omitted_ticks.get(stream, MAX_TICK)
+    for changes in (finalized, losses):
+        if len(changes) > MAX_CHANGE_COUNT:
+            limit_tick = min(limit_tick, changes[MAX_CHANGE_COUNT].start_tick)
+    return limit_tick
+
+
+def _list_finalized_extents(decision: SlotDecision, stream: Stream, facts: LogFacts, final_tick: Tick) -> list[Extent]:
+    """Return the untrimmed extents that `final_tick` would make final."""
+    start_tick = max(decision.record.logs[stream].final_tick, decision.trimmed_ticks.get(stream, facts.trimmed_tick))
+    extents = decision.extents.get(stream, facts.committed_extents)
+    return [extent for extent in extents if start_tick < extent.end_tick <= final_tick]
+
+
 def _finalize_epochs(decision: SlotDecision, stream: Stream, facts: LogFacts, final_tick: Tick) -> Epoch:
     """Give the extents that become final the epochs that readers show, and return the highest."""
     state, extents = decision.record.logs[stream], decision.extents.get(stream, facts.committed_extents)
-    finalized = [extent for extent in extents if state.final_tick < extent.end_tick <= final_tick]
+    finalized = _list_finalized_extents(decision, stream, facts, final_tick)
     shown = accumulate_epochs(finalized, state.final_epoch)
     if shown != finalized:
         decision.extents[stream] = merge_extents([*set(extents).difference(finalized), *shown])
@@ -218,8 +261,4 @@ def _classify_losses(
         *facts.unsavable,
         Gap(MIN_TICK, MAX_TICK, GapReason.RING_OVERRUN),
     ]
-    losses: list[Gap] = []
-    for explanation in explanations:
-        losses += intersect_gaps([explanation], lost)
-        lost = subtract_ranges(lost, list_gap_ranges([explanation]))
-    return merge_gaps(losses)
+    return intersect_gaps(select_gaps(explanations), lost)

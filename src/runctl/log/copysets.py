@@ -1,27 +1,25 @@
 """Which nodes of its nodeset a writer sends a batch to, as pure functions."""
 
-from collections.abc import Collection, Mapping
+import math
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
 
-from msgspec import Struct
-
+from runctl.log.completion import SAMPLE_LIFETIME_S, NodeStatus
 from runctl.model.extents import StorageReplica, count_racks
-from runctl.model.identifiers import Incarnation
 from runctl.model.leases import Lease
 from runctl.protocol.storage import Priority
 
+# Each change of copyset starts a new extent, so a copyset whose nodes make progress is kept for this long.
+MIN_COPYSET_LIFETIME_S = 1.0
+# One duration is clearly longer than another if it exceeds this multiple of it by more than the jitter.
+CLEARLY_SLOWER_FACTOR = 1.5
 
-class NodeStatus(Struct, gc=False):
-    """One writer's view of a storage node."""
 
-    # None while the node is not connected or its disk has failed.
-    boot_id: Incarnation | None = None
-    min_priority: Priority = Priority.RUN
-    # The number of its unanswered appends that are overdue.
-    late_count: int = 0
-    # It has unanswered appends, and has answered none for the stall timeout.
-    is_stalled: bool = False
-    # When it was last late, or 0 if that was long ago.
-    late_time: float = 0.0
+class CopysetChoice(NamedTuple):
+    copyset: list[StorageReplica]
+    # The nodes from which it was chosen.
+    candidates: list[StorageReplica]
+    time: float
 
 
 def list_usable_replicas(lease: Lease, nodes: Mapping[str, NodeStatus]) -> list[StorageReplica]:
@@ -46,28 +44,78 @@ def find_min_priority(lease: Lease, nodes: Mapping[str, NodeStatus]) -> Priority
     return Priority.ESSENTIAL
 
 
-def select_targets(
+def list_admitting_replicas(lease: Lease, priority: Priority, nodes: Mapping[str, NodeStatus]) -> list[StorageReplica]:
+    return [replica for replica in list_usable_replicas(lease, nodes) if nodes[replica.node].min_priority <= priority]
+
+
+def is_responsive(node: NodeStatus) -> bool:
+    return not node.is_overdue and not node.is_stalled
+
+
+def is_clearly_slower(duration_s: float, other_duration_s: float, jitter_s: float) -> bool:
+    return duration_s > CLEARLY_SLOWER_FACTOR * other_duration_s + 2 * jitter_s
+
+
+def take_copyset(replicas: Iterable[StorageReplica], replica_count: int) -> list[StorageReplica]:
+    """Return the first `replica_count` of `replicas` in distinct racks, or nothing if they span fewer racks."""
+    by_rack: dict[str, StorageReplica] = {}
+    for replica in replicas:
+        by_rack.setdefault(replica.rack, replica)
+        if len(by_rack) == replica_count:
+            return list(by_rack.values())
+    return []
+
+
+def find_best_duration(
+    replicas: Iterable[StorageReplica], replica_count: int, durations_s: Mapping[str, float]
+) -> float:
+    """Return the duration of the slowest node in the fastest copyset of `replicas`, or infinity without a copyset."""
+    fastest = take_copyset(sorted(replicas, key=lambda replica: durations_s[replica.node]), replica_count)
+    return durations_s[fastest[-1].node] if fastest else math.inf
+
+
+def choose_copyset(
+    previous: CopysetChoice | None,
     lease: Lease,
     priority: Priority,
+    nodes: Mapping[str, NodeStatus],
+    completions_s: Mapping[str, float],
+    jitter_s: float,
+    now: float,
+) -> CopysetChoice:
+    """Return the copyset for new batches: the first in the nodeset's order that is not clearly slower than the best.
+
+    The controller orders nodesets so that the disks fill evenly, which is why a writer returns to that order.
+    """
+    candidates = list_admitting_replicas(lease, priority, nodes)
+    responsive = [replica for replica in candidates if is_responsive(nodes[replica.node])]
+    best_s = find_best_duration(responsive, lease.replica_count, completions_s)
+    fast = [replica for replica in responsive if not is_clearly_slower(completions_s[replica.node], best_s, jitter_s)]
+    kept: list[StorageReplica] = []
+    if previous and previous.candidates == candidates:
+        age_s = now - previous.time
+        if age_s < MIN_COPYSET_LIFETIME_S:
+            kept = [replica for replica in previous.copyset if replica in responsive]
+        elif age_s < SAMPLE_LIFETIME_S or best_s > jitter_s:
+            kept = [replica for replica in previous.copyset if replica in fast]
+    copyset = take_copyset([*kept, *fast, *responsive, *candidates], lease.replica_count)
+    if previous and previous.candidates == candidates and set(copyset) == set(previous.copyset):
+        return previous
+    return CopysetChoice(copyset, candidates, now)
+
+
+def select_targets(
+    choice: CopysetChoice,
+    replica_count: int,
     nodes: Mapping[str, NodeStatus],
     synced: Collection[StorageReplica] = (),
     unanswered: Collection[StorageReplica] = (),
 ) -> list[StorageReplica]:
-    """Return the further replicas that complete a copyset: one without a late node if possible, and otherwise any.
+    """Return the further replicas that complete a batch's copyset: of responsive nodes if possible, and otherwise any.
 
     A batch is thus never sent to a spare node when that could not save it sooner, as when all nodes are overloaded.
     """
-    spares = [
-        replica
-        for replica in list_usable_replicas(lease, nodes)
-        if nodes[replica.node].min_priority <= priority and replica not in synced and replica not in unanswered
-    ]
-    spares.sort(key=lambda replica: (nodes[replica.node].late_count, nodes[replica.node].late_time))
-    for allows_late in (False, True):
-        copyset = {replica.rack: replica for replica in synced}
-        for replica in (*unanswered, *spares):
-            if len(copyset) < lease.replica_count and (allows_late or not nodes[replica.node].late_count):
-                copyset.setdefault(replica.rack, replica)
-        if len(copyset) >= lease.replica_count:
-            return [replica for replica in copyset.values() if replica in spares]
-    return []
+    replicas = [*unanswered, *choice.copyset, *choice.candidates]
+    responsive = [replica for replica in replicas if is_responsive(nodes[replica.node])]
+    copyset = take_copyset([*synced, *responsive], replica_count) or take_copyset([*synced, *replicas], replica_count)
+    return [replica for replica in copyset if replica not in synced and replica not in unanswered]

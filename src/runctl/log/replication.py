@@ -1,44 +1,49 @@
-"""Sends the batches of all the logs of one process, with one message per storage node per flush."""
+"""Sends the batches of all the logs of one process, with one message per storage node per flush.
+
+It feeds every reply into the nodes' estimates (`completion`), and sends where `copysets` tells it to.
+"""
 
 import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 
-from runctl.log.copysets import NodeStatus, select_targets
+from runctl.log.completion import NodeStatus, estimate_completions
+from runctl.log.copysets import (
+    CopysetChoice,
+    choose_copyset,
+    find_best_duration,
+    is_clearly_slower,
+    is_responsive,
+    list_working_replicas,
+    select_targets,
+)
+from runctl.log.window import SaveWindow
 from runctl.log.writer import Batch, LogWriter
 from runctl.model.extents import Extent, StorageReplica
 from runctl.model.identifiers import Address
 from runctl.model.jitter import JitterEstimator
-from runctl.model.ticks import MIN_TICK, TickRange, count_ticks, to_seconds
-from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
+from runctl.model.leases import Lease
+from runctl.model.ticks import MIN_TICK, TickRange
+from runctl.model.timing import JITTER_S, MIN_TIMER_DELAY_S, STALL_TIMEOUT_S
 from runctl.protocol.storage import Append, AppendEntry, AppendReply, AppendResult, Priority
+from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
 from runctl.transport.network import Network
 from runctl.transport.standing import StandingConnections
 
 # A dead node's connection closes much sooner. A slow node's reply is awaited, because there may be no other node.
 CALL_TIMEOUT_S = 60.0
-# A node is late when it has taken this many times as long as another node took for the same batch.
-LATENCY_FACTOR = 3
-# For this long, a node that was late is used only if the others have been late since.
-AVOIDANCE_S = 10.0
-# Before an append of this size is sent to a spare node too, its node has this long to answer that it is busy.
-MIN_PROBED_BYTES = 2**18
-PROBE_TIMEOUT_S = 2 * JITTER_S
-# The probe waits behind the appends, so it is sent once they have had time to arrive at this rate.
-MIN_LINK_BYTES_PER_S = 20e6
-# A message ends at this size, or at a third of the window, because each costs several thread switches.
+# A node is overdue when it has been silent for this many of its expected intervals between replies.
+OVERDUE_INTERVAL_COUNT = 3
+# An idle node is probed this often, so that the writer knows what it can reach before it needs it.
+PROBE_INTERVAL_S = 2.0
+# A message ends at this size, or at an eighth of a larger window, because each costs several thread switches.
 MAX_MESSAGE_BYTES = 4 * 2**20
-# Limits the bytes that are sent but not saved, so that a backlog waits here, where urgent data can overtake it.
-# The window is a base, plus what is saved in WINDOW_S. The base holds BASE_WINDOW_S of the queued logs' data, so that
-# writers share storage in proportion to their rates. It goes from half to twice that as headroom becomes low.
-MIN_BASE_WINDOW_BYTES = 2 * 2**20
-MAX_BASE_WINDOW_BYTES = 8 * 2**20
-BASE_WINDOW_S = 0.25
-WINDOW_S = 0.25
+
+Nodeset = tuple[StorageReplica, ...]
 
 
 @dataclass(eq=False, slots=True)
@@ -47,9 +52,9 @@ class PendingAppend:
     batches: list[Batch]
     byte_count: int
     send_time: float
-    deadline: float
-    timer: asyncio.TimerHandle = field(init=False)
-    is_late: bool = False
+    # When another node first synced one of the batches, and that node's interval between replies.
+    partner_time: float = math.inf
+    partner_interval_s: float = 0.0
 
 
 class Replicator:
@@ -66,23 +71,29 @@ class Replicator:
         self._on_stale_epoch = on_stale_epoch
         self._on_node_change = on_node_change
         self._is_flush_scheduled = False
-        self.jitter = JitterEstimator()
-        # Earlier ticks have little headroom.
-        self.urgent_tick = MIN_TICK
-        # Those with a batch that waits for the window.
-        self.throttled_writers: set[LogWriter] = set()
+        self._has_unsent_batches = False
         self._pending_by_batch: dict[Batch, dict[StorageReplica, PendingAppend]] = {}
         self._pending_by_node: defaultdict[str, dict[PendingAppend, None]] = defaultdict(dict)
-        self._reply_times: defaultdict[str, float] = defaultdict(float)
-        self._busy_times: defaultdict[str, float] = defaultdict(float)
-        self._recent_bytes = self._save_time = 0.0
+        # By node: when its unanswered probe was sent, when it became overdue, and the timer that checks its silence.
+        self._probe_times: dict[str, float] = {}
+        self._overdue_times: dict[str, float] = {}
+        self._silence_timers: dict[str, asyncio.TimerHandle] = {}
+        # One lease for each nodeset in use.
+        self._leases: dict[Nodeset, Lease] = {}
+        self._choices: dict[tuple[Nodeset, Priority], CopysetChoice] = {}
+        self.jitter = JitterEstimator()
+        self.window = SaveWindow()
+        # Earlier ticks have little headroom.
+        self.urgent_tick = MIN_TICK
         self.nodes: defaultdict[str, NodeStatus] = defaultdict(NodeStatus)
         self.writers: list[LogWriter] = []
 
     def set_writers(self, writers: list[LogWriter], addresses: Mapping[str, Address]) -> None:
         """Every node of every nodeset is kept connected, so that no failover has to dial."""
         self.writers = writers
-        replicas = dict.fromkeys(replica for writer in writers for replica in writer.lease.nodeset)
+        self._leases = {writer.lease.nodeset: writer.lease for writer in writers}
+        self._choices = {key: choice for key, choice in self._choices.items() if key[0] in self._leases}
+        replicas = dict.fromkeys(replica for nodeset in self._leases for replica in nodeset)
         names = [replica.node for replica in replicas] + [name for name, sent in self._pending_by_node.items() if sent]
         self._connections.set_addresses({name: addresses[name] for name in names if name in addresses})
         # An idle connection to a node's earlier boot may still seem open.
@@ -91,50 +102,95 @@ class Replicator:
                 self._probe_node(replica.node)
         self.schedule_flush()
 
+    def get_connection(self, name: str) -> Connection | None:
+        return self._connections.get_connection(name)
+
     def refresh_nodes(self) -> None:
         """Call this periodically."""
         now = self._loop.time()
         for name, node in self.nodes.items():
-            oldest = next(iter(self._pending_by_node[name]), None)
-            silent_s = now - max(oldest.send_time, self._reply_times[name]) if oldest else 0.0
+            silent_s = now - max(self._get_oldest_send_time(name, now), node.progress_time)
             node.is_stalled = silent_s > STALL_TIMEOUT_S
-            if node.late_time and now - node.late_time > AVOIDANCE_S:
-                node.late_time = 0.0
-            if node.boot_id is None or node.min_priority is not Priority.RUN or silent_s > STALL_TIMEOUT_S / 4:
+            if self._needs_probe(node, silent_s, now):
                 self._probe_node(name)
+        # A sync may have to wait for the previous one. Round trips do not count: on a saturated link they grow with
+        # the window, which would then grow with them.
+        latencies_s = {name: 2 * node.sync_latency_s for name, node in self.nodes.items()}
+        self.window.latency_s = self._find_slowest_nodeset(latencies_s)
+
+    def estimate_append_duration(self) -> float:
+        """Return how long a batch would take on the best copyset."""
+        return self._find_slowest_nodeset(self._estimate_completions(self._loop.time()))
+
+    def list_unreachable_nodes(self) -> list[str]:
+        names = {replica.node for nodeset in self._leases for replica in nodeset}
+        return sorted(name for name in names if self.nodes[name].boot_id is None or self.nodes[name].is_stalled)
+
+    def list_late_nodes(self) -> list[str]:
+        """Return the nodes that this process avoids, because a copyset of the same nodeset is clearly faster.
+
+        While even the best copyset has a queue, the differences between nodes show the load and not a fault.
+        """
+        now = self._loop.time()
+        completions_s, jitter_s = self._estimate_completions(now), self.jitter.get_allowance(now)
+        names = set()
+        for lease in self._leases.values():
+            working = list_working_replicas(lease, self.nodes)
+            best_s = find_best_duration(working, lease.replica_count, completions_s)
+            for replica in lease.nodeset:
+                is_slow = best_s < jitter_s and is_clearly_slower(completions_s[replica.node], best_s, jitter_s)
+                if working and (is_slow or replica not in working):
+                    names.add(replica.node)
+        return sorted(names)
+
+    def count_superseded_bytes(self) -> int:
+        """Return the size of the batches that another writer has saved, but that still occupy this one's link."""
+        return sum(
+            batch.byte_count
+            for batch, appends in self._pending_by_batch.items()
+            if batch not in batch.writer.queue
+            and batch.lease.epoch == batch.writer.lease.epoch
+            and len(batch.synced_replicas) < batch.lease.replica_count
+            and all(is_responsive(self.nodes[replica.node]) for replica in appends)
+        )
 
     def schedule_flush(self) -> None:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self._loop.call_soon(self._flush_batches)
 
+    def _get_oldest_send_time(self, name: str, now: float) -> float:
+        """Return when the node's oldest unanswered append or probe was sent, or `now` if there is none."""
+        oldest = next(iter(self._pending_by_node[name]), None)
+        return min(oldest.send_time if oldest else now, self._probe_times.get(name, now))
+
+    def _estimate_completions(self, now: float) -> dict[str, float]:
+        waits_s = {name: now - self._get_oldest_send_time(name, now) for name in self.nodes}
+        return estimate_completions(self.nodes, waits_s, now)
+
+    def _find_slowest_nodeset(self, durations_s: Mapping[str, float]) -> float:
+        """Return the longest duration that the best copyset of any working nodeset has."""
+        best_durations_s = [
+            find_best_duration(list_working_replicas(lease, self.nodes), lease.replica_count, durations_s)
+            for lease in self._leases.values()
+        ]
+        return max(filter(math.isfinite, best_durations_s), default=0.0)
+
     def _flush_batches(self) -> None:
         self._is_flush_scheduled = False
-        self.throttled_writers.clear()
+        now = self._loop.time()
+        window_bytes = self.window.get_size(now)
         batches = [batch for writer in self.writers for batch in writer.queue]
-        batches.sort(key=lambda batch: (not self._is_urgent(batch), batch.tick_range[0], -batch.priority))
-        window_bytes = self._compute_base_window() + self._add_saved_bytes(0)
-        max_message_bytes = min(max(MAX_MESSAGE_BYTES, window_bytes / 3), 4 * MAX_MESSAGE_BYTES)
-        # Later ticks that are in flight count only against this limit, so that earlier ones need not wait for them.
-        limit_bytes = 2 * window_bytes - sum([batch.byte_count for batch in batches if batch in self._pending_by_batch])
-        awaited_ranges = self._list_awaited_ranges()
+        if not batches:
+            return
+        self._choose_copysets(batches, now)
+        max_message_bytes = min(max(MAX_MESSAGE_BYTES, window_bytes / 8), 4 * MAX_MESSAGE_BYTES)
         messages: defaultdict[StorageReplica, list[Batch]] = defaultdict(list)
         message_sizes: defaultdict[StorageReplica, int] = defaultdict(int)
-        for batch in batches:
-            unanswered = self._pending_by_batch.get(batch, ())
-            if unanswered:
-                window_bytes -= batch.byte_count
-            elif min(window_bytes, limit_bytes) <= 0 or (batch.writer, batch.tick_range) in awaited_ranges:
-                window_bytes -= batch.byte_count
-                self.throttled_writers.add(batch.writer)
-                continue
-            targets = select_targets(
-                batch.lease, batch.priority, self.nodes, batch.synced_replicas.values(), unanswered
-            )
-            if targets and not unanswered:
-                window_bytes -= batch.byte_count
-                limit_bytes -= batch.byte_count
-            for replica in targets:
+        for batch in self._list_sendable_batches(batches, window_bytes):
+            choice = self._choices[batch.lease.nodeset, batch.priority]
+            synced, unanswered = batch.synced_replicas.values(), self._pending_by_batch.get(batch, ())
+            for replica in select_targets(choice, batch.lease.replica_count, self.nodes, synced, unanswered):
                 messages[replica].append(batch)
                 message_sizes[replica] += batch.byte_count
                 if message_sizes[replica] >= max_message_bytes:
@@ -143,40 +199,50 @@ class Replicator:
         for replica, message in messages.items():
             self._send_append(replica, message)
 
+    def _list_sendable_batches(self, batches: list[Batch], window_bytes: float) -> list[Batch]:
+        """Return the first `window_bytes` of the queued `batches` that have a copyset.
+
+        The queues exceed the window after an outage of storage. The rest waits here, where urgent data can overtake it.
+        """
+        batches = sorted(batches, key=lambda batch: (not self._is_urgent(batch), batch.tick_range[0], -batch.priority))
+        awaited_ranges = self._list_awaited_ranges()
+        sendable = []
+        for batch in batches:
+            is_admitted = window_bytes > 0 and (batch.writer, batch.tick_range) not in awaited_ranges
+            if is_admitted or batch in self._pending_by_batch:
+                sendable.append(batch)
+            if self._choices[batch.lease.nodeset, batch.priority].copyset:
+                window_bytes -= batch.byte_count
+        self._has_unsent_batches = len(sendable) < len(batches)
+        return sendable
+
+    def _choose_copysets(self, batches: list[Batch], now: float) -> None:
+        completions_s, jitter_s = self._estimate_completions(now), self.jitter.get_allowance(now)
+        for key, batch in {(batch.lease.nodeset, batch.priority): batch for batch in batches}.items():
+            self._choices[key] = choose_copyset(
+                self._choices.get(key), batch.lease, batch.priority, self.nodes, completions_s, jitter_s, now
+            )
+
     def _list_awaited_ranges(self) -> set[tuple[LogWriter, TickRange]]:
-        """Return the ranges that a large append of an earlier epoch is about to save, so they are not sent again."""
+        """Return the ranges that an append of an earlier epoch is about to save, so they are not sent again."""
         return {
             (batch.writer, batch.tick_range)
             for batch, appends in self._pending_by_batch.items()
             if batch.lease.epoch != batch.writer.lease.epoch
-            and all(pending.byte_count >= MIN_PROBED_BYTES and not pending.is_late for pending in appends.values())
+            and len(appends) + len(batch.synced_replicas) >= batch.lease.replica_count
+            and all(is_responsive(self.nodes[replica.node]) for replica in appends)
         }
 
     def _is_urgent(self, batch: Batch) -> bool:
         """The oldest data goes first, except that a dump with little headroom precedes every run."""
         return batch.priority is Priority.DUMP and batch.tick_range[0] < self.urgent_tick
 
-    def _compute_base_window(self) -> float:
-        batches = [next(iter(writer.queue)) for writer in self.writers if writer.queue]
-        bytes_per_s = sum([batch.byte_count / to_seconds(count_ticks([batch.tick_range])) for batch in batches])
-        margin_s = to_seconds(min([batch.tick_range[0] for batch in batches], default=MIN_TICK) - self.urgent_tick)
-        urgency = math.exp2(min(max(1.5 - margin_s, -1), 1))
-        return min(urgency * max(BASE_WINDOW_S * bytes_per_s, MIN_BASE_WINDOW_BYTES), MAX_BASE_WINDOW_BYTES)
-
-    def _add_saved_bytes(self, byte_count: int) -> float:
-        """Return the bytes saved in about the last WINDOW_S."""
-        elapsed_s, self._save_time = self._loop.time() - self._save_time, self._loop.time()
-        self._recent_bytes = self._recent_bytes * math.exp(-elapsed_s / WINDOW_S) + byte_count
-        return self._recent_bytes
-
     def _send_append(self, replica: StorageReplica, batches: list[Batch]) -> None:
         byte_count = sum([batch.byte_count for batch in batches])
         connection = self._connections.select_stripe(replica.node, byte_count)
         if connection is None:
             return
-        now = self._loop.time()
-        pending = PendingAppend(replica, batches, byte_count, now, now + STALL_TIMEOUT_S)
-        pending.timer = self._loop.call_at(pending.deadline, self._handle_deadline, pending)
+        pending = PendingAppend(replica, batches, byte_count, self._loop.time())
         self._pending_by_node[replica.node][pending] = None
         entries = []
         for batch in batches:
@@ -185,107 +251,129 @@ class Replicator:
             entries.append(AppendEntry(slot, stream, batch.lease.epoch, replica.boot_id, batch.priority, batch.chunks))
         request = Append(entries, is_urgent=self._is_urgent(batches[0]))
         connection.call(request, CALL_TIMEOUT_S).add_done_callback(partial(self._handle_reply, pending))
+        if replica.node not in self._silence_timers:
+            self._check_silence(replica.node)
 
-    def _handle_deadline(self, pending: PendingAppend, probe_time: float | None = None) -> None:
-        """A node that is only busy is not late, because sending its appends twice would add to an overload."""
-        name, now = pending.replica.node, self._loop.time()
-        is_busy = self._busy_times[name] >= (probe_time or now - PROBE_TIMEOUT_S)
-        if is_busy or (probe_time is None and pending.byte_count >= MIN_PROBED_BYTES):
+    def _check_silence(self, name: str) -> None:
+        """Probe a silent node halfway to its deadline, and mark it as overdue at the deadline.
+
+        A node that answers the probe with a backlog has made progress. Sending its appends twice would add to an
+        overload.
+        """
+        if timer := self._silence_timers.pop(name, None):
+            timer.cancel()
+        node, now = self.nodes[name], self._loop.time()
+        if node.is_overdue or not self._pending_by_node[name]:
+            return
+        start_time, deadline = self._compute_silence_period(name, now)
+        check_time = (start_time + deadline) / 2
+        if now + MIN_TIMER_DELAY_S >= deadline:
+            node.is_overdue, self._overdue_times[name] = True, deadline
+            self.schedule_flush()
+            return
+        if now + MIN_TIMER_DELAY_S >= check_time:
             self._probe_node(name)
-            pending.timer = self._loop.call_later(PROBE_TIMEOUT_S, self._handle_deadline, pending, now)
-            if now - pending.send_time >= STALL_TIMEOUT_S:
-                self.nodes[name].late_time = self.nodes[name].late_time or now
-        elif pending.byte_count >= MIN_PROBED_BYTES and self._is_link_draining(name, now):
-            pending.timer = self._loop.call_later(JITTER_S, self._handle_deadline, pending, now)
-            self.nodes[name].late_time = now
-        else:
-            self._mark_late(pending)
+            check_time = deadline
+        self._silence_timers[name] = self._loop.call_at(check_time, self._check_silence, name)
 
-    def _is_link_draining(self, name: str, now: float) -> bool:
-        """Return whether the node answers appends as often as a slow link can deliver them."""
-        oldest = next(iter(self._pending_by_node[name]))
-        return now - self._reply_times[name] < PROBE_TIMEOUT_S + oldest.byte_count / MIN_LINK_BYTES_PER_S
+    def _compute_silence_period(self, name: str, now: float) -> tuple[float, float]:
+        """Return since when the node owes a reply, and when it is overdue.
 
-    def _mark_late(self, pending: PendingAppend) -> None:
-        node = self.nodes[pending.replica.node]
-        pending.is_late, node.late_time = True, self._loop.time()
-        node.late_count += 1
-        self.schedule_flush()
-
-    def _clear_lateness(self, name: str) -> None:
-        """The node has turned out to be busy, so the controller must not replace it."""
-        self.nodes[name].late_count = 0
-        for pending in self._pending_by_node[name]:
-            if pending.is_late:
-                pending.is_late = False
-                pending.timer = self._loop.call_later(PROBE_TIMEOUT_S, self._handle_deadline, pending)
-                self.jitter.record_late_answer(pending.deadline, self._loop.time())
+        Silence is the node's fault once another node has synced the same batch. Until then this process or its link may
+        be the cause, so the node has the whole stall timeout.
+        """
+        node, appends = self.nodes[name], self._pending_by_node[name]
+        oldest, overtaken = next(iter(appends)), min(appends, key=lambda pending: pending.partner_time)
+        start_time = max(oldest.send_time, node.progress_time)
+        interval_s = max(node.estimate_reply_interval(oldest.byte_count, now), overtaken.partner_interval_s)
+        blame_time = max(start_time, overtaken.partner_time) + self.jitter.get_allowance(now)
+        earliest_deadline = min(blame_time, start_time + STALL_TIMEOUT_S)
+        return start_time, max(earliest_deadline, start_time + OVERDUE_INTERVAL_COUNT * interval_s)
 
     def _handle_reply(self, pending: PendingAppend, call: asyncio.Future[AppendReply]) -> None:
-        replica, node, now = pending.replica, self.nodes[pending.replica.node], self._loop.time()
-        pending.timer.cancel()
-        node.late_count -= pending.is_late
-        del self._pending_by_node[replica.node][pending]
+        replica, name, now = pending.replica, pending.replica.node, self._loop.time()
+        del self._pending_by_node[name][pending]
         for batch in pending.batches:
             del self._pending_by_batch[batch][replica]
             if not self._pending_by_batch[batch]:
                 del self._pending_by_batch[batch]
         if isinstance(call.exception(), RefusedError):
             # Its queue is full. The next flush prefers another node.
-            node.late_time = now
-            return
-        if call.exception():
+            self.nodes[name].is_overdue = True
+        elif call.exception():
             self.schedule_flush()
-            return
-        self._update_node(replica.node, call)
-        self._reply_times[replica.node], node.is_stalled = now, False
-        if pending.is_late:
-            self.jitter.record_late_answer(pending.deadline, now)
-        if self.throttled_writers or pending.is_late:
+        else:
+            self._record_false_alarm(name, now)
+            self.nodes[name].record_append(pending.byte_count, pending.send_time, call.result().disk_s, now)
+            self._update_admission(name, call.result())
+            self._apply_results(pending, call.result(), now)
+            if self._has_unsent_batches:
+                self.schedule_flush()
+        self._check_silence(name)
+
+    def _record_false_alarm(self, name: str, now: float) -> None:
+        """Call this when the node has made progress."""
+        if overdue_time := self._overdue_times.pop(name, None):
+            self.jitter.record_late_answer(overdue_time, now)
             self.schedule_flush()
-        reply = call.result()
+
+    def _apply_results(self, pending: PendingAppend, reply: AppendReply, now: float) -> None:
+        node = self.nodes[pending.replica.node]
         for index, (batch, result) in enumerate(zip(pending.batches, reply.results, strict=True)):
             if result is AppendResult.SYNCED:
-                self._record_sync(batch, replica, now - pending.send_time, now)
+                self._record_sync(batch, pending.replica, now)
             elif result is AppendResult.STALE_EPOCH:
                 self._on_stale_epoch(batch)
             elif result is AppendResult.BELOW_FENCE:
                 batch.writer.skip_ticks(reply.fence_ticks[index])
             elif node.min_priority <= batch.priority:
                 # The next flush sends the batch again, to another node if there is one.
-                node.late_time = now
+                node.is_overdue = True
 
-    def _record_sync(self, batch: Batch, replica: StorageReplica, latency_s: float, now: float) -> None:
+    def _record_sync(self, batch: Batch, replica: StorageReplica, now: float) -> None:
         if extent := batch.writer.record_sync(batch, replica):
-            self._add_saved_bytes(batch.byte_count)
+            self.window.record_save(batch.byte_count, now)
             self._on_save(batch, extent)
             return
         for other in self._pending_by_batch.get(batch, {}).values():
-            unanswered_bytes = sum([pending.byte_count for pending in self._pending_by_node[other.replica.node]])
-            deadline = other.send_time + LATENCY_FACTOR * latency_s
-            if other.byte_count >= MIN_PROBED_BYTES:
-                deadline = min(deadline, now + unanswered_bytes / MIN_LINK_BYTES_PER_S)
-            deadline = max(deadline, now + self.jitter.get_allowance(now))
-            if deadline < other.deadline:
-                other.timer.cancel()
-                other.deadline, other.timer = deadline, self._loop.call_at(deadline, self._handle_deadline, other)
+            if other.partner_time > now:
+                other.partner_time, other.partner_interval_s = now, self.nodes[replica.node].peak_interval_s
+                self._check_silence(other.replica.node)
 
     def _handle_connection_change(self, name: str) -> None:
-        self.nodes[name].boot_id = None
+        self.nodes[name] = NodeStatus(min_priority=self.nodes[name].min_priority)
         self._probe_node(name)
         self.schedule_flush()
 
-    def _probe_node(self, name: str) -> None:
-        if connection := self._connections.get_connection(name):
-            connection.call(Append([]), STALL_TIMEOUT_S).add_done_callback(partial(self._update_node, name))
+    def _needs_probe(self, node: NodeStatus, silent_s: float, now: float) -> bool:
+        if node.boot_id is None or node.min_priority is not Priority.RUN or node.is_overdue:
+            return True
+        if silent_s > STALL_TIMEOUT_S / 4:
+            return True
+        # A quick append shows all that a probe would. A slow one does not show how much of it was spent in queues.
+        is_quick = node.transfer_s + node.disk_s < JITTER_S
+        return now - max(node.probe_time, node.append_time if is_quick else -math.inf) >= PROBE_INTERVAL_S
 
-    def _update_node(self, name: str, call: asyncio.Future[AppendReply]) -> None:
-        if not call.exception():
-            node, reply = self.nodes[name], call.result()
-            if reply.is_busy:
-                self._busy_times[name] = self._reply_times[name] = self._loop.time()
-                self._clear_lateness(name)
-            if (node.boot_id, node.min_priority) != (reply.boot_id, reply.min_priority):
-                node.boot_id, node.min_priority = reply.boot_id, reply.min_priority
-                self._on_node_change()
-                self.schedule_flush()
+    def _probe_node(self, name: str) -> None:
+        if name not in self._probe_times and (connection := self._connections.get_connection(name)):
+            self._probe_times[name] = self._loop.time()
+            connection.call(Append([]), CALL_TIMEOUT_S).add_done_callback(partial(self._handle_probe_reply, name))
+
+    def _handle_probe_reply(self, name: str, call: asyncio.Future[AppendReply]) -> None:
+        send_time = self._probe_times.pop(name)
+        if call.exception():
+            return
+        node, reply, now = self.nodes[name], call.result(), self._loop.time()
+        node.record_probe(send_time, reply.disk_s, reply.sync_latency_s, now)
+        if reply.is_busy or not self._pending_by_node[name]:
+            self._record_false_alarm(name, now)
+            node.record_progress(now)
+            self._check_silence(name)
+        self._update_admission(name, reply)
+
+    def _update_admission(self, name: str, reply: AppendReply) -> None:
+        node = self.nodes[name]
+        if (node.boot_id, node.min_priority) != (reply.boot_id, reply.min_priority):
+            node.boot_id, node.min_priority = reply.boot_id, reply.min_priority
+            self._on_node_change()
+            self.schedule_flush()

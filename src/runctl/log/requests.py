@@ -40,6 +40,8 @@ class LogRequest:
         """Return what a writer in `state` cannot save, with the reason. The loss of any other tick is an overrun."""
         if state is CaptureState.FRONTEND_UNREACHABLE:
             return [Gap(MIN_TICK, MAX_TICK, GapReason.FRONTEND_DOWN)]
+        if state is CaptureState.NO_CAPACITY:
+            return [Gap(MIN_TICK, MAX_TICK, GapReason.NO_CAPACITY)]
         if state is CaptureState.STORAGE_FULL:
             refused = subtract_ranges(self.ranges, self.list_admitted_ranges(max(min_priority, Priority.DUMP)))
             return [Gap(*tick_range, GapReason.STORAGE_FULL) for tick_range in refused]

@@ -14,7 +14,16 @@ from runctl.model.extents import Extent, StorageReplica, clip_extents, extend_ex
 from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, merge_observed_losses
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import Lease
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges, subtract_ranges
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    Tick,
+    TickRange,
+    clip_ranges,
+    count_ticks,
+    merge_ranges,
+    subtract_ranges,
+)
 from runctl.protocol.storage import Priority
 
 
@@ -30,6 +39,8 @@ class Batch:
     byte_count: int
     # The ticks were saved before, on nodes that are all down.
     is_duplicate: bool = False
+    # When the writer began to read these ticks from the ring.
+    claim_time: float = 0.0
     # By rack.
     synced_replicas: dict[str, StorageReplica] = field(default_factory=dict)
 
@@ -49,6 +60,11 @@ class LogWriter:
         self._unavailable_ranges: list[TickRange] = []
         self.resave_ranges: list[TickRange] = []
         self.queue: dict[Batch, None] = {}
+        # How many ticks this writer, and the others, were the first to save.
+        self.own_tick_count = self.peer_tick_count = 0
+
+    def count_queued_bytes(self) -> int:
+        return sum([batch.byte_count for batch in self.queue])
 
     def list_queued_ranges(self) -> list[TickRange]:
         return merge_ranges([batch.tick_range for batch in self.queue]) if self.queue else []
@@ -77,7 +93,7 @@ class LogWriter:
 
     def add_peer_progress(self, extents: list[Extent], losses: list[Gap]) -> None:
         if extents:
-            self._add_extents(clip_extents(extents, self.first_tick, MAX_TICK))
+            self.peer_tick_count += self._add_extents(clip_extents(extents, self.first_tick, MAX_TICK))
             self._prune_queue(self.first_tick)
         if losses:
             self.add_losses(losses)
@@ -85,7 +101,7 @@ class LogWriter:
     def add_losses(self, losses: Iterable[Gap]) -> None:
         self.losses = merge_observed_losses([*self.losses, *clip_gaps(losses, self.first_tick, MAX_TICK)])
 
-    def queue_chunks(self, chunks: list[Chunk], priority: Priority) -> None:
+    def queue_chunks(self, chunks: list[Chunk], priority: Priority, claim_time: float = 0.0) -> None:
         """Queue the unsaved parts of the consecutive data `chunks`."""
         whole = chunks[0].start_tick, chunks[-1].end_tick
         duplicates = self.resave_ranges and clip_ranges(self.resave_ranges, *whole)
@@ -93,7 +109,8 @@ class LogWriter:
             parts = filter(None, (clip_chunk(chunk, *tick_range) for chunk in chunks))
             if stamped := [replace(part, epoch=self.lease.epoch) for part in parts]:
                 bounds, size = (stamped[0].start_tick, stamped[-1].end_tick), sum([len(part.data) for part in stamped])
-                self.queue[Batch(self, self.lease, stamped, priority, bounds, size, tick_range in duplicates)] = None
+                batch = Batch(self, self.lease, stamped, priority, bounds, size, tick_range in duplicates, claim_time)
+                self.queue[batch] = None
 
     def record_sync(self, batch: Batch, replica: StorageReplica) -> Extent | None:
         """Return the batch's extent if this acknowledgement has saved it, even if it has been queued again."""
@@ -103,7 +120,7 @@ class LogWriter:
             return None
         self.resave_ranges = self.resave_ranges and subtract_ranges(self.resave_ranges, [batch.tick_range])
         extent = Extent(*batch.tick_range, batch.lease.epoch, tuple(sorted(batch.synced_replicas.values())))
-        self._add_extents([extent])
+        self.own_tick_count += self._add_extents([extent])
         if batch in self.queue:
             del self.queue[batch]
         else:
@@ -114,11 +131,14 @@ class LogWriter:
         """Data for which storage has no space waits in the ring, so that its loss can be committed."""
         self.queue = {batch: None for batch in self.queue if batch.priority >= min_priority}
 
-    def _add_extents(self, extents: list[Extent]) -> None:
+    def _add_extents(self, extents: list[Extent]) -> int:
+        """Return how many of their ticks were not known to be saved."""
+        known_tick_count = count_ticks(self.saved_ranges)
         self.extents = extend_extents(self.extents, extents)
         self.saved_ranges = merge_ranges(
             self.saved_ranges + [(extent.start_tick, extent.end_tick) for extent in extents]
         )
+        return count_ticks(self.saved_ranges) - known_tick_count
 
     def _prune_queue(self, first_tick: Tick) -> None:
         for batch in list(self.queue):
@@ -130,4 +150,4 @@ class LogWriter:
                 )
             if batch.lease.epoch != self.lease.epoch or not is_needed:
                 del self.queue[batch]
-                self.queue_chunks(batch.chunks, batch.priority)
+                self.queue_chunks(batch.chunks, batch.priority, batch.claim_time)

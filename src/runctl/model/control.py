@@ -1,10 +1,10 @@
 """The control record, and the records of runs, dumps and alerts."""
 
-import hashlib
 from enum import StrEnum
 from typing import Any
 
-from msgspec import Struct, json
+from msgspec import Struct
+from msgspec.structs import replace
 
 from runctl.model.identifiers import DumpNumber, RunNumber, Stream
 from runctl.model.schedule import Exclusion, Window
@@ -13,6 +13,8 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 DEFAULT_RUN_TYPE = "physics"
 MIN_RUN_DURATION_S = 1.0
 MAX_RUN_DURATION_S = 366 * 86400.0
+# As JSON. A run's parameters are part of the control record.
+MAX_PARAMETER_BYTES = 8192
 
 
 class PartitionState(StrEnum):
@@ -53,6 +55,17 @@ class RunSettings(Struct, frozen=True, kw_only=True, omit_defaults=True):
     rolls_over: bool = True
     comment: str = ""
     operator: str = ""
+    # The values that replace those of the run type, by dotted key.
+    parameter_overrides: dict[str, Any] = {}
+
+
+class QueuedRun(RunSettings, frozen=True, kw_only=True, omit_defaults=True):
+    # Never reused in a partition. Releases before 0.3.0 stored none.
+    queue_number: int = 0
+
+    @property
+    def id(self) -> str:
+        return f"q{self.queue_number}"
 
 
 class ProcessAbsence(Struct, frozen=True):
@@ -75,7 +88,7 @@ class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     partition: str
     state: RunState
     settings: RunSettings
-    # Those of its run type, as the processes received them.
+    # Those of its run type with its overrides, as the processes received them.
     parameters: dict[str, Any] = {}
     start_tick: Tick
     # MAX_TICK until a stop takes effect. It never changes afterwards.
@@ -170,7 +183,7 @@ class ProcessTarget(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     state: PartitionState = PartitionState.INITIAL
     run_number: RunNumber | None = None
-    # None in the initial state, and if no run types are declared.
+    # None in the initial state, and if there are neither run types nor overrides.
     configuration: RunConfiguration | None = None
 
 
@@ -184,13 +197,17 @@ class PartitionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     finished_sequence: int = 0
     # The cause of the latest return from configuring to initial.
     configure_failure: str = ""
-    queue: tuple[RunSettings, ...] = ()
+    queue: tuple[QueuedRun, ...] = ()
+    last_queue_number: int = 0
+    # The partition's latest run, also after it has stopped. It is 0 until a run starts.
+    last_run_number: int = 0
     # The first queued run starts as soon as the current one has stopped and the processes are configured for it.
     is_start_pending: bool = False
 
     @property
     def queue_digest(self) -> str:
-        return hashlib.sha256(json.encode(self.queue)).hexdigest()[:16]
+        """A queued run never changes, so the IDs identify the queue's content."""
+        return ",".join(run.id for run in self.queue) or "empty"
 
 
 class ControlRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -217,7 +234,12 @@ class ControlRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return any(not dump.is_drill and not dump.is_closed for dump in self.dumps.values())
 
     def get_partition(self, name: str) -> PartitionRecord:
-        return self.partitions.get(name) or PartitionRecord()
+        partition = self.partitions.get(name) or PartitionRecord()
+        if partition.queue and not partition.queue[0].queue_number:
+            # An earlier release stored this queue. Its runs are numbered by position, which the next change stores.
+            queue = tuple(replace(run, queue_number=number) for number, run in enumerate(partition.queue, 1))
+            return replace(partition, queue=queue, last_queue_number=len(queue))
+        return partition
 
     def get_current_run(self, partition: str) -> RunRecord | None:
         number = self.get_partition(partition).run_number

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from runctl.model.identifiers import Epoch, Incarnation
-from runctl.model.ticks import Tick, TickRange, merge_ranges, subtract_ranges
+from runctl.model.ticks import Tick, TickRange, merge_ranges, resolve_overlaps
 
 
 class StorageReplica(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
@@ -62,8 +62,10 @@ def extend_extents(extents: list[Extent], added: list[Extent]) -> list[Extent]:
     added = list({*added}.difference(extents)) if len(added) > 1 else added
     if not added:
         return extents
-    new = added[0]
-    for index in range(len(extents) - 1, -1, -1) if len(added) == 1 else ():
+    if len(added) > 1:
+        return merge_extents(extents + added)
+    [new] = added
+    for index in reversed(range(len(extents))):
         old = extents[index]
         if old.epoch == new.epoch and old.replicas == new.replicas:
             if not old.start_tick <= new.start_tick <= old.end_tick <= new.end_tick:
@@ -76,12 +78,17 @@ def extend_extents(extents: list[Extent], added: list[Extent]) -> list[Extent]:
 
 def select_extents(candidates: Iterable[Extent], excluded: Iterable[TickRange]) -> list[Extent]:
     """Return one copy of each tick of `candidates` outside `excluded`: the one with the highest epoch."""
+    preferred = sorted(candidates, key=lambda extent: (-extent.epoch, extent))
+    if not preferred:
+        return []
+    ranges = merge_ranges(excluded)
+    excluded_count = len(ranges)
+    ranges += [(extent.start_tick, extent.end_tick) for extent in preferred]
     selected = []
-    covered = list(excluded)
-    for extent in sorted(candidates, key=lambda extent: (-extent.epoch, extent)):
-        tick_range = extent.start_tick, extent.end_tick
-        selected += [Extent(*part, extent.epoch, extent.replicas) for part in subtract_ranges([tick_range], covered)]
-        covered = merge_ranges([*covered, tick_range])
+    for start_tick, end_tick, index in resolve_overlaps(ranges):
+        if index >= excluded_count:
+            extent = preferred[index - excluded_count]
+            selected.append(Extent(start_tick, end_tick, extent.epoch, extent.replicas))
     return merge_extents(selected)
 
 

@@ -4,12 +4,12 @@ Invariant: each followed slot is in at least one checkpoint of its process, beca
 the checkpoint of the slot's assigned replica has it. Any of these positions is safe: an older one only repeats data.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from msgspec import Struct
 
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import MAX_TICK, Tick, TickRange
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 
 # For each slot, the ticks that have not been processed, in order. The last range ends at MAX_TICK.
 UnreadRanges = dict[SlotId, list[TickRange]]
@@ -20,6 +20,13 @@ class Checkpoint(Struct, frozen=True):
     unread: UnreadRanges
     # The program's own state, as JSON.
     state: str
+    # The follower reads the rings, so its position advances with the detector's clock even while no run is open.
+    is_live: bool = False
+    # The epoch of the replica that stored this checkpoint.
+    epoch: int = 0
+    # The cluster clock when the follower's loop last stored it, which a running loop does about once a second, with or
+    # without data. It is MIN_TICK from a program's start until its loop has come back for a further batch.
+    heartbeat_tick: Tick = MIN_TICK
 
 
 class FollowerStatus(Struct, frozen=True):
@@ -28,6 +35,16 @@ class FollowerStatus(Struct, frozen=True):
     slot_count: int
     # The most seconds of saved data that any one of its slots has after the checkpoint.
     lag_s: float
+
+
+def find_live_position(checkpoint: Checkpoint, ignored_slots: Container[SlotId] = ()) -> Tick:
+    """Return the tick up to which a live follower has read all its rings, or MAX_TICK if it has no slots.
+
+    Older ranges that wait for storage do not count, because an alert for them would be too late anyway. A slot whose
+    front-end is down trails by a ring's depth through no fault of the follower; list those in `ignored_slots`.
+    """
+    open_ranges = [ranges[-1] for slot, ranges in checkpoint.unread.items() if ranges and slot not in ignored_slots]
+    return min((start_tick for start_tick, _ in open_ranges), default=MAX_TICK)
 
 
 def assign_slots(slots: Iterable[SlotId], replica_count: int) -> dict[SlotId, int]:

@@ -5,7 +5,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from runctl.model.ticks import Tick, TickRange, merge_ranges, subtract_ranges
+from runctl.model.ticks import Tick, TickRange, TickSet, merge_ranges, resolve_overlaps
 
 
 class GapReason(StrEnum):
@@ -58,15 +58,23 @@ def clip_gaps(gaps: Iterable[Gap], start_tick: Tick, end_tick: Tick) -> list[Gap
 
 
 def intersect_gaps(gaps: Sequence[Gap], ranges: Iterable[TickRange]) -> list[Gap]:
-    return [part for tick_range in ranges for part in clip_gaps(gaps, *tick_range)]
+    """Return the parts of `gaps` inside `ranges`."""
+    if not gaps:
+        return []
+    ticks = TickSet(ranges)
+    return [Gap(*part, gap.reason) for gap in gaps for part in ticks.list_present_ranges(gap.start_tick, gap.end_tick)]
 
 
 def subtract_gaps(gaps: Iterable[Gap], removed: Iterable[Gap]) -> list[Gap]:
     """Return the parts of `gaps` that no gap of `removed` covers, whatever its reason."""
-    ranges = list_gap_ranges(removed)
-    return [
-        Gap(*part, gap.reason) for gap in gaps for part in subtract_ranges([(gap.start_tick, gap.end_tick)], ranges)
-    ]
+    ticks = TickSet(list_gap_ranges(removed))
+    return [Gap(*part, gap.reason) for gap in gaps for part in ticks.list_missing_ranges(gap.start_tick, gap.end_tick)]
+
+
+def select_gaps(candidates: Sequence[Gap]) -> list[Gap]:
+    """Return merged, disjoint gaps, in which each tick has the reason of the first candidate that contains it."""
+    parts = resolve_overlaps(list_gap_ranges(candidates))
+    return merge_gaps(Gap(start_tick, end_tick, candidates[index].reason) for start_tick, end_tick, index in parts)
 
 
 def list_gap_ranges(gaps: Iterable[Gap]) -> list[TickRange]:
@@ -82,12 +90,16 @@ def subtract_overruns(losses: Sequence[Gap], gaps: Iterable[Gap]) -> list[Gap]:
 
     Whoever recorded them as `alert_late` did not know yet that another window had requested them in time.
     """
-    overruns = [gap for gap in gaps if gap.reason is GapReason.RING_OVERRUN]
-    return [
-        part
-        for loss in losses
-        for part in (subtract_gaps([loss], overruns) if loss.reason is GapReason.ALERT_LATE else [loss])
-    ]
+    overruns = TickSet(list_gap_ranges(gap for gap in gaps if gap.reason is GapReason.RING_OVERRUN))
+    remaining = []
+    for loss in losses:
+        if loss.reason is GapReason.ALERT_LATE:
+            remaining += [
+                Gap(*part, loss.reason) for part in overruns.list_missing_ranges(loss.start_tick, loss.end_tick)
+            ]
+        else:
+            remaining.append(loss)
+    return remaining
 
 
 def remove_overlaps(gaps: Sequence[Gap]) -> list[Gap]:

@@ -29,6 +29,8 @@ class Writer(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
 class WriterRole(StrEnum):
     OWNER = "owner"
     STANDBY = "standby"
+    # A temporary third writer, granted when the other two are silent or behind. It acts like a standby.
+    AUXILIARY = "auxiliary"
     # Replaced, but valid until its successor saves.
     OUTGOING = "outgoing"
     # Stale. It stays listed until it is fenced and its data is in the log (F6).
@@ -62,7 +64,7 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
     version: int = 0
     # Every epoch up to this one is retired unless `list_valid_leases` has it.
     last_epoch: Epoch = Epoch(0)
-    # In order of epoch. At most one is the owner's, and at most one, with a higher epoch, the standby's.
+    # In order of epoch. There is at most one owner, one standby and one auxiliary writer, in that order.
     leases: tuple[Lease, ...] = ()
     logs: dict[Stream, LogState] = {}
     move_count: int = 0

@@ -36,6 +36,20 @@ class ReplicaRecord(Struct, frozen=True, kw_only=True):
         return format_replica_name(self.process.name, self.index)
 
 
+class RolloutFailure(Struct, frozen=True):
+    version: ProcessSpec
+    replica: str
+    cause: str
+
+
+class RolloutRecord(Struct, frozen=True):
+    """The versions of one declared process that are known to work and to fail."""
+
+    good_version: ProcessSpec | None = None
+    # Set while the failed version is still the declared one. The replicas then run `good_version`.
+    failure: RolloutFailure | None = None
+
+
 class Transition(StrEnum):
     """In the order in which a partition runs them when it needs more than one."""
 

@@ -27,6 +27,7 @@ ETCD_PEER_PORT_OFFSET = 4
 ETCD_SUPERVISOR_PORT_OFFSET = 7
 DEFAULT_FLUSH_INTERVAL_S = 0.1
 DEFAULT_MIN_READY_S = 10.0
+DEFAULT_READY_TIMEOUT_S = 300.0
 # The ports of the storage nodes of `disks` follow those of the readout processes. Their count is prime.
 DISK_PORT_OFFSET = 300
 DISK_PORT_COUNT = 293
@@ -172,6 +173,7 @@ class ProcessSpec(Struct, frozen=True, kw_only=True):
     limits: LimitsSpec = LimitsSpec()
     ports: tuple[str, ...] = ()
     min_ready_s: float = DEFAULT_MIN_READY_S
+    ready_timeout_s: float = DEFAULT_READY_TIMEOUT_S
 
 
 class RunTypeSpec(Struct, frozen=True, kw_only=True):

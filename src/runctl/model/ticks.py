@@ -1,7 +1,14 @@
-"""Detector time, and set operations on half-open tick ranges."""
+"""Detector time, and set operations on half-open tick ranges.
 
-from collections.abc import Iterable, Sequence
+A log can have 100,000 ranges, so each operation here sorts its arguments once and then passes over them once. Calling
+one of them for each element of another long list is quadratic: build a `TickSet` first, and query that in the loop.
+"""
+
+import heapq
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
+from operator import itemgetter
 from typing import NewType
 
 Tick = NewType("Tick", int)
@@ -91,3 +98,52 @@ def intersect_ranges(ranges: Sequence[TickRange], others: Iterable[TickRange]) -
 
 def count_ticks(ranges: Iterable[TickRange]) -> int:
     return sum(end - start for start, end in ranges)
+
+
+class TickSet:
+    """An immutable set of ticks. A query costs a binary search, plus the ranges that it overlaps."""
+
+    def __init__(self, ranges: Iterable[TickRange] = ()) -> None:
+        self.ranges = merge_ranges(ranges)
+
+    def __bool__(self) -> bool:
+        return bool(self.ranges)
+
+    def __contains__(self, tick: Tick) -> bool:
+        return bool(self._list_overlapping(tick, Tick(tick + 1)))
+
+    def list_present_ranges(self, start_tick: Tick, end_tick: Tick) -> list[TickRange]:
+        """Return the parts of [start_tick, end_tick) that are in this set."""
+        return clip_ranges(self._list_overlapping(start_tick, end_tick), start_tick, end_tick)
+
+    def list_missing_ranges(self, start_tick: Tick, end_tick: Tick) -> list[TickRange]:
+        """Return the parts of [start_tick, end_tick) that are not in this set."""
+        return subtract_ranges([(start_tick, end_tick)], self._list_overlapping(start_tick, end_tick))
+
+    def _list_overlapping(self, start_tick: Tick, end_tick: Tick) -> list[TickRange]:
+        first_index = bisect_right(self.ranges, start_tick, key=itemgetter(1))
+        return self.ranges[first_index : bisect_left(self.ranges, end_tick, first_index, key=itemgetter(0))]
+
+
+def resolve_overlaps(ranges: Sequence[TickRange]) -> Iterator[tuple[Tick, Tick, int]]:
+    """Assign each tick to the first of `ranges` that contains it. Yield (start_tick, end_tick, index) in tick order.
+
+    For [(2, 4), (0, 9)], it yields (0, 2, 1), (2, 4, 0) and (4, 9, 1). Consecutive parts can have the same index.
+    """
+    unstarted = sorted(((start, index) for index, (start, _) in enumerate(ranges)), reverse=True)
+    # A heap of the indexes of the ranges that start at or before `position`.
+    started: list[int] = []
+    position = MIN_TICK
+    while unstarted or started:
+        if not started:
+            position = unstarted[-1][0]
+        while unstarted and unstarted[-1][0] <= position:
+            heapq.heappush(started, unstarted.pop()[1])
+        end_tick = ranges[started[0]][1]
+        if end_tick <= position:
+            heapq.heappop(started)
+            continue
+        if unstarted:
+            end_tick = min(end_tick, unstarted[-1][0])
+        yield position, end_tick, started[0]
+        position = end_tick

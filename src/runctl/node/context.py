@@ -1,5 +1,6 @@
 """What a daemon is given when it starts."""
 
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -23,3 +24,7 @@ class NodeContext:
     network: Network
     frontend_network: Network
     read_wall_clock: Callable[[], datetime] = lambda: datetime.now(UTC)
+    # Measures time budgets. Unlike the event loop's clock, it advances during a callback.
+    read_work_clock: Callable[[], float] = time.monotonic
+    # The CPU time of all of this process's threads.
+    read_cpu_time: Callable[[], float] = time.process_time

@@ -19,6 +19,7 @@ from runctl.protocol.membership import (
     Heartbeat,
     HighWaterMarks,
     Leadership,
+    MarksReport,
     Register,
     RunStateCacheReport,
     ScheduleUpdate,
@@ -44,10 +45,17 @@ class ControllerLink(Router):
         self.timing = derive_timing(context.spec)
         self.marks = HighWaterMarks(spec_generation=context.spec.generation)
         self.run_state_cache = RunStateCache()
+        # The schedule in force: the one with the highest version, from the controller or from the direct path.
+        self.schedule_update: ScheduleUpdate | None = None
+        # The schedule version that a controller last sent, or that the controllers were last told of.
+        self._shared_version = 0
         # Called after Register on each new connection, to send the state that every controller needs.
         self.on_connect: Callable[[Connection], None] = lambda connection: None
         # Called on each Leadership message, to send the state that only the active controller needs.
         self.on_leadership: Callable[[], None] = lambda: None
+        # Called when either path has replaced `schedule_update`.
+        self.on_schedule: Callable[[ScheduleUpdate], None] = lambda update: None
+        router.add(ScheduleUpdate, self._accept_published_schedule)
         self.add(Leadership, self._accept_leadership)
         router.add(GetRunStateCache, lambda *_: RunStateCacheReport(self.run_state_cache))
 
@@ -66,6 +74,7 @@ class ControllerLink(Router):
                 context.network.send_datagram(
                     self._addresses, Heartbeat(context.node.name, context.incarnation, sequence)
                 )
+                self._report_raised_marks()
                 await asyncio.sleep(self.get_phase_delay(self.timing.get_heartbeat_interval(context.node.kind)))
 
     def get_phase_delay(self, interval_s: float) -> float:
@@ -95,15 +104,35 @@ class ControllerLink(Router):
     def handle_unrouted(self, connection: Connection, message: Message, /) -> HandlerResult:
         if connection is not self._active:
             raise RefusedError(f"the sender is not the controller of term={self.marks.term}", NOT_ACTIVE)
-        if isinstance(message, ScheduleUpdate):
-            self.run_state_cache = self.run_state_cache.add_control(message.control)
-            self.marks = replace(
-                self.marks,
-                schedule_version=max(self.marks.schedule_version, message.schedule.version),
-                run_number=max(self.marks.run_number, message.schedule.last_run_number),
-                dump_number=max(self.marks.dump_number, message.schedule.last_dump_number),
-            )
         return self._router.dispatch_message(connection, message)
+
+    def accept_direct_schedule(self, update: ScheduleUpdate) -> None:
+        """Adopt a committed schedule that no controller has sent, if it is newer than the one in force."""
+        if self.schedule_update is None or update.schedule.version > self.schedule_update.schedule.version:
+            self._adopt_schedule(update)
+
+    def _accept_published_schedule(self, _: Connection, update: ScheduleUpdate) -> None:
+        self._shared_version = update.schedule.version
+        # A starved controller can publish a version long after the direct path has delivered the next one.
+        if self.schedule_update is None or update.schedule.version >= self.schedule_update.schedule.version:
+            self._adopt_schedule(update)
+
+    def _adopt_schedule(self, update: ScheduleUpdate) -> None:
+        self.schedule_update = update
+        self.run_state_cache = self.run_state_cache.add_control(update.control)
+        self.marks = replace(
+            self.marks,
+            schedule_version=max(self.marks.schedule_version, update.schedule.version),
+            run_number=max(self.marks.run_number, update.schedule.last_run_number),
+            dump_number=max(self.marks.dump_number, update.schedule.last_dump_number),
+        )
+        self.on_schedule(update)
+
+    def _report_raised_marks(self) -> None:
+        """If etcd forgets a transition that no controller saw, only the marks of the daemons reveal that."""
+        if self.schedule_update and self.schedule_update.schedule.version > self._shared_version:
+            self._shared_version = self.schedule_update.schedule.version
+            self.broadcast(MarksReport(self.marks))
 
     def _accept_leadership(self, connection: Connection, leadership: Leadership) -> None:
         if leadership.term < self.marks.term:
@@ -114,7 +143,8 @@ class ControllerLink(Router):
         self._active = connection
         self._addresses = leadership.controllers
         self.timing = leadership.timing
-        self.marks = replace(self.marks, term=leadership.term)
+        spec_generation = max(self.marks.spec_generation, leadership.spec_generation)
+        self.marks = replace(self.marks, term=leadership.term, spec_generation=spec_generation)
         self._active_changed.notify()
         self.on_leadership()
 

@@ -36,6 +36,8 @@ class Assignment(Message):
     addresses: dict[str, Address]
     ring_depth_ticks: int
     grid_ticks: int
+    # The process's share of its server's `slot_capacity`: the most slots that it may save at once, in all roles.
+    slot_capacity: int
 
 
 class CaptureState(StrEnum):
@@ -50,6 +52,15 @@ class CaptureState(StrEnum):
 
 # In these states a writer saves all that storage admits, so another writer could save no more.
 WORKING_STATES = (CaptureState.CAPTURING, CaptureState.STORAGE_FULL)
+
+
+class Bottleneck(StrEnum):
+    """The step in which a writer's data spends most of its time."""
+
+    # Reading the rings: the link from the front-ends.
+    READS = "reads"
+    # Appending, even to the best copyset: the writer's own link or CPU, or all of its storage nodes.
+    APPENDS = "appends"
 
 
 class StreamProgress(Struct, array_like=True, gc=False):
@@ -70,11 +81,15 @@ class SlotProgress(Struct, array_like=True, gc=False):
     slot: SlotId
     epoch: Epoch
     state: CaptureState
-    # The extremes since the previous report to the controller.
+    # The extremes since the previous report to the controller. A peer report has the current age, and no headroom.
     unsaved_age_s: float
     ring_headroom_s: float
     streams: list[StreamProgress]
     frontend_fault: FrontendFault | None = None
+    # This writer's fraction, from 0 to 1, of the ticks that all of the slot's writers saved in about the last second.
+    saved_share: float = 0.0
+    # How long ago the writer began to read the oldest ticks that it has not saved yet.
+    claim_age_s: float = 0.0
 
 
 class PeerReport(Message, array_like=True):
@@ -101,5 +116,11 @@ class ReportProgress(Request[Done]):
     slots: list[SlotProgress]
     # Its other leases: another writer is saving these slots.
     idle_epochs: dict[SlotId, Epoch]
-    # The storage nodes of its leases that are disconnected or overdue, unless all are.
+    # The storage nodes of its leases that it avoids because they are slow or do not answer, unless none answers.
     late_nodes: list[str] = []
+    # The storage nodes of its leases that do not answer this process, whether or not it is appending to them.
+    unreachable_nodes: list[str] = []
+    # How long the oldest unsaved tick of the slots that no other writer precedes it in has been waiting.
+    backlog_s: float = 0.0
+    # None while the process saves what it reads in time.
+    bottleneck: Bottleneck | None = None

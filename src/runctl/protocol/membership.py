@@ -4,9 +4,9 @@ from msgspec import Struct
 
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
-from runctl.model.identifiers import Address, Incarnation, SlotId
+from runctl.model.identifiers import Address, Incarnation
 from runctl.model.run_state_cache import RunStateCache
-from runctl.model.schedule import Schedule, Window
+from runctl.model.schedule import Schedule
 from runctl.model.ticks import Tick
 from runctl.model.timing import Timing
 from runctl.protocol.base import Message, Request
@@ -29,6 +29,8 @@ class HighWaterMarks(Struct, frozen=True):
 
 
 class MarksReport(Message):
+    """The reply to GetMarks. A daemon also sends it to every controller when the direct path has raised its marks."""
+
     marks: HighWaterMarks
 
 
@@ -51,6 +53,8 @@ class Leadership(Message):
     term: int
     timing: Timing
     controllers: list[Address]
+    # For the receiver's marks. It may have started before this generation, or before any, was applied.
+    spec_generation: int = 0
 
 
 class GetLeadership(Request[Leadership]):
@@ -74,6 +78,8 @@ class ControllerHeartbeat(Heartbeat):
     # The number of daemons that the sender hears.
     alive_count: int = 0
     marks: HighWaterMarks = HighWaterMarks()
+    # If true, a starved controller gains nothing by handing its term to the sender.
+    was_recently_starved: bool = False
 
 
 class NodeExit(Message):
@@ -109,10 +115,10 @@ class DataLinkPeers(Message):
 
 
 class ScheduleUpdate(Message):
-    """From the active controller to readout processes and agents."""
+    """For readout processes and agents, from the active controller and by the direct path."""
 
     schedule: Schedule
-    # None until the controller has reached a front-end.
+    # None until the sender has reached a front-end.
     present_tick: Tick | None
     # The record that `schedule` derives from. The receiver only remembers it.
     control: ControlRecord = ControlRecord()
@@ -124,15 +130,3 @@ class RunStateCacheReport(Message):
 
 class GetRunStateCache(Request[RunStateCacheReport]):
     """From a controller that recovers an older store to readout processes and agents."""
-
-
-class HeldSlots(Message):
-    """The slots that a readout process writes with the windows in force, unless it knows that it cannot save them."""
-
-    slots: list[SlotId]
-
-
-class SetAlertWindows(Request[HeldSlots]):
-    """From an agent to its readout processes: the windows of all the alerts that it holds."""
-
-    windows: list[Window]

@@ -1,4 +1,4 @@
-"""The direct path of alerts, and the progress that views of runs and dumps need."""
+"""The recording of alerts that the agents hold, and the progress that views of runs and dumps need."""
 
 from msgspec import Struct
 
@@ -7,22 +7,6 @@ from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick
 from runctl.protocol.base import Message, Request
-
-
-class HeldAlert(Message):
-    # The delivered acceptance or, instead of a provisional one, the acceptance of its ID that the agent already held.
-    alert: Alert
-    # The slots whose writers on this server have confirmed the window of `alert`.
-    slots: list[SlotId] = []
-    is_synced: bool = True
-
-
-class DeliverAlert(Request[HeldAlert]):
-    """From an API server to an agent."""
-
-    alert: Alert
-    # Whether the reply waits for the agent's disk. The agent syncs the alert in either case.
-    needs_sync: bool = True
 
 
 class SetKeepalive(Message):

@@ -57,6 +57,10 @@ class AppendReply(Message, array_like=True):
     fence_ticks: dict[int, Tick] = {}
     # Appends wait behind others on a working disk, so a delay is no reason to send them elsewhere.
     is_busy: bool = False
+    # How long the append spent in the node. For a probe, how long one that arrived now would.
+    disk_s: float = 0.0
+    # For a probe, the time that a sync takes whatever its size.
+    sync_latency_s: float = 0.0
 
 
 class Append(Request[AppendReply]):

@@ -1,14 +1,16 @@
 """Decides what one writer of a slot reads from the ring. Time is passed in; nothing here does I/O.
 
-Every writer follows one rule: save what the schedule requests, less what another writer has saved or is saving. It
-leaves that work to a writer that precedes it, which is the owner or one with a lower epoch, for as long as that writer
-reports and keeps up. A wrong guess costs only duplicate bytes.
+Every writer follows one rule. It may take the requested ticks that no writer has saved or claimed: at once if no other
+writer precedes it, and otherwise when they have waited for the help delay. The owner precedes all others, and then the
+lower epoch does. A writer that is silent or reports a fault has neither precedence nor claims, and a claim lapses when
+it is overdue. A wrong guess costs only duplicate bytes.
 """
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Iterable
 from itertools import groupby
 
+from runctl.frontend.client import READ_TIMEOUT_S
 from runctl.log.requests import LogRequest
 from runctl.log.writer import Batch, LogWriter
 from runctl.model.chunks import Chunk
@@ -30,7 +32,7 @@ from runctl.model.ticks import (
     to_seconds,
     to_ticks,
 )
-from runctl.model.timing import STALL_TIMEOUT_S
+from runctl.protocol.frontend import RingData
 from runctl.protocol.leases import (
     WORKING_STATES,
     AssignedSlot,
@@ -39,6 +41,8 @@ from runctl.protocol.leases import (
     StreamProgress,
 )
 from runctl.protocol.storage import Priority
+from runctl.readout.claims import Demand, Pace
+from runctl.readout.statistics import SlotStatistics
 
 # Beyond either limit on the unsaved data of one log, the rest waits in the ring. A fast slot may hold 0.1 s.
 MAX_QUEUED_BYTES = 64 * 2**20
@@ -47,13 +51,16 @@ MAX_READ_TICKS = TICKS_PER_SECOND
 # A backlog is read in steps of this duration, so that all slots advance together, within these sizes.
 READ_STEP_S = 0.25
 MIN_READ_STEP_BYTES = 2**18
-MAX_READ_STEP_BYTES = 2**27
-# While storage works but is the bottleneck, more memory would only delay a loss. This much is held at low headroom.
-MAX_THROTTLED_BYTES = 2 * 2**20
-# Below this fraction of the ring as headroom, a standby shares the backlog of an owner that is still saving.
-SHARING_HEADROOM_FRACTION = 0.4
+MAX_READ_STEP_BYTES = 16 * 2**20
+# A request to a front-end that is down can wait until its timeout, and a step of its range must then be in the ring.
+OUTAGE_READ_TICKS = MAX_READ_TICKS + to_ticks(READ_TIMEOUT_S)
+# Ticks with less than this fraction of the ring as headroom are read even if the window is full.
 LOW_HEADROOM_FRACTION = 0.3
-RATE_AVERAGING_S = 1.0
+# While storage works but is the bottleneck, more memory would only delay a loss. So a log reads only this much of them.
+MAX_RESCUED_BYTES = 2 * 2**20
+# A helper reads in bursts, so it counts as saving a slot for this long after each read.
+HELP_HOLD_S = 1.5
+BLOCKED_STATES = (CaptureState.FRONTEND_UNREACHABLE, CaptureState.STORAGE_UNREACHABLE)
 
 
 class SlotCapture:
@@ -61,11 +68,20 @@ class SlotCapture:
         self.spec = slot.spec
         self.lease = lease
         self.writers = {stream: LogWriter(slot.spec.slot, stream, lease) for stream in slot.spec.streams}
-        # The process keeps these four current.
+        # The process keeps these five current.
         self.frontend_fault: FrontendFault | None = None
         self.state = CaptureState.CAPTURING
         self.min_priority = Priority.RUN
-        self.pending_read_count = 0
+        # If no working writer precedes this one: whether the process has capacity for the slot, or lacks it.
+        self.is_leading = self.lacks_capacity = False
+        # The reads in flight with their start times, and the start time of the latest read.
+        self.reads: dict[Demand, float] = {}
+        self.read_time = -math.inf
+        # The streams that are read without waiting for the next flush, with the tick at which each continues.
+        self.backlog_ticks: dict[Stream, Tick] = {}
+        # How long the slot's oldest unsaved tick had waited at the latest `list_demands`.
+        self.unsaved_age_s = 0.0
+        self.statistics = SlotStatistics(self.writers)
         # Something was saved since the last report to the other writers.
         self.has_unreported_extent = False
         # Whether each other writer precedes this one, by node name.
@@ -73,8 +89,10 @@ class SlotCapture:
         # The latest report of each other writer that is saving.
         self._peer_reports: dict[str, SlotProgress] = {}
         self._unmerged_reports: dict[str, SlotProgress] = {}
-        self._saved_bytes = dict.fromkeys(self.writers, 0)
-        self._rates = dict.fromkeys(self.writers, 0.0)
+        # The declared rate of each stream until it has been read, and then the measured one.
+        declared_rates = {Stream.RAW: slot.spec.raw_bytes_per_s, Stream.REDUCED: slot.spec.reduced_bytes_per_s}
+        self._bytes_per_tick = {stream: max(1, declared_rates[stream]) / TICKS_PER_SECOND for stream in self.writers}
+        self._active_streams: set[Stream] = set()
         self._peak_age_ticks, self._min_headroom_ticks = 0, int(MAX_TICK)
 
     def set_assignment(self, slot: AssignedSlot, lease: Lease) -> None:
@@ -105,7 +123,7 @@ class SlotCapture:
         # Reports are cumulative, so an idle standby needs only the last.
         self._peer_reports[node] = self._unmerged_reports[node] = report
         if self._has_queued_data():
-            self._merge_peer_reports()
+            self.merge_peer_reports()
 
     @property
     def is_preceded(self) -> bool:
@@ -116,9 +134,15 @@ class SlotCapture:
 
     @property
     def is_saving(self) -> bool:
-        return (
-            not self.is_preceded or self.has_unreported_extent or self.pending_read_count > 0 or self._has_queued_data()
-        )
+        return not self.is_preceded or self.has_unreported_extent or self.has_claims
+
+    @property
+    def has_claims(self) -> bool:
+        return bool(self.reads) or self._has_queued_data()
+
+    @property
+    def is_blocked(self) -> bool:
+        return self.state in BLOCKED_STATES
 
     @property
     def has_new_statistics(self) -> bool:
@@ -127,59 +151,83 @@ class SlotCapture:
     @property
     def is_shared(self) -> bool:
         """Whether this writer reads or holds unsaved data while another is saving too."""
-        return bool(self._peer_reports) and (self.pending_read_count > 0 or self._has_queued_data())
+        return bool(self._peer_reports) and self.has_claims
 
     def get_urgent_tick(self, present_tick: Tick) -> Tick:
         """Return the tick before which headroom is low."""
         return Tick(present_tick - round((1 - LOW_HEADROOM_FRACTION) * self._ring_depth_ticks))
 
-    def plan_reads(
-        self,
-        present_tick: Tick,
-        oldest_tick: Tick,
-        throttled_writers: Collection[LogWriter] = (),
-        reads: Collection[tuple[Stream, TickRange]] = (),
-        step_fraction: float = 1.0,
-    ) -> Iterator[tuple[Stream, TickRange]]:
-        """Yield the oldest range of each stream from `oldest_tick` on that this writer should read.
+    def is_recently_read(self, now: float) -> bool:
+        return now - self.read_time < HELP_HOLD_S
 
-        `throttled_writers` are the logs of this process whose data is waiting for storage to take more, and
-        `reads` are in flight. A `step_fraction` below 1 shortens the ranges.
-        """
-        self._merge_peer_reports()
-        is_preceded = self.is_preceded
+    def has_late_peer(self, age_s: float) -> bool:
+        """Return whether another writer reports ticks that have been unsaved for `age_s`."""
+        return any(report.unsaved_age_s >= age_s for report in self._peer_reports.values())
+
+    def count_claimed_bytes(self) -> float:
+        return sum(map(self._count_log_claims, self.writers.values())) if self.has_claims else 0.0
+
+    def measure_claim_age(self, now: float) -> float:
+        times = [batch.claim_time for writer in self.writers.values() for batch in writer.queue]
+        return now - min([now, *times, *self.reads.values()])
+
+    def estimate_rate(self) -> float:
+        """Return the bytes per second of the streams that have ticks to save."""
+        return TICKS_PER_SECOND * sum([self._bytes_per_tick[stream] for stream in self._active_streams])
+
+    def list_demands(self, present_tick: Tick, oldest_tick: Tick, pace: Pace, now: float) -> list[Demand]:
+        """Return the oldest range of each stream, from `oldest_tick` on, that this writer may take."""
+        self.merge_peer_reports()
+        self._record_shares(now)
+        backlog_ticks, self.backlog_ticks = self.backlog_ticks, {}
+        self.unsaved_age_s, self._active_streams = 0.0, set()
+        demands = []
         for stream, writer in self.writers.items():
             if self.min_priority is not Priority.RUN:
                 writer.discard_batches(self.min_priority)
-            request = self._requests[stream]
-            unsaved = writer.list_unsaved_ranges(request.list_admitted_ranges(self.min_priority))
-            if not unsaved and not writer.resave_ranges:
+            unsaved = writer.list_unsaved_ranges(self._requests[stream].list_admitted_ranges(self.min_priority))
+            if unsaved:
+                self._active_streams.add(stream)
+                self.unsaved_age_s = max(self.unsaved_age_s, self._measure_age(stream, unsaved[0][0], present_tick))
+            unclaimed = self._find_unclaimed_range(writer, unsaved, present_tick, oldest_tick, pace)
+            if unclaimed is None or self.lacks_capacity or self._is_queue_full(writer):
                 continue
-            queued, claimed = writer.list_queued_ranges(), self._list_peer_claims(stream)
-            excluded = [(MIN_TICK, oldest_tick), *queued, *claimed, *[read[1] for read in reads if read[0] is stream]]
-            missing = subtract_ranges(unsaved, excluded)
-            has_backlog = missing and missing[0][0] < present_tick - MAX_READ_TICKS
-            if writer.resave_ranges and self.min_priority is Priority.RUN and not (is_preceded or has_backlog):
-                missing = subtract_ranges(writer.resave_ranges, excluded) or missing
-            if not missing or (queued and self._is_queue_full(writer, queued)):
-                continue
-            start_tick, end_tick = missing[0]
-            is_urgent = start_tick <= self.get_urgent_tick(present_tick)
-            if writer in throttled_writers and not (is_urgent and self._can_buffer(writer)):
-                continue
-            if is_preceded:
-                age_ticks, _ = request.measure_lag(start_tick, present_tick)
-                # Without a claim, the other writer's schedule probably lacks this window.
-                can_help = not claimed or self._can_share_backlog(start_tick, present_tick, throttled_writers)
-                if not can_help or to_seconds(age_ticks) <= STALL_TIMEOUT_S:
-                    continue
-            step_ticks = math.ceil(step_fraction * self._compute_read_step(stream))
-            limit_tick = max(start_tick, present_tick - self._ring_depth_ticks) + step_ticks
-            yield stream, (start_tick, min(end_tick, ceil_to_grid(limit_tick, self._grid_ticks)))
+            # A helper goes on to the end of a backlog. If it stopped at the help delay, each read would be an extent.
+            is_continuation = backlog_ticks.get(stream) == unclaimed[0]
+            if (
+                not self.is_preceded
+                or is_continuation
+                or self._measure_age(stream, unclaimed[0], present_tick) > pace.help_delay_s
+            ):
+                demands.append(self._build_demand(writer, unclaimed, present_tick))
+        return demands
 
-    def add_chunks(self, stream: Stream, chunks: list[Chunk]) -> None:
+    def start_read(self, read: Demand, present_tick: Tick, now: float) -> None:
+        self.reads[read] = self.read_time = now
+        self.backlog_ticks.pop(read.stream, None)
+        if read.end_tick < present_tick:
+            self.backlog_ticks[read.stream] = read.end_tick
+
+    def finish_read(self, read: Demand, chunk_groups: Iterable[list[Chunk]], reply: RingData | None) -> None:
+        """Queue each of `chunk_groups` as a batch. Together they are the result of `read` in `reply`."""
+        claim_time, stream = self.reads.pop(read), read.stream
+        chunks = []
+        for group in chunk_groups:
+            self.add_chunks(stream, group, claim_time)
+            chunks += group
+        if data_ticks := sum([chunk.end_tick - chunk.start_tick for chunk in chunks if not chunk.gap_reason]):
+            bytes_per_tick = sum([len(chunk.data) for chunk in chunks]) / data_ticks
+            self._bytes_per_tick[stream] = max(bytes_per_tick, (self._bytes_per_tick[stream] + bytes_per_tick) / 2)
+        if reply and chunks and chunks[-1].end_tick < reply.newest_tick:
+            self.backlog_ticks.setdefault(stream, chunks[-1].end_tick)
+        elif reply and read.end_tick <= reply.oldest_tick:
+            self.backlog_ticks[stream] = reply.oldest_tick
+        elif not chunks:
+            self.backlog_ticks.pop(stream, None)
+
+    def add_chunks(self, stream: Stream, chunks: list[Chunk], claim_time: float) -> None:
         """Take the consecutive `chunks` that a front-end has returned."""
-        self._merge_peer_reports()
+        self.merge_peer_reports()
         writer = self.writers[stream]
         for reason, group in groupby(chunks, key=lambda chunk: chunk.gap_reason):
             run = list(group)
@@ -187,15 +235,17 @@ class SlotCapture:
             if reason:
                 writer.add_losses([Gap(start_tick, end_tick, reason)])
             else:
-                writer.queue_chunks(run, self._requests[stream].get_priority(start_tick, end_tick))
+                writer.queue_chunks(run, self._requests[stream].get_priority(start_tick, end_tick), claim_time)
 
     def record_overruns(self, oldest_tick: Tick, was_frontend_down: bool = False) -> None:
         """Record the requested ticks that have left the ring. The read that ends an outage reveals the last ones."""
+        if self.is_preceded:
+            return
         state = CaptureState.FRONTEND_UNREACHABLE if was_frontend_down else self.state
-        self._merge_peer_reports()
+        self.merge_peer_reports()
         for stream, writer in self.writers.items():
             expired = writer.list_unsaved_ranges(clip_ranges(self._requests[stream].ranges, MIN_TICK, oldest_tick))
-            if expired and not self.is_preceded:
+            if expired:
                 lost = subtract_ranges(expired, writer.list_queued_ranges())
                 unsavable = self._requests[stream].list_unsavable_ranges(state, self.min_priority)
                 overruns = subtract_gaps([Gap(*tick_range, GapReason.RING_OVERRUN) for tick_range in lost], unsavable)
@@ -205,70 +255,124 @@ class SlotCapture:
         """Return whether `batch` has the first or last tick of a requested range, for which a command may wait."""
         stream, (start_tick, end_tick) = batch.writer.stream, batch.tick_range
         self.has_unreported_extent = True
-        self._saved_bytes[stream] += batch.byte_count
+        self.statistics.saved_bytes[stream] += batch.byte_count
         self._sample_lag(stream, start_tick, present_tick)
         return any(start == start_tick or start_tick < end <= end_tick for start, end in self._requests[stream].ranges)
 
     def update_statistics(self, elapsed_s: float, present_tick: Tick) -> tuple[float, float]:
         """Return the peak unsaved age and the least headroom of the `elapsed_s` since the previous call."""
-        self._merge_peer_reports()
+        self.merge_peer_reports()
+        self.statistics.update_rates(elapsed_s)
         for stream, writer in self.writers.items():
-            expected_bytes = self._rates[stream] * elapsed_s
-            self._rates[stream] += (self._saved_bytes[stream] - expected_bytes) / max(elapsed_s, RATE_AVERAGING_S)
-            self._saved_bytes[stream] = 0
             if unsaved := writer.list_unsaved_ranges(self._requests[stream].ranges):
                 self._sample_lag(stream, unsaved[0][0], present_tick)
         age_ticks, headroom_ticks = self._peak_age_ticks, min(self._min_headroom_ticks, self._ring_depth_ticks)
         self._peak_age_ticks, self._min_headroom_ticks = 0, MAX_TICK
         return to_seconds(age_ticks), to_seconds(headroom_ticks)
 
-    def build_progress(self, reads: dict[Stream, TickRange], lag: tuple[float, float] = (0, 0)) -> SlotProgress:
-        streams = [
-            StreamProgress(
-                stream, log.extents, log.losses, log.list_queued_ranges(), reads.get(stream), round(self._rates[stream])
+    def build_progress(self, now: float, lag: tuple[float, float] | None = None) -> SlotProgress:
+        """`lag` is the result of `update_statistics`. Without it, the progress has the current unsaved age."""
+        streams = []
+        for stream, writer in self.writers.items():
+            reads = sorted(self._list_read_ranges(stream))
+            reading = (reads[0][0], reads[-1][1]) if reads else None
+            bytes_per_s = round(self.statistics.bytes_per_s[stream])
+            streams.append(
+                StreamProgress(stream, writer.extents, writer.losses, writer.list_queued_ranges(), reading, bytes_per_s)
             )
-            for stream, log in self.writers.items()
-        ]
-        return SlotProgress(self.spec.slot, self.lease.epoch, self.state, *lag, streams, self.frontend_fault)
+        return SlotProgress(
+            self.spec.slot,
+            self.lease.epoch,
+            self.state,
+            *(lag or (self.unsaved_age_s, 0.0)),
+            streams,
+            self.frontend_fault,
+            saved_share=self.statistics.get_saved_share(now),
+            claim_age_s=self.measure_claim_age(now),
+        )
 
     def _has_queued_data(self) -> bool:
         return any(writer.queue for writer in self.writers.values())
 
-    def _merge_peer_reports(self) -> None:
+    def merge_peer_reports(self) -> None:
         while self._unmerged_reports:
             for progress in self._unmerged_reports.popitem()[1].streams:
                 if writer := self.writers.get(progress.stream):
                     writer.add_peer_progress(progress.extents, progress.losses)
 
-    def _list_peer_claims(self, stream: Stream) -> list[TickRange]:
+    def _record_shares(self, now: float) -> None:
+        for stream, writer in self.writers.items():
+            size = self._bytes_per_tick[stream]
+            self.statistics.record_shares(size * writer.own_tick_count, size * writer.peer_tick_count, now)
+            writer.own_tick_count = writer.peer_tick_count = 0
+
+    def _count_log_claims(self, writer: LogWriter) -> float:
+        """Return the bytes of one log that are being read or are queued."""
+        return writer.count_queued_bytes() + sum(
+            [read.byte_count for read in self.reads if read.stream is writer.stream]
+        )
+
+    def _list_read_ranges(self, stream: Stream) -> list[TickRange]:
+        return [(read.start_tick, read.end_tick) for read in self.reads if read.stream is stream]
+
+    def _list_peer_claims(self, stream: Stream, claim_timeout_s: float) -> list[TickRange]:
         claims = []
         for report in self._peer_reports.values():
+            if report.state not in WORKING_STATES or report.claim_age_s > claim_timeout_s:
+                continue
             for progress in report.streams:
-                if progress.stream is stream and report.state in WORKING_STATES:
+                if progress.stream is stream:
                     claims += [*progress.queued, progress.reading] if progress.reading else progress.queued
         return claims
 
-    def _compute_read_step(self, stream: Stream) -> int:
-        bytes_per_s = max(1, self.spec.raw_bytes_per_s if stream is Stream.RAW else self.spec.reduced_bytes_per_s)
-        step_bytes = min(max(READ_STEP_S * bytes_per_s, MIN_READ_STEP_BYTES), MAX_READ_STEP_BYTES)
-        return min(MAX_READ_TICKS, to_ticks(step_bytes / bytes_per_s))
+    def _find_unclaimed_range(
+        self, writer: LogWriter, unsaved: list[TickRange], present_tick: Tick, oldest_tick: Tick, pace: Pace
+    ) -> TickRange | None:
+        """Ticks whose storage nodes are all down are saved again by the leading writer, once it has no backlog."""
+        if not unsaved and not writer.resave_ranges:
+            return None
+        own_claims = writer.list_queued_ranges() + self._list_read_ranges(writer.stream)
+        excluded = [(MIN_TICK, oldest_tick), *own_claims, *self._list_peer_claims(writer.stream, pace.claim_timeout_s)]
+        unclaimed = subtract_ranges(unsaved, excluded)
+        has_backlog = unclaimed and unclaimed[0][0] < present_tick - MAX_READ_TICKS
+        if writer.resave_ranges and self.min_priority is Priority.RUN and not (self.is_preceded or has_backlog):
+            unclaimed = subtract_ranges(writer.resave_ranges, excluded) or unclaimed
+        return unclaimed[0] if unclaimed else None
 
-    def _can_share_backlog(
-        self, start_tick: Tick, present_tick: Tick, throttled_writers: Collection[LogWriter]
-    ) -> bool:
-        """A process whose own data waits for storage takes only ticks that are clearly older."""
-        return start_tick < present_tick - (1 - SHARING_HEADROOM_FRACTION) * self._ring_depth_ticks and all(
-            batch.tick_range[0] > start_tick + MAX_READ_TICKS for writer in throttled_writers for batch in writer.queue
+    def _build_demand(self, writer: LogWriter, unclaimed: TickRange, present_tick: Tick) -> Demand:
+        stream, start_tick = writer.stream, unclaimed[0]
+        bytes_per_tick = self._bytes_per_tick[stream]
+        step_bytes = min(max(to_ticks(READ_STEP_S) * bytes_per_tick, MIN_READ_STEP_BYTES), MAX_READ_STEP_BYTES)
+        is_unreadable = self.state is CaptureState.FRONTEND_UNREACHABLE
+        step_ticks = OUTAGE_READ_TICKS if is_unreadable else min(MAX_READ_TICKS, math.ceil(step_bytes / bytes_per_tick))
+        first_tick = max(start_tick, present_tick - self._ring_depth_ticks)
+        end_tick = min(unclaimed[1], ceil_to_grid(first_tick + step_ticks, self._grid_ticks))
+        tick_count = max(0, min(end_tick, present_tick) - first_tick)
+        has_low_headroom = start_tick <= self.get_urgent_tick(present_tick)
+        claimed_bytes = self._count_log_claims(writer)
+        can_buffer = self.state is CaptureState.STORAGE_UNREACHABLE or claimed_bytes < MAX_RESCUED_BYTES
+        return Demand(
+            self.spec.slot,
+            stream,
+            start_tick,
+            end_tick,
+            min(tick_count * bytes_per_tick, MAX_READ_STEP_BYTES),
+            tick_count,
+            is_help=self.is_preceded,
+            is_urgent=has_low_headroom and self._requests[stream].get_priority(start_tick, end_tick) is Priority.DUMP,
+            is_forced=is_unreadable or (has_low_headroom and can_buffer and not self.is_preceded),
         )
 
-    def _can_buffer(self, writer: LogWriter) -> bool:
-        queued_bytes = sum([batch.byte_count for batch in writer.queue])
-        return self.state is CaptureState.STORAGE_UNREACHABLE or queued_bytes < MAX_THROTTLED_BYTES
+    def _is_queue_full(self, writer: LogWriter) -> bool:
+        if not writer.queue:
+            return False
+        return (
+            writer.count_queued_bytes() >= max(MAX_QUEUED_BYTES, 0.1 * self.spec.dump_bytes_per_s)
+            or count_ticks(writer.list_queued_ranges()) >= MAX_QUEUED_RING_DEPTHS * self._ring_depth_ticks
+        )
 
-    def _is_queue_full(self, writer: LogWriter, queued: list[TickRange]) -> bool:
-        max_bytes = max(MAX_QUEUED_BYTES, 0.1 * self.spec.dump_bytes_per_s)
-        queued_bytes = sum([batch.byte_count for batch in writer.queue])
-        return queued_bytes >= max_bytes or count_ticks(queued) >= MAX_QUEUED_RING_DEPTHS * self._ring_depth_ticks
+    def _measure_age(self, stream: Stream, unsaved_tick: Tick, present_tick: Tick) -> float:
+        return to_seconds(self._requests[stream].measure_lag(unsaved_tick, present_tick)[0])
 
     def _sample_lag(self, stream: Stream, unsaved_tick: Tick, present_tick: Tick) -> None:
         age_ticks, headroom_ticks = self._requests[stream].measure_lag(unsaved_tick, present_tick)

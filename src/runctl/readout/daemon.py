@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from collections.abc import Awaitable
 
 from msgspec.structs import replace
 
@@ -18,7 +19,9 @@ from runctl.node.memory import retain_freed_memory
 from runctl.protocol.clock import PollFrontend
 from runctl.protocol.frontend import ReadRings
 from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, PeerReport, ReportProgress
-from runctl.protocol.membership import HeldSlots, ScheduleUpdate, SetAlertWindows
+from runctl.protocol.membership import ScheduleUpdate
+from runctl.protocol.windows import HeldSlots, SetWindows
+from runctl.readout.confirmation import confirm_leases
 from runctl.readout.slots import CaptureSet
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import TransportError
@@ -40,15 +43,15 @@ class Readout:
         self._alert_windows: list[Window] = []
         self._assignment: Assignment | None = None
         self._is_report_acknowledged = False
-        self.slots = CaptureSet(context, self._link, self._group, self._create_frontend)
+        self.slots = CaptureSet(context, self._link, self._create_frontend)
         self._link.on_leadership = self.slots.changed.notify
+        self._link.on_schedule = self._set_schedule
         router.add(Assignment, self._set_assignment)
-        router.add(ScheduleUpdate, self._set_schedule)
         add_probe_handlers(router, context)
 
     async def run(self) -> None:
         router = Router(tolerates_idle_peers=True)
-        router.add(SetAlertWindows, self._set_alert_windows)
+        router.add(SetWindows, self._set_windows)
         router.add(GetPeerReport, self.slots.peers.build_report)
         router.add(PeerReport, self.slots.peers.handle_report)
         router.add(ReportProgress, lambda _, report: self._link.send(report) if self._is_report_acknowledged else None)
@@ -57,6 +60,7 @@ class Readout:
         try:
             async with self._group:
                 self._group.create_task(self._link.run())
+                self._group.create_task(self.slots.scheduler.run())
                 self._group.create_task(self._clock.follow_controller(self._link.call))
                 await self._report_progress()
         finally:
@@ -68,20 +72,29 @@ class Readout:
         self._assignment = assignment
         self._reconcile_slots()
 
-    def _set_schedule(self, _: Connection, update: ScheduleUpdate) -> None:
-        self._schedule = update.schedule
-        self._reconcile_slots()
-
-    def _set_alert_windows(self, _: Connection, request: SetAlertWindows) -> HeldSlots:
-        # The agent repeats the windows every second, and reconciling causes an extra read and flush.
-        if request.windows != self._alert_windows:
-            self._alert_windows = request.windows
+    def _set_schedule(self, update: ScheduleUpdate) -> None:
+        # A schedule normally arrives by both paths, and reconciling causes an extra read and flush.
+        if update.schedule != self._schedule:
+            self._schedule = update.schedule
             self._reconcile_slots()
+
+    def _set_windows(self, _: Connection, request: SetWindows) -> HeldSlots | Awaitable[HeldSlots]:
+        if request.update:
+            self._link.accept_direct_schedule(request.update)
+        # The agent repeats the windows every second.
+        if request.alert_windows != self._alert_windows:
+            self._alert_windows = request.alert_windows
+            self._reconcile_slots()
+        return self._confirm_slots() if request.needs_confirmation else HeldSlots([])
+
+    async def _confirm_slots(self) -> HeldSlots:
         failed_states = {CaptureState.STORAGE_UNREACHABLE}
         # A front-end's failure is recorded as a loss. If this process is cut off instead, the other writers must know.
         if not self._is_report_acknowledged:
             failed_states.add(CaptureState.FRONTEND_UNREACHABLE)
-        return HeldSlots([slot for slot, capture in self.slots.captures.items() if capture.state not in failed_states])
+        captures = self.slots.captures
+        leases = {slot: capture.lease for slot, capture in captures.items() if capture.state not in failed_states}
+        return HeldSlots(await confirm_leases(leases, self.slots.get_storage_connection))
 
     def _reconcile_slots(self) -> None:
         if self._assignment and self._schedule:
@@ -110,8 +123,7 @@ class Readout:
             await self.slots.changed.wait(link.get_phase_delay(link.timing.progress_interval_s))
             elapsed_s, report_time = loop.time() - report_time, loop.time()
             if self._schedule:
-                progress = *self.slots.collect_progress(elapsed_s), self.slots.list_late_nodes()
-                report = ReportProgress(self.slots.writer, sequence, self._schedule.version, *progress)
+                report = self.slots.build_report(sequence, self._schedule.version, elapsed_s)
                 # With one report in flight, a slow controller gets fewer reports instead of a backlog.
                 if call is None or call.done():
                     call = self._group.create_task(self._send_report(report))

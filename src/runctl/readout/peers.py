@@ -40,6 +40,7 @@ class PeerExchange:
         self._addresses: Mapping[str, Address] = {}
         self._report_timer: asyncio.Handle | None = None
         self._report_time = 0.0
+        self._informed_peers: list[str] = []
         self._silence_times: dict[str, float] = {}
         self._silence_timers: dict[str, asyncio.TimerHandle] = {}
         # For each peer, the connection of its latest report and the task that waits for it to close.
@@ -71,8 +72,7 @@ class PeerExchange:
             self._incoming[report.node] = connection, asyncio.create_task(self._watch_exit(report.node, connection))
         if silence_time := self._silence_times.pop(report.node, None):
             self._jitter.record_late_answer(silence_time, self._loop.time())
-        self.expect_report(report.node, self._get_standby_delay())
-        self._on_report(report)
+        self._apply_report(report)
 
     def build_report(self, _: Connection, request: GetPeerReport) -> PeerReport:
         return PeerReport(self._node, [progress for names, progress in self._list_progress() if request.node in names])
@@ -104,6 +104,10 @@ class PeerExchange:
         for names, progress in self._list_progress():
             for name in names:
                 reports[name].append(progress)
+        # A helper that has finished says so, or its peers would take its silence and its next report for jitter.
+        finished, self._informed_peers = self._informed_peers, list(reports)
+        for name in finished:
+            reports.setdefault(name, [])
         for name, slots in reports.items():
             if connection := self._connections.get_connection(name):
                 connection.send(PeerReport(self._node, slots))
@@ -116,8 +120,14 @@ class PeerExchange:
             async with asyncio.timeout(timeout_s):
                 with contextlib.closing(await self._network.connect(address)) as connection:
                     report = await connection.call(GetPeerReport(self._node), timeout_s)
+            self._apply_report(report)
+
+    def _apply_report(self, report: PeerReport) -> None:
+        if report.slots:
             self.expect_report(report.node, self._get_standby_delay())
-            self._on_report(report)
+        elif timer := self._silence_timers.pop(report.node, None):
+            timer.cancel()
+        self._on_report(report)
 
     async def _watch_exit(self, node: str, connection: Connection) -> None:
         await connection.wait_closed()

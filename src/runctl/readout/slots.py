@@ -10,19 +10,20 @@ from runctl.log.copysets import find_min_priority, has_working_copyset
 from runctl.log.replication import Replicator
 from runctl.log.writer import Batch
 from runctl.model.extents import Extent
-from runctl.model.identifiers import Address, Epoch, SlotId
+from runctl.model.identifiers import Address, SlotId
 from runctl.model.leases import Writer, WriterRole
 from runctl.model.schedule import Schedule
 from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
-from runctl.protocol.leases import AssignedSlot, Assignment, CaptureState, PeerReport, SlotProgress
+from runctl.protocol.leases import AssignedSlot, Assignment, CaptureState, PeerReport, ReportProgress, SlotProgress
 from runctl.protocol.storage import Priority
 from runctl.readout.capture import SlotCapture
 from runctl.readout.peers import PeerExchange
-from runctl.readout.poller import FrontendPoller
+from runctl.readout.scheduler import ReadScheduler
 from runctl.readout.trace import SaveTrace
+from runctl.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
@@ -35,12 +36,9 @@ class CaptureSet:
         self,
         context: NodeContext,
         link: ControllerLink,
-        group: asyncio.TaskGroup,
         create_frontend: Callable[[Address], FrontendClient],
     ) -> None:
         self._link = link
-        self._group = group
-        self._create_frontend = create_frontend
         self._loop = asyncio.get_running_loop()
         self._trace = SaveTrace(f"{context.node.name}-{context.incarnation}")
         self._replicator = Replicator(context.network, self._handle_save, self._handle_stale_epoch, self.refresh_states)
@@ -51,7 +49,7 @@ class CaptureSet:
         self._omission_times: dict[SlotId, float] = {}
         self.writer = Writer(context.node.name, context.incarnation)
         self.captures: dict[SlotId, SlotCapture] = {}
-        self.pollers: dict[Address, FrontendPoller] = {}
+        self.scheduler = ReadScheduler(link, self._replicator, create_frontend, self._request_flush)
         self.peers = PeerExchange(
             context.node.name,
             context.network,
@@ -67,9 +65,13 @@ class CaptureSet:
         self.captures = {}
         self._index_captures()
 
+    def get_storage_connection(self, name: str) -> Connection | None:
+        return self._replicator.get_connection(name)
+
     def set_desired_state(self, assignment: Assignment, schedule: Schedule) -> None:
         self._addresses |= assignment.addresses
         self._replicator.jitter.min_allowance_s = self._link.timing.jitter_s
+        self.scheduler.slot_capacity, self.scheduler.grid_ticks = assignment.slot_capacity, assignment.grid_ticks
         for slot in assignment.slots:
             self._take_slot(slot)
         omitted_slots = self.captures.keys() - {slot.spec.slot for slot in assignment.slots}
@@ -78,29 +80,38 @@ class CaptureSet:
             capture.set_schedule(schedule, assignment.ring_depth_ticks, assignment.grid_ticks)
         self._release_omitted_slots()
         self.refresh_states()
-        for poller in self.pollers.values():
-            poller.check_all_slots()
+        self.scheduler.check_all_slots()
 
-    def collect_progress(self, elapsed_s: float) -> tuple[list[SlotProgress], dict[SlotId, Epoch]]:
-        """Return the progress of the slots that this process saves or could not save, and the epochs of the others."""
+    def build_report(self, sequence: int, schedule_version: int, elapsed_s: float) -> ReportProgress:
+        """Report the progress of the slots that this process saves or could not save, and the epochs of the others."""
         if self._omission_times:
             self._release_omitted_slots()
         self._replicator.refresh_nodes()
         self.refresh_states()
         slots, idle_epochs = [], {}
         for slot, capture in self.captures.items():
-            if capture.is_saving or capture.has_new_statistics or capture.state is not CaptureState.CAPTURING:
-                poller = self.pollers[capture.spec.frontend]
-                lag = capture.update_statistics(elapsed_s, poller.frontend.get_present_tick())
-                slots.append(capture.build_progress(poller.get_read_ranges(slot), lag))
+            if (
+                capture.is_saving
+                or capture.has_new_statistics
+                or capture.state is not CaptureState.CAPTURING
+                or capture.is_recently_read(self._loop.time())
+            ):
+                lag = capture.update_statistics(elapsed_s, self.scheduler.get_frontend(capture).get_present_tick())
+                slots.append(capture.build_progress(self._loop.time(), lag))
             else:
                 idle_epochs[slot] = capture.lease.epoch
-        return slots, idle_epochs
-
-    def list_late_nodes(self) -> list[str]:
-        names = {replica.node for capture in self.captures.values() for replica in capture.lease.nodeset}
-        late = [name for name in names if (node := self._replicator.nodes[name]).boot_id is None or node.late_count]
-        return sorted(late) if len(late) < len(names) else []
+        own = [capture for capture in self.captures.values() if capture.is_leading and not capture.is_blocked]
+        return ReportProgress(
+            self.writer,
+            sequence,
+            schedule_version,
+            slots,
+            idle_epochs,
+            late_nodes=self._replicator.list_late_nodes(),
+            unreachable_nodes=self._replicator.list_unreachable_nodes(),
+            backlog_s=max([capture.unsaved_age_s for capture in own], default=0.0),
+            bottleneck=self.scheduler.find_bottleneck(),
+        )
 
     def refresh_states(self) -> None:
         nodes, leases = self._replicator.nodes, {other.lease.nodeset: other.lease for other in self.captures.values()}
@@ -110,11 +121,13 @@ class CaptureSet:
         }
         for capture in self.captures.values():
             capture.min_priority, has_copyset = storage_states[capture.lease.nodeset]
-            capture.frontend_fault = self.pollers[capture.spec.frontend].frontend.get_slot_fault(capture.spec)
+            capture.frontend_fault = self.scheduler.get_frontend(capture).get_slot_fault(capture.spec)
             if capture.frontend_fault and capture.frontend_fault.blocks_reading:
                 state = CaptureState.FRONTEND_UNREACHABLE
             elif not has_copyset:
                 state = CaptureState.STORAGE_UNREACHABLE
+            elif capture.lacks_capacity:
+                state = CaptureState.NO_CAPACITY
             else:
                 state = CaptureState.CAPTURING if capture.min_priority is Priority.RUN else CaptureState.STORAGE_FULL
             if state is not capture.state:
@@ -131,14 +144,22 @@ class CaptureSet:
             self.changed.notify()
         if capture is None or capture.spec.streams != slot.spec.streams:
             capture = self.captures[slot.spec.slot] = SlotCapture(slot, lease)
-            # The owner gets its assignment at about the same time, and has yet to connect.
-            for owner in [other for other in slot.leases if other.role is WriterRole.OWNER and other is not lease]:
-                if owner.writer:
-                    report = SlotProgress(slot.spec.slot, owner.epoch, CaptureState.CAPTURING, 0, 0, [])
-                    capture.set_peer_report(owner.writer.node, report)
-                    if not self.peers.is_expected(owner.writer.node):
-                        self.peers.expect_report(owner.writer.node, STALL_TIMEOUT_S)
+            self._await_owner(capture, slot)
         capture.set_assignment(slot, lease)
+
+    def _await_owner(self, capture: SlotCapture, slot: AssignedSlot) -> None:
+        """Leave a new slot to its owner, which gets its assignment at about the same time and has yet to connect.
+
+        An auxiliary lease is granted because the owner is silent or behind, so it waits only for the standby delay.
+        """
+        is_auxiliary = capture.lease.role is WriterRole.AUXILIARY
+        timeout_s = self._link.timing.standby_delay_s if is_auxiliary else STALL_TIMEOUT_S
+        for lease in slot.leases:
+            if lease.role is WriterRole.OWNER and lease is not capture.lease and lease.writer:
+                report = SlotProgress(slot.spec.slot, lease.epoch, CaptureState.CAPTURING, 0, 0, [])
+                capture.set_peer_report(lease.writer.node, report)
+                if not self.peers.is_expected(lease.writer.node):
+                    self.peers.expect_report(lease.writer.node, timeout_s)
 
     def _release_omitted_slots(self) -> None:
         """An assignment can be outdated, so a writer that is saving waits for a newer one or for storage's refusal."""
@@ -154,30 +175,16 @@ class CaptureSet:
 
     def _index_captures(self) -> None:
         self._captures_by_peer = defaultdict(list)
-        for poller in self.pollers.values():
-            poller.captures = []
+        self.scheduler.set_captures(self.captures.values())
         for capture in self.captures.values():
-            address = capture.spec.frontend
-            if address not in self.pollers:
-                self.pollers[address] = FrontendPoller(
-                    self._create_frontend(address),
-                    self._get_delay,
-                    self._request_flush,
-                    self._replicator.throttled_writers,
-                )
-                self._group.create_task(self.pollers[address].run())
-            self.pollers[address].captures.append(capture)
             for name in capture.peers:
                 self._captures_by_peer[name].append(capture)
         writers = [writer for capture in self.captures.values() for writer in capture.writers.values()]
         self._replicator.set_writers(writers, self._addresses)
         self.peers.set_addresses({name: self._addresses[name] for name in self._captures_by_peer})
 
-    def _get_delay(self, interval_s: float | None) -> float:
-        return self._link.get_phase_delay(interval_s or self._link.timing.flush_interval_s)
-
     def _request_flush(self) -> None:
-        if not any(poller.reads for poller in self.pollers.values()):
+        if not self.scheduler.is_reading:
             self._flush_now()
         elif self._flush_timer is None:
             self._flush_timer = self._loop.call_later(FLUSH_COALESCING_S, self._flush_now)
@@ -187,7 +194,7 @@ class CaptureSet:
             self._flush_timer.cancel()
             self._flush_timer = None
         if capture := next(iter(self.captures.values()), None):
-            present_tick = self.pollers[capture.spec.frontend].frontend.get_present_tick()
+            present_tick = self.scheduler.get_frontend(capture).get_present_tick()
             self._replicator.urgent_tick = capture.get_urgent_tick(present_tick)
         self._replicator.schedule_flush()
         # Writers that share a backlog must know what the other has taken: at once, unless CPU time is short.
@@ -201,9 +208,8 @@ class CaptureSet:
         self._trace.record_save(slot, stream.code, extent.epoch, extent.start_tick, extent.end_tick)
         capture = self.captures.get(slot)
         if capture and capture.writers.get(stream) is batch.writer:
-            poller = self.pollers[capture.spec.frontend]
-            poller.continue_backlog(batch.writer)
-            if capture.record_save(batch, poller.frontend.get_present_tick()):
+            self.scheduler.record_save(batch)
+            if capture.record_save(batch, self.scheduler.get_frontend(capture).get_present_tick()):
                 self.changed.notify()
             if not any(writer.queue for writer in self._replicator.writers):
                 self.peers.request_report(min_interval_s=self._link.timing.flush_interval_s / 2)
@@ -218,10 +224,10 @@ class CaptureSet:
             self._index_captures()
 
     def _list_peer_progress(self) -> Iterator[tuple[Iterable[str], SlotProgress]]:
-        for slot, capture in self.captures.items():
+        for capture in self.captures.values():
             if capture.is_saving:
                 capture.has_unreported_extent = False
-                yield capture.peers, capture.build_progress(self.pollers[capture.spec.frontend].get_read_ranges(slot))
+                yield capture.peers, capture.build_progress(self._loop.time())
 
     def _apply_peer_report(self, report: PeerReport) -> None:
         slots = {progress.slot: progress for progress in report.slots}
@@ -229,4 +235,4 @@ class CaptureSet:
             was_preceded = capture.is_preceded
             capture.set_peer_report(report.node, slots.get(capture.spec.slot))
             if was_preceded and not capture.is_preceded:
-                self.pollers[capture.spec.frontend].request_poll()
+                self.scheduler.request_poll()

@@ -11,7 +11,7 @@ from functools import lru_cache
 from msgspec import Struct
 
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord, SlotGroup
-from runctl.model.gaps import Gap, GapReason, subtract_overruns
+from runctl.model.gaps import Gap, GapReason, intersect_gaps, list_gap_ranges, select_gaps, subtract_overruns
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.names import parse_slots
@@ -101,13 +101,13 @@ def compute_gaps(
 
     `skipped` are `not_requested` records of the log. Where one overlaps requested ticks, the request came too late.
     """
-    remaining = clip_ranges(coverage.requested, Tick(0), end_tick)
-    gaps: list[Gap] = []
+    requested = clip_ranges(coverage.requested, Tick(0), end_tick)
+    candidates = []
     for gap in [*subtract_overruns(losses, [*losses, *skipped]), *skipped]:
-        if overlap := clip_ranges(remaining, gap.start_tick, gap.end_tick):
-            reason = gap.reason if gap.reason.is_loss or gap.reason is GapReason.PENDING else GapReason.ALERT_LATE
-            gaps += [Gap(*part, reason) for part in overlap]
-            remaining = subtract_ranges(remaining, overlap)
+        reason = gap.reason if gap.reason.is_loss or gap.reason is GapReason.PENDING else GapReason.ALERT_LATE
+        candidates.append(Gap(gap.start_tick, gap.end_tick, reason))
+    gaps = intersect_gaps(select_gaps(candidates), requested) if candidates else []
+    remaining = subtract_ranges(requested, list_gap_ranges(gaps))
     return gaps + [Gap(*part, GapReason.PENDING) for part in clip_ranges(remaining, saved_tick, end_tick)]
 
 

@@ -10,6 +10,8 @@ from runctl.runs.change import ControlChange
 
 # A client may have been given numbers that no surviving daemon had heard of yet, so this many are skipped.
 SKIPPED_NUMBER_COUNT = 10
+# No daemon keeps the IDs of queued runs, so many more of these are skipped.
+SKIPPED_QUEUE_NUMBER_COUNT = 1000
 LOST_END_REASON = "record lost with the store"
 
 
@@ -19,6 +21,9 @@ def skip_used_numbers(change: ControlChange, marks: HighWaterMarks) -> None:
         max(marks.dump_number, change.control.last_dump_number) + SKIPPED_NUMBER_COUNT,
         max(marks.schedule_version, change.control.schedule_version) + SKIPPED_NUMBER_COUNT,
     )
+    for name in change.control.partitions:
+        last_number = change.control.get_partition(name).last_queue_number
+        change.update_partition(name, last_queue_number=last_number + SKIPPED_QUEUE_NUMBER_COUNT)
 
 
 def compute_rebuild_tick(stored: ControlRecord, previous_tick: Tick | None) -> Tick:

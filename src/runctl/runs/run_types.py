@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from runctl.model.control import DEFAULT_RUN_TYPE, RunConfiguration, RunSettings
 from runctl.model.names import describe_unknown_name
 from runctl.model.spec import ClusterSpec, RunTypeSpec
+from runctl.runs.parameters import Parameters, apply_overrides
 from runctl.transport.errors import RefusedError
 
 
@@ -32,6 +33,12 @@ def build_run_settings(spec: ClusterSpec, run_type: str | None, **overrides: Any
     return replace(defaults, **{key: value for key, value in overrides.items() if value is not None})
 
 
-def find_configuration(spec: ClusterSpec, run_type: str) -> RunConfiguration | None:
-    declared = spec.run_types_by_name.get(run_type)
-    return RunConfiguration(run_type, declared.parameters) if declared else None
+def get_declared_parameters(spec: ClusterSpec, run_type: str | None) -> Parameters | None:
+    """Return None if no types are declared. A run may then have any parameters."""
+    return resolve_run_type(spec, run_type).parameters if spec.run_types else None
+
+
+def find_configuration(spec: ClusterSpec, run_type: str, overrides: Parameters) -> RunConfiguration | None:
+    if declared := spec.run_types_by_name.get(run_type):
+        return RunConfiguration(run_type, apply_overrides(declared.parameters, overrides))
+    return RunConfiguration(run_type, overrides) if overrides else None

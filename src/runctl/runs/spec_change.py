@@ -13,6 +13,7 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import build_slot_groups, compute_coverage, list_record_slots
 from runctl.runs.exclusions import NOT_IN_CONFIGURATION, begin_exclusion, collect_slots, end_exclusions
+from runctl.runs.parameters import ParameterError, check_overrides
 from runctl.runs.transitions import get_partition_spec, scrap_partition
 from runctl.transport.errors import RefusedError
 
@@ -51,6 +52,14 @@ def _check_queued_types(change: ControlChange) -> None:
                 f"the queue of partition {name} has runs of type {', '.join(sorted(undeclared))}, which run_types "
                 "lacks; declare the type, or use `runctl queue remove`"
             )
+        for run in change.control.get_partition(name).queue:
+            try:
+                check_overrides(change.spec.run_types_by_name[run.run_type].parameters, run.parameter_overrides)
+            except ParameterError as error:
+                raise RefusedError(
+                    f"queued run {run.id} of partition {name} does not suit the new run type {run.run_type}: {error}; "
+                    "keep the parameter, or use `runctl queue remove`"
+                ) from error
 
 
 def _record_generation(change: ControlChange) -> None:

@@ -1,6 +1,7 @@
 """The state machine of a partition and its runs."""
 
 from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -9,11 +10,13 @@ from runctl.model.control import (
     DeferredAction,
     PartitionState,
     ProcessTarget,
+    QueuedRun,
     RunConfiguration,
     RunRecord,
     RunSettings,
     RunState,
 )
+from runctl.model.formatting import format_duration, format_tick
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import RunNumber
 from runctl.model.processes import find_followed_partition
@@ -21,8 +24,11 @@ from runctl.model.spec import ClusterSpec, PartitionSpec
 from runctl.model.ticks import MAX_TICK, Tick, ceil_to_grid, clip_ranges, to_ticks
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import build_slot_groups
+from runctl.runs.parameters import Parameters
 from runctl.runs.run_types import find_configuration, resolve_run_type
 from runctl.transport.errors import RefusedError
+
+SettingsT = TypeVar("SettingsT", bound=RunSettings)
 
 # These bound the size of the control record.
 MAX_UNSETTLED_RUN_COUNT = 100
@@ -62,9 +68,11 @@ def describe_degradation(partition: PartitionSpec, conditions: Sequence[Conditio
     return f"partition {partition.name} is degraded: {'; '.join(causes)}" if causes else ""
 
 
-def configure_partition(change: ControlChange, name: str, run_type: str | None = None) -> None:
+def configure_partition(
+    change: ControlChange, name: str, run_type: str | None = None, overrides: Parameters | None = None
+) -> None:
     _check_no_run(change, name, "configure")
-    configuration = find_configuration(change.spec, resolve_run_type(change.spec, run_type).name)
+    configuration = find_configuration(change.spec, resolve_run_type(change.spec, run_type).name, overrides or {})
     target = ProcessTarget(state=PartitionState.CONFIGURED, configuration=configuration)
     partition = change.control.get_partition(name)
     if partition.state is PartitionState.INITIAL or partition.target.configuration != configuration:
@@ -104,8 +112,10 @@ def start_run(
     if partition.state is not PartitionState.CONFIGURED:
         cause = partition.configure_failure or f"its state is {partition.state}; repeat the command"
         raise RefusedError(f"cannot start a run: partition {name} is not configured: {cause}", NOT_CONFIGURED)
-    if partition.target.configuration != find_configuration(change.spec, settings.run_type):
-        cause = f"partition {name} is not configured for run type {settings.run_type}"
+    if partition.target.configuration != find_configuration(
+        change.spec, settings.run_type, settings.parameter_overrides
+    ):
+        cause = f"partition {name} is not configured for run type {settings.run_type} with these parameters"
         raise RefusedError(f"cannot start a run: {cause}; repeat the command", NOT_CONFIGURED)
     return _open_run(change, name, settings, change.take_tick(), partition.target.configuration)
 
@@ -165,23 +175,54 @@ def enqueue_run(change: ControlChange, name: str, settings: RunSettings) -> None
     queue = change.control.get_partition(name).queue
     if len(queue) >= MAX_QUEUE_LENGTH:
         raise RefusedError(f"the queue of partition {name} has reached the limit of {MAX_QUEUE_LENGTH} runs")
-    change.update_partition(name, queue=(*queue, settings))
-    change.add_event("run_queued", f"queued a {settings.run_type} run of {settings.duration_s} s in partition {name}")
+    run = _assign_queue_id(change, name, settings)
+    change.update_partition(name, queue=(*queue, run))
+    length = f" of {format_duration(run.duration_s)}" if run.duration_s else ""
+    change.add_event("run_queued", f"queued a {run.run_type} run{length} as {run.id} in partition {name}")
 
 
 def check_queue_digest(change: ControlChange, name: str, expected_digest: str | None) -> None:
-    if expected_digest not in (None, change.control.get_partition(name).queue_digest):
-        raise RefusedError(f"the queue of partition {name} has changed since it was read; see `runctl queue`")
+    digest = change.control.get_partition(name).queue_digest
+    if expected_digest is not None and expected_digest != digest:
+        raise RefusedError(
+            f"the queue of partition {name} has changed from {expected_digest[:400]} to {digest}; see `runctl queue`"
+        )
 
 
-def remove_queued_run(change: ControlChange, name: str, position: int) -> None:
-    """The first queued run has `position=1`."""
-    queue = list(change.control.get_partition(name).queue)
+def check_last_run(change: ControlChange, name: str, expected_number: int | None) -> None:
+    """A start that was delayed while someone else started and stopped a run would otherwise open an unwanted one."""
+    last_number = change.control.get_partition(name).last_run_number
+    if expected_number is not None and last_number > expected_number:
+        raise RefusedError(f"run {last_number} has started in partition {name} since this start was requested")
+
+
+def resolve_queue_position(change: ControlChange, name: str, position: int, is_queue_verified: bool) -> str:
+    """Return the ID of the run at `position`, which counts from 1.
+
+    A rollover moves every run up, and can happen just after the operator has read the queue. So unless the caller has
+    verified the queue, a position is accepted only while its run is the first that ever had it.
+    """
+    queue = change.control.get_partition(name).queue
     if position > len(queue):
         raise RefusedError(f"the queue of partition {name} has no position {position}; its length is {len(queue)}")
-    run_type = queue.pop(position - 1).run_type
-    change.update_partition(name, queue=tuple(queue))
-    change.add_event("run_dequeued", f"removed the {run_type} run at position {position} from the queue of {name}")
+    run = queue[position - 1]
+    if not is_queue_verified and run.queue_number != position:
+        raise RefusedError(
+            f"the queue of partition {name} has moved, and position {position} now has the {run.run_type} run "
+            f"{run.id}; to remove that one, use `runctl queue remove {run.id}`"
+        )
+    return run.id
+
+
+def remove_queued_run(change: ControlChange, name: str, run_id: str) -> None:
+    queue = change.control.get_partition(name).queue
+    removed = next((run for run in queue if run.id == run_id), None)
+    if removed is None:
+        raise RefusedError(
+            f"the queue of partition {name} has no run {run_id}: it has started or was removed; see `runctl queue`"
+        )
+    change.update_partition(name, queue=tuple(run for run in queue if run is not removed))
+    change.add_event("run_dequeued", f"removed the {removed.run_type} run {run_id} from the queue of {name}")
 
 
 def clear_queue(change: ControlChange, name: str) -> None:
@@ -269,6 +310,16 @@ def _get_expected_run(change: ControlChange, name: str, expected_number: int | N
     raise RefusedError(f"cannot {action}{subject}: {cause}; see `runctl get runs`")
 
 
+def _copy_settings(settings: RunSettings, result_type: type[SettingsT]) -> SettingsT:
+    return result_type(**{name: getattr(settings, name) for name in RunSettings.__struct_fields__})
+
+
+def _assign_queue_id(change: ControlChange, name: str, settings: RunSettings) -> QueuedRun:
+    number = change.control.get_partition(name).last_queue_number + 1
+    change.update_partition(name, last_queue_number=number)
+    return replace(_copy_settings(settings, QueuedRun), queue_number=number)
+
+
 def _pop_queue(change: ControlChange, name: str) -> RunSettings | None:
     queue = change.control.get_partition(name).queue
     if not queue:
@@ -295,7 +346,7 @@ def _advance_pending_start(change: ControlChange, name: str, conditions: Sequenc
     if not partition.queue:
         _cancel_pending_start(change, name)
     elif partition.finished_sequence == partition.sequence and not _describe_new_run_refusal(change, name, conditions):
-        configure_partition(change, name, partition.queue[0].run_type)
+        configure_partition(change, name, partition.queue[0].run_type, partition.queue[0].parameter_overrides)
         if change.control.get_partition(name).state is PartitionState.CONFIGURED:
             start_run(change, name, None, conditions)
         else:
@@ -318,7 +369,7 @@ def _open_run(
         number=RunNumber(change.control.last_run_number + 1),
         partition=name,
         state=RunState.RUNNING,
-        settings=settings,
+        settings=_copy_settings(settings, RunSettings),
         parameters=configuration.parameters if configuration else {},
         start_tick=start_tick,
         slot_groups=build_slot_groups(slot for slot in spec.slots if slot.module in modules),
@@ -328,9 +379,10 @@ def _open_run(
     )
     change.update_control(last_run_number=run.number)
     target = replace(change.control.get_partition(name).target, configuration=configuration)
-    change.update_partition(name, target, is_start_pending=False)
+    change.update_partition(name, target, is_start_pending=False, last_run_number=run.number)
     _put_current_run(change, run)
-    message = f"started {settings.run_type} run {run.number} in partition {name} at tick {start_tick}"
+    time_text = format_tick(start_tick, spec.utc_offset_s)
+    message = f"started {settings.run_type} run {run.number} in partition {name} at {time_text}"
     change.add_event("run_started", message, run_number=run.number)
     return run.number
 
@@ -338,7 +390,8 @@ def _open_run(
 def _begin_pause(change: ControlChange, run: RunRecord, tick: Tick) -> None:
     pauses = (*run.pauses, (tick, MAX_TICK))
     _put_current_run(change, replace(run, state=RunState.PAUSED, pauses=pauses, deferred_action=None))
-    change.add_event("run_paused", f"paused run {run.number} at tick {tick}", run_number=run.number)
+    time_text = format_tick(tick, change.spec.utc_offset_s)
+    change.add_event("run_paused", f"paused run {run.number} at {time_text}", run_number=run.number)
 
 
 def _request_stop(change: ControlChange, run: RunRecord, end_reason: str, due_tick: Tick | None) -> None:
@@ -357,7 +410,8 @@ def _end_run(change: ControlChange, run: RunRecord, due_tick: Tick | None) -> Ti
     change.put_record(replace(run, state=RunState.STOPPING, stop_tick=stop_tick, pauses=pauses, deferred_action=None))
     target = change.control.get_partition(run.partition).target
     change.update_partition(run.partition, replace(target, state=PartitionState.CONFIGURED, run_number=None))
-    change.add_event("run_stopping", f"run {run.number} ends at tick {stop_tick}", run_number=run.number)
+    time_text = format_tick(stop_tick, change.spec.utc_offset_s)
+    change.add_event("run_stopping", f"run {run.number} ends at {time_text}", run_number=run.number)
     return stop_tick
 
 
@@ -365,12 +419,13 @@ def _roll_over_run(
     change: ControlChange, run: RunRecord, settings: RunSettings, end_reason: str, due_tick: Tick | None
 ) -> RunNumber:
     partition = change.control.get_partition(run.partition)
-    configuration = find_configuration(change.spec, settings.run_type)
-    if settings.run_type == run.settings.run_type:
+    configuration = find_configuration(change.spec, settings.run_type, settings.parameter_overrides)
+    if not isinstance(settings, QueuedRun) and settings.run_type not in change.spec.run_types_by_name:
         # A run whose type has left the configuration file repeats with its parameters.
-        configuration = configuration or partition.target.configuration
+        configuration = partition.target.configuration
     if configuration != partition.target.configuration and _has_required_follower(change.spec, run.partition):
-        change.update_partition(run.partition, queue=(settings, *partition.queue), is_start_pending=True)
+        queued_run = settings if isinstance(settings, QueuedRun) else _assign_queue_id(change, run.partition, settings)
+        change.update_partition(run.partition, queue=(queued_run, *partition.queue), is_start_pending=True)
         _request_stop(change, run, end_reason, due_tick)
         return run.number
     stop_tick = _end_run(change, replace(run, end_reason=end_reason, stopped_by=change.actor), due_tick)

@@ -1,14 +1,17 @@
 """Run-state hooks, addresses and saved fragments for declared processes."""
 
 from runctl.sdk.addresses import follow_addresses, get_listen_address, resolve_process
+from runctl.sdk.dumps import Dump, follow_dumps
 from runctl.sdk.fragments import follow_slot, follow_slots
 from runctl.sdk.hooks import Replica, Run, RunStateHooks, follow_run_state, get_replica
 
 __all__ = [
+    "Dump",
     "Replica",
     "Run",
     "RunStateHooks",
     "follow_addresses",
+    "follow_dumps",
     "follow_run_state",
     "follow_slot",
     "follow_slots",

@@ -1,11 +1,14 @@
 """The process's side of the run-state protocol. It needs only the standard library."""
 
 import json
-import os
 import socket
+import threading
 import traceback
 from dataclasses import dataclass, field
 from typing import Any
+
+from runctl.sdk.dumps import Dump, follow_dumps
+from runctl.sdk.environment import get_variable
 
 
 @dataclass(frozen=True)
@@ -54,19 +57,30 @@ class RunStateHooks:
     def on_scrap(self) -> None:
         """configured -> initial"""
 
+    def on_dump_start(self, dump: Dump) -> None:
+        """Called in another thread, so that no transition delays it. An exception is only printed."""
+
+    def on_dump_end(self, dump: Dump) -> None:
+        """Called in the same way as `on_dump_start`."""
+
 
 def get_replica() -> Replica:
     return Replica(
-        name=_get_variable("RUNCTL_PROCESS_NAME"),
-        index=int(_get_variable("RUNCTL_REPLICA_INDEX")),
-        epoch=int(_get_variable("RUNCTL_EPOCH")),
-        server=_get_variable("RUNCTL_SERVER"),
+        name=get_variable("RUNCTL_PROCESS_NAME"),
+        index=int(get_variable("RUNCTL_REPLICA_INDEX")),
+        epoch=int(get_variable("RUNCTL_EPOCH")),
+        server=get_variable("RUNCTL_SERVER"),
     )
 
 
 def follow_run_state(hooks: RunStateHooks) -> None:
-    """Call `hooks` in this thread, one at a time, for as long as the process is supervised."""
-    with socket.socket(fileno=int(_get_variable("RUNCTL_CONTROL_FD"))) as control, control.makefile("rb") as requests:
+    """Call the transitions' `hooks` in this thread, one at a time, for as long as the process is supervised."""
+    descriptor = int(
+        get_variable("RUNCTL_CONTROL_FD", "declare this program under `processes`, with `follows_run_state: true`")
+    )
+    if _has_dump_hooks(hooks):
+        threading.Thread(target=_call_dump_hooks, args=[hooks], daemon=True).start()
+    with socket.socket(fileno=descriptor) as control, control.makefile("rb") as requests:
         for line in requests:
             try:
                 _call_hook(hooks, line)
@@ -75,6 +89,21 @@ def follow_run_state(hooks: RunStateHooks) -> None:
                 traceback.print_exc()
                 reply = " ".join(f"error {type(error).__name__}: {error}".split())
             control.sendall(f"{reply}\n".encode(errors="replace"))
+
+
+def _has_dump_hooks(hooks: RunStateHooks) -> bool:
+    """Without them, the events are left for the program's own call of `follow_dumps`."""
+    defaults = (RunStateHooks.on_dump_start, RunStateHooks.on_dump_end)
+    return any(getattr(type(hooks), default.__name__, default) is not default for default in defaults)
+
+
+def _call_dump_hooks(hooks: RunStateHooks) -> None:
+    for dump in follow_dumps():
+        hook = hooks.on_dump_start if dump.is_active else hooks.on_dump_end
+        try:
+            hook(dump)
+        except Exception:
+            traceback.print_exc()
 
 
 def _call_hook(hooks: RunStateHooks, line: bytes) -> None:
@@ -88,9 +117,3 @@ def _call_hook(hooks: RunStateHooks, line: bytes) -> None:
     else:
         start_tick, stop_tick = (request[key] and int(request[key]) for key in ("start_tick", "stop_tick"))
         hook(Run(request["run_number"], request["partition"], request["run_type"], start_tick, stop_tick, parameters))
-
-
-def _get_variable(name: str) -> str:
-    if name not in os.environ:
-        raise RuntimeError(f"{name} is not set; declare this program under `processes`, with `follows_run_state: true`")
-    return os.environ[name]

@@ -14,6 +14,8 @@ FRONTEND_KIND = "frontend"
 ALL_SERVERS = "all"
 MAX_DURATION_S = 86400
 MAX_CLOCK_STEP_S = 1e9
+MIN_BYTES_PER_S = 1000
+MIN_CPU_PERCENT = 1
 
 
 class FaultKind(StrEnum):
@@ -22,6 +24,7 @@ class FaultKind(StrEnum):
     POWER_LOSS = "power-loss"
     NETWORK_PARTITION = "network-partition"
     PACKET_LOSS = "packet-loss"
+    SLOW_LINK = "slow-link"
     CLOCK_STEP = "clock-step"
     SLOW_DISK = "slow-disk"
     FAILING_DISK = "failing-disk"
@@ -69,7 +72,7 @@ _KINDS_BY_OPTION = {
     "corruption": (FaultKind.FRONTEND_CORRUPT,),
     "cpu_percent": (FaultKind.SLOW_CPU,),
     "delay_s": (FaultKind.SLOW_DISK,),
-    "bytes_per_s": (FaultKind.SLOW_DISK,),
+    "bytes_per_s": (FaultKind.SLOW_DISK, FaultKind.SLOW_LINK),
     "free_bytes": (FaultKind.FULL_DISK,),
     "duration_s": tuple(kind for kind in FaultKind if kind not in DISK_CONTENT_KINDS),
 }
@@ -88,7 +91,7 @@ class Fault(msgspec.Struct, frozen=True, kw_only=True):
     offset_s: float = 3600.0
     # Added to every sync.
     delay_s: float = 1.0
-    # The rate at which a slow disk syncs appended bytes. None is unlimited.
+    # The rate at which a slow disk syncs appended bytes, or that a slow link carries each way. None is unlimited.
     bytes_per_s: float | None = None
     # The space that is left on a full disk.
     free_bytes: int = 0
@@ -125,6 +128,8 @@ def build_fault(kind: str, targets: Sequence[str], options: FaultOptions) -> Fau
     for option in options:
         if kind not in _KINDS_BY_OPTION.get(option, ()):
             raise BadInputError(f"the fault {kind} has no option {option}")
+    if kind == FaultKind.SLOW_LINK and "bytes_per_s" not in options:
+        raise BadInputError(f"the fault {kind} needs the option bytes_per_s; pass --bytes-per-s")
     # A clock that drifts or stops does not also jump by default.
     defaults = {"offset_s": 0.0} if "rate" in options else {}
     defaults |= {"delay_s": 0.0} if "bytes_per_s" in options else {}
@@ -134,10 +139,10 @@ def build_fault(kind: str, targets: Sequence[str], options: FaultOptions) -> Fau
         "loss_percent": (0, 100),
         "offset_s": (-MAX_CLOCK_STEP_S, MAX_CLOCK_STEP_S),
         "delay_s": (0, MAX_DURATION_S),
-        "bytes_per_s": (1000, 1e12),
+        "bytes_per_s": (MIN_BYTES_PER_S, 1e12),
         "free_bytes": (0, 2**60),
         "rate": (0, 100),
-        "cpu_percent": (1, 100),
+        "cpu_percent": (MIN_CPU_PERCENT, 100),
     }
     for option, (minimum, maximum) in ranges.items():
         value = getattr(fault, option)

@@ -7,7 +7,7 @@ restart the boot ID refuses every epoch that an earlier fence applied to.
 from typing import cast
 
 from runctl.model.blocks import LogId
-from runctl.model.identifiers import Incarnation, SlotId
+from runctl.model.identifiers import Epoch, Incarnation, SlotId
 from runctl.model.leases import EpochRange
 from runctl.model.ticks import MIN_TICK, Tick, TickRange, merge_ranges
 from runctl.protocol.storage import AppendEntry, AppendResult, FenceEntry
@@ -31,10 +31,12 @@ class FenceTable:
     def get_fence_tick(self, log_id: LogId) -> Tick:
         return self._fence_ticks.get(log_id, MIN_TICK)
 
+    def is_retired(self, slot: SlotId, epoch: Epoch) -> bool:
+        return any(first_epoch <= epoch < end_epoch for first_epoch, end_epoch in self._retired_epochs.get(slot, ()))
+
     def find_refusal(self, entry: AppendEntry) -> AppendResult | None:
-        for first_epoch, end_epoch in self._retired_epochs.get(entry.slot, ()):
-            if first_epoch <= entry.epoch < end_epoch:
-                return AppendResult.STALE_EPOCH
+        if self.is_retired(entry.slot, entry.epoch):
+            return AppendResult.STALE_EPOCH
         if entry.boot_id != self._boot_id:
             return AppendResult.WRONG_BOOT_ID
         if entry.chunks and entry.chunks[0].start_tick < self.get_fence_tick((entry.slot, entry.stream)):

@@ -54,6 +54,7 @@ class PendingWrite(NamedTuple):
     add_records: Callable[[CommitBatch], Any]
     payload_bytes: int
     future: asyncio.Future[Any]
+    submit_time: float
 
 
 @dataclass(eq=False, slots=True)
@@ -94,7 +95,7 @@ class GroupCommitter:
             raise RefusedError(f"queued_bytes={self._queued_bytes} are waiting for the disk", OVERLOADED)
         self._queued_bytes += payload_bytes
         future: asyncio.Future[ResultT] = self._loop.create_future()
-        self._queue.append(PendingWrite(rank, add_records, payload_bytes, future))
+        self._queue.append(PendingWrite(rank, add_records, payload_bytes, future, self._loop.time()))
         if len(self._queue) == 1 or self._queued_bytes >= MAX_DEFERRED_BYTES:
             self._changed.notify()
         return future
@@ -108,9 +109,15 @@ class GroupCommitter:
             await self._commit_finished.wait_until(lambda: pending.isdisjoint(self._list_unfinished()))
 
     def _list_unfinished(self) -> set[asyncio.Future[Any]]:
-        return {
-            write.future for writes in (self._queue, *(commit.writes for commit in self._commits)) for write in writes
-        }
+        return {write.future for write in self._list_unfinished_writes()}
+
+    def _list_unfinished_writes(self) -> list[PendingWrite]:
+        return [*self._queue, *(write for commit in self._commits for write in commit.writes)]
+
+    def measure_backlog_age(self) -> float:
+        """Return how long the oldest write that is not synced has been waiting."""
+        now = self._loop.time()
+        return now - min([write.submit_time for write in self._list_unfinished_writes()], default=now)
 
     @property
     def is_busy(self) -> bool:

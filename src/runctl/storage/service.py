@@ -100,6 +100,8 @@ class StorageService:
         refusals: list[AppendResult | None],
         write: Awaitable[list[AppendResult]] | None,
     ) -> AppendReply:
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
         write_results = iter(await write if write else ())
         results = [refusal or next(write_results) for refusal in refusals]
         fence_ticks = {
@@ -108,7 +110,13 @@ class StorageService:
             if result is AppendResult.BELOW_FENCE
         }
         boot_id = None if self.committer.is_disk_failed else self.boot_id
-        return AppendReply(results, boot_id, self.log.space.min_priority, fence_ticks, self.committer.is_busy)
+        reply = AppendReply(results, boot_id, self.log.space.min_priority, fence_ticks, self.committer.is_busy)
+        if entries:
+            reply.disk_s = loop.time() - start_time
+        else:
+            reply.sync_latency_s = self.committer.get_sync_latency()
+            reply.disk_s = max(reply.sync_latency_s, self.committer.measure_backlog_age())
+        return reply
 
     def fence_slots(self, request: Fence) -> Awaitable[FenceReply]:
         """The fences take effect before this returns. The result raises RefusedError if the disk has failed."""

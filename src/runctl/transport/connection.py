@@ -46,6 +46,9 @@ class Router:
 class Connection(ABC):
     """It closes itself when the peer is silent, because TCP can take longer than the ring to notice a cut."""
 
+    # The peer's IP address, where the transport has one.
+    peer_host = ""
+
     def __init__(self, router: Router) -> None:
         self._router = router
         self._loop = asyncio.get_running_loop()

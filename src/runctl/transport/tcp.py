@@ -288,7 +288,7 @@ class TcpNetwork:
         return TcpListener(server, partial(self._create_connection, router=router, is_client=False))
 
     def _create_connection(self, connected_socket: socket.socket, router: Router, is_client: bool) -> TcpConnection:
-        return TcpConnection(
+        connection = TcpConnection(
             connected_socket,
             self._keys,
             router,
@@ -297,6 +297,10 @@ class TcpNetwork:
             is_client=is_client,
             is_relay=self._is_relay,
         )
+        # The peer may have reset the connection already.
+        with contextlib.suppress(OSError):
+            connection.peer_host = connected_socket.getpeername()[0]
+        return connection
 
     def listen_datagrams(self, address: Address) -> UdpListener:
         return UdpListener(self._keys, address)

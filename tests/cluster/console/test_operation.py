@@ -124,7 +124,7 @@ def test_drill_shows_its_progress_and_is_plotted(cluster, page):
     (file, *_) = wait_until(lambda: cluster.client.list_files(dump_number=1))
     click_link(page, "Drill 1")
     click_button(page, "Verify")
-    expect(page.locator("#verification")).to_contain_text(re.compile("stored data is intact.*Payload[0-9.]+ MB"))
+    expect(page.locator("#verification")).to_contain_text(re.compile("stored data is intact.*OK: .* with [0-9.]+ MB"))
     expect(page.locator("#files")).to_contain_text(file.name)
     select_page(page, "Files").get_by_role("searchbox").fill("absent")
     expect(page.locator("#files")).to_contain_text("Nothing matches.")

@@ -84,9 +84,12 @@ def test_a_rollout_waits_for_the_dump_and_stops_at_a_broken_version(start_cluste
     declare_processes(cluster, worker | {"environment": {"VERSION": "2"}, "replicas": 4})
     assert rolled.items() <= wait_for_replicas(cluster, run_state="running").items()
     wait_for_capture(cluster, duration_s=2)
+    good = list_replicas(cluster)
     declare_processes(cluster, worker | {"command": ["sh", "-c", "sleep 0.3; exit 1"], "replicas": 4})
-    wait_for_replica(cluster, "worker-0", lambda replica: replica.restart_count >= 5)
-    assert [replica.state for replica in list_replicas(cluster).values()] == ["backoff", *3 * ["running"]]
+    wait_until(lambda: "rollout_halted/worker" in [item.key for item in cluster.client.get_status().conditions])
+    wait_for_replica(cluster, "worker-0", lambda replica: replica.run_state == "running")
+    returned = wait_for_replicas(cluster, last_error="")
+    assert [name for name in good if returned[name].pid != good[name].pid] == ["worker-0"]
     check_promises(cluster, initial_slots)
 
 

@@ -80,18 +80,37 @@ def test_a_leak_is_restarted_a_busy_process_is_throttled_and_capture_does_not_no
     assert [run.lost_ticks for run in cluster.client.list_runs()] == [0, 0]
 
 
+def test_a_limited_replica_yields_to_the_daemons_and_keeps_its_limit_across_an_agent_restart(cluster):
+    declare_processes(cluster, build_shell_process("limited", "while :; do :; done", limits={"cpus": 0.05}))
+    replica = wait_for_replicas(cluster)["limited-0"]
+    process, daemon = psutil.Process(replica.pid), psutil.Process(cluster.client.list_slots()[0].pid)
+    # Niceness ranks processes only within one cgroup.
+    assert Path(f"/proc/{process.pid}/cgroup").read_text() == Path(f"/proc/{daemon.pid}/cgroup").read_text()
+    assert process.nice() == min(19, daemon.nice() + 10)
+    start_time, start_cpu_s = time.monotonic(), process.cpu_times().user
+    cluster.inject_fault("kill", f"process/agent-{replica.server}")
+    wait_for_output(cluster, f"agent-{replica.server}", "adopting limited-0")
+    wait_for_capture(cluster, duration_s=2)
+    assert process.cpu_times().user - start_cpu_s < 0.05 * (time.monotonic() - start_time) + 0.5
+
+
 def test_a_version_that_exits_after_3_s_costs_one_replica_of_four_and_is_rolled_back(cluster):
     declare_processes(cluster, build_shell_process("trigger", "exec sleep 1000", replicas=4))
     old = wait_for_replicas(cluster)
     declare_processes(cluster, build_shell_process("trigger", "sleep 3; exit 1", replicas=4))
     wait_until(lambda: "rollout_halted/trigger" in list_condition_keys(cluster))
     cluster.inject_fault("kill", f"process/controller-{cluster.client.get_status().active_controller}")
-    bad = wait_for_replica(cluster, "trigger-0", lambda replica: replica.restart_count >= 4)
-    assert "runctl config rollback" in run_cli(cluster, "status").stdout
+    wait_until(
+        lambda: (
+            cluster.client.get_status().active_controller
+            and "runctl config rollback" in run_cli(cluster, "status").stdout
+        )
+    )
+    wait_for_replica(cluster, "trigger-0", lambda replica: replica.state == "running" and not replica.last_error)
 
     results = [run_cli_json(cluster, "config", "rollback", "--request-id", "undo") for _ in range(2)]
     assert results[0] == results[1] and results[0]["changes"] == ["process trigger: command changed"]
-    wait_for_replica(cluster, "trigger-0", lambda replica: replica.epoch > bad.epoch)
+    wait_for_replica(cluster, "trigger-0", lambda replica: replica.epoch > old["trigger-0"].epoch)
     new = wait_for_replicas(cluster, last_error="")
     assert [name for name in old if new[name].pid != old[name].pid] == ["trigger-0"]
     wait_until(lambda: "rollout_halted/trigger" not in list_condition_keys(cluster))

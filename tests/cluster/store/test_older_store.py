@@ -92,6 +92,8 @@ def test_store_goes_back_three_runs_during_a_run_and_a_dump(start_cluster):
 def test_lost_store_is_restored_from_a_backup_that_is_three_runs_old(cluster, tmp_path):
     runs = take_runs(cluster, 1)
     note, config = cluster.client.add_note("before the backup"), cluster.client.get_config()
+    marked_name = wait_until(cluster.client.list_files)[0].name
+    run_cli(cluster, "mark-copied", marked_name, "--location", "tape 17")
     run_cli(cluster, "store", "backup", tmp_path / "backup")
     runs += take_runs(cluster, 3)
     epochs = read_epochs(cluster)
@@ -104,6 +106,8 @@ def test_lost_store_is_restored_from_a_backup_that_is_three_runs_old(cluster, tm
     assert run_cli_json(cluster, "store", "restore", tmp_path / "backup")["restored_key_count"] > 0
 
     assert (cluster.client.list_notes(), cluster.client.get_config()) == ([note], config)
+    [marked_file] = wait_until(lambda: [file for file in cluster.client.list_files() if file.offsite_copy])
+    assert (marked_file.name, marked_file.offsite_copy.location) == (marked_name, "tape 17")
     runs += take_runs(cluster, 1)
     assert runs[-1].number > runs[-2].number
     check_runs_are_intact(cluster, runs)

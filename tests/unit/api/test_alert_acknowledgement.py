@@ -7,6 +7,7 @@ import pytest
 from runctl.api.errors import OutcomeUnknownError
 from runctl.model.ticks import to_seconds, to_ticks
 from runctl.protocol import runs
+from runctl.protocol.windows import DeliverWindows, DeliveryReceipt
 from runctl.runs.dumps import build_alert
 from tests.support.waiting import wait_until
 from tests.unit.api.test_run_commands import store_configured_partition
@@ -31,14 +32,14 @@ def test_reply_names_the_included_slots_that_no_writer_confirmed(api, run_comman
 
 def test_server_keeps_delivering_after_its_client_has_given_up(api):
     delivered = []
-    api.router.add(runs.DeliverAlert, lambda _, request: delivered.append(request) or runs.HeldAlert(request.alert))
+    api.router.add(DeliverWindows, lambda _, request: delivered.append(request) or DeliveryReceipt(request.alert))
     api.stop_controller()
     api.store.is_available = False
     with pytest.raises(OutcomeUnknownError):
         api.create_client(failover_timeout_s=0).send_alert("burst")
     api.store.is_available = True
     api.start_controller()
-    wait_until(lambda: delivered and api.client.list_dumps(), 10)
+    wait_until(lambda: any(request.alert for request in delivered) and api.client.list_dumps(), 10)
 
 
 def test_alert_sent_to_every_server_is_accepted_and_recorded_once(api):
@@ -75,9 +76,9 @@ def test_reply_without_etcd_waits_only_once_for_unconfirmed_slots(api):
     def hold_alert(connection, request):
         if request.needs_sync:
             synced_connections.append(connection)
-        return runs.HeldAlert(request.alert, slots=list(range(12)), is_synced=request.needs_sync)
+        return DeliveryReceipt(request.alert, slots=list(range(12)), is_synced=request.needs_sync)
 
-    api.router.add(runs.DeliverAlert, hold_alert)
+    api.router.add(DeliverWindows, hold_alert)
     api.store.is_available = False
     result = api.client.send_alert("burst")
     assert (result.number, result.unconfirmed_slots) == (None, [12, 13, 14, 15])

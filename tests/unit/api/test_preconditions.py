@@ -4,6 +4,10 @@ import pytest
 
 from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.tokens import Role
+from runctl.etcd.store import Transaction
+from runctl.runs.tables import CONTROL
+from tests.support.api_server import CONFIG_TEXT
+from tests.unit.api.test_run_commands import store_configured_partition
 
 
 def test_takeover_is_refused_if_the_holder_is_not_the_expected_one(api, run_command):
@@ -36,3 +40,61 @@ def test_applied_request_cannot_be_abandoned(api, run_command):
     note = api.client.add_note("in time", request_id="applied")
     assert run_command("abandon", "applied").exit_code == 1
     assert api.client.add_note("in time", request_id="applied") == note
+
+
+def list_queued_runs(api):
+    return [(run.id, run.run_type) for run in api.client.list_partitions()[0].queue]
+
+
+def test_position_is_refused_once_the_queue_has_moved(api, run_command):
+    store_configured_partition(api)
+    api.client.start_run(wait=False)
+    for run_type in ("pedestal", "laser", "noise"):
+        api.client.enqueue_run(60, run_type=run_type)
+    api.client.next_run(wait=False)
+
+    result = run_command("queue", "remove", 2)
+
+    assert result.exit_code == 1 and "runctl queue remove q3" in result.stderr
+    assert run_command("queue", "remove", "q1").exit_code == 1
+    assert run_command("queue", "remove", "laser").exit_code == 2
+    assert run_command("queue", "remove", "q2").exit_code == 0
+    assert list_queued_runs(api) == [("q3", "noise")]
+
+
+@pytest.mark.parametrize("command", ["queue clear", "run start --queued --no-wait", "run next --no-wait"])
+def test_command_is_refused_unless_the_queue_is_the_expected_one(api, run_command, command):
+    store_configured_partition(api)
+    if "next" in command:
+        api.client.start_run(wait=False)
+    for _ in range(2):
+        api.client.enqueue_run(60)
+    result = run_command(*command.split(), "--expect-queue", "q1")
+    assert result.exit_code == 1 and "changed from q1 to q1,q2" in result.stderr
+    assert run_command(*command.split(), "--expect-queue", "q1,q2").exit_code == 0
+
+
+def test_queue_of_an_earlier_release_gets_ids_that_are_not_reused(api):
+    value = b'{"partitions":{"main":{"queue":[{"run_type":"a","duration_s":5},{"run_type":"b","duration_s":5}]}}}'
+    api.store.apply_transaction(Transaction({}, {CONTROL.prefix: value}))
+    api.client.remove_queued_run("q2")
+    api.client.enqueue_run(5, run_type="c")
+    assert list_queued_runs(api) == [("q1", "a"), ("q3", "c")]
+
+
+def test_rollback_and_apply_are_refused_after_an_unexpected_generation(api, run_command):
+    for replica_count in (3, 4):
+        api.client.apply_config(CONFIG_TEXT.replace("replicas: 12", f"replicas: {replica_count}"))
+    result = run_command("config", "rollback", "--expect-generation", 2)
+    assert result.exit_code == 1 and "generation is 3, not 2" in result.stderr
+    with pytest.raises(CommandRefusedError, match="generation is 3, not 2"):
+        api.client.apply_config(CONFIG_TEXT, expected_generation=2)
+    assert api.client.roll_back_config(expected_generation=3).generation == 4
+
+
+def test_cancellation_of_one_rolling_restart_does_not_cancel_the_next(api, run_command):
+    first = api.client.start_rolling_restart()
+    api.client.cancel_rolling_restart()
+    second = api.client.start_rolling_restart()
+    assert run_command("restart", "cancel", "--id", first.id).exit_code == 1
+    assert api.client.cancel_rolling_restart(restart_id=second.id).state == "cancelled"

@@ -17,7 +17,7 @@ def create_gate(final_ticks):
 def test_file_keeps_its_end_until_all_its_logs_are_final():
     final_ticks = {0: 100, 1: 40}
     gate = create_gate(final_ticks)
-    assert gate.select_final_files([FILE]) == ([], [1])
+    assert gate.select_final_files([FILE]) == ([], [(1, Stream.RAW, 0, 100)])
     final_ticks[1] = 100
     assert gate.start_pass(110, TIMEOUT_TICKS) == 100
     assert gate.select_final_files([FILE]) == ([FILE], [])

@@ -1,88 +1,146 @@
-"""When a writer is replaced, and when its lease is retired."""
+"""When a slot gets an auxiliary writer, when a writer is replaced, and when its lease is retired."""
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.controller.slots.eviction import CRASH_WINDOW_S, MAX_RETIREMENT_DELAY_S, Cause, SlotHistory, WriterStatus
+from runctl.controller.slots.grants import ACTIVE_ROLES
 from runctl.model.leases import SlotRecord, WriterRole
 from tests.support.leases import SLOT, build_lease
 
 TIMEOUT_S = 3
-SAVING = WriterStatus(is_current=True, is_working=True, is_saving=True)
 IDLE = WriterStatus(is_current=True, is_working=True)
-SILENT = WriterStatus(is_at_fault=True)
+SAVING = replace(IDLE, is_saving=True, saved_share=1.0)
+BEHIND = replace(SAVING, is_behind=True)
+# It sends heartbeats, but its reports are overdue.
+UNREPORTED = WriterStatus(is_at_fault=True)
+DOWN = replace(UNREPORTED, silence_s=0.6)
 # Its front-end or its storage nodes fail for every server.
 BLOCKED = WriterStatus(is_current=True)
+# They fail only for this writer.
+CUT_OFF = replace(BLOCKED, is_at_fault=True)
 
 
-def find_eviction(timeline, history=None):
-    """`timeline` has the owner's and the standby's status for each second. Return the first eviction of the owner."""
+def build_saving_status(saved_share):
+    return replace(SAVING, saved_share=saved_share)
+
+
+def observe_statuses(history, statuses, now, roles=ACTIVE_ROLES):
+    """Return a record with one lease for each of `statuses`."""
+    leases = tuple(build_lease(index + 1, roles[index]) for index in range(len(statuses)))
+    record = SlotRecord(SLOT, leases=leases)
+    history.observe_writers(record, {lease.writer: statuses[lease.epoch - 1] for lease in leases}, now, TIMEOUT_S)
+    return record
+
+
+def find_eviction(timeline, role=WriterRole.OWNER, interval_s=1, history=None):
+    """`timeline` has the statuses of the writers at each observation. Return the first eviction from `role`."""
     history = history or SlotHistory()
-    for now, (owner, standby) in enumerate(timeline):
-        statuses = {"owner": owner, "standby": standby}
-        history.observe_writers(statuses, now)
-        if cause := history.find_cause("owner", statuses, now, TIMEOUT_S):
-            return now, cause
+    for index, statuses in enumerate(timeline):
+        record = observe_statuses(history, statuses, index * interval_s)
+        if cause := history.find_causes().get(record.find_writer(role)):
+            return index * interval_s, cause
     return None
 
 
 @pytest.mark.parametrize(
-    ("owner", "standby", "expected"),
+    ("statuses", "expected"),
     [
-        (WriterStatus(has_exited=True), IDLE, (0, Cause.EXITED)),
-        (WriterStatus(is_current=True, is_working=True, must_leave=True), IDLE, (0, Cause.OPERATOR)),
-        (SILENT, SAVING, (4, Cause.SUPERSEDED)),
-        (BLOCKED, SAVING, (4, Cause.SUPERSEDED)),
-        (WriterStatus(is_at_fault=True, earliest_failure_time=2), SAVING, (6, Cause.SUPERSEDED)),
-        (SILENT, SILENT, (4, Cause.STALLED)),
-        (BLOCKED, BLOCKED, None),
-        (SAVING, SAVING, None),
-        (SAVING, SILENT, None),
+        ((WriterStatus(has_exited=True), IDLE), (0, Cause.EXITED)),
+        ((replace(SAVING, must_leave=True), IDLE), (0, Cause.OPERATOR)),
+        ((replace(DOWN, silence_s=3.1), DOWN), (0, Cause.SILENT)),
+        ((replace(DOWN, silence_s=2.9), DOWN), None),
+        ((UNREPORTED, SAVING), (4, Cause.SUPERSEDED)),
+        ((BLOCKED, SAVING), (4, Cause.SUPERSEDED)),
+        ((CUT_OFF, build_saving_status(0)), (4, Cause.SUPERSEDED)),
+        ((CUT_OFF, CUT_OFF, SAVING), (4, Cause.SUPERSEDED)),
+        ((build_saving_status(0.05), build_saving_status(0.95)), (4, Cause.SUPERSEDED)),
+        ((build_saving_status(0.25), build_saving_status(0.75)), None),
+        ((build_saving_status(0), build_saving_status(0)), None),
+        ((CUT_OFF, BEHIND), None),
+        ((UNREPORTED, IDLE), None),
+        ((UNREPORTED, UNREPORTED), None),
+        ((BLOCKED, BLOCKED), None),
+        ((SAVING, SAVING), None),
+        ((SAVING, DOWN), None),
     ],
 )
-def test_eviction_rules(owner, standby, expected):
-    assert find_eviction([(owner, standby)] * 60) == expected
+def test_eviction_rules(statuses, expected):
+    assert find_eviction([statuses] * 60) == expected
 
 
 def test_repeated_short_stalls_do_not_accumulate():
-    assert find_eviction(([(SILENT, SAVING)] * 3 + [(SAVING, IDLE)]) * 10) is None
+    assert find_eviction(([(UNREPORTED, SAVING)] * 3 + [(SAVING, IDLE)]) * 10) is None
+
+
+def test_writer_that_is_late_only_at_observations_seconds_apart_is_not_evicted():
+    assert find_eviction([(UNREPORTED, SAVING)] * 10, interval_s=2) is None
 
 
 def test_standby_that_recovers_first_from_a_shared_fault_waits_for_the_whole_timeout():
-    assert find_eviction([(BLOCKED, BLOCKED)] * 10 + [(BLOCKED, SAVING)] * 10) == (13, Cause.SUPERSEDED)
+    assert find_eviction([(BLOCKED, BLOCKED)] * 10 + [(BLOCKED, SAVING)] * 10) == (14, Cause.SUPERSEDED)
 
 
-def test_moves_that_do_not_help_become_less_frequent():
+def test_standby_is_replaced_only_if_it_fails_while_the_owner_works():
+    assert find_eviction([(SAVING, CUT_OFF)] * 10, WriterRole.STANDBY) == (4, Cause.SUPERSEDED)
+    assert find_eviction([(BLOCKED, BLOCKED)] * 10, WriterRole.STANDBY) is None
+
+
+@pytest.mark.parametrize(
+    ("statuses", "expected"),
+    [
+        ((DOWN, DOWN), [True, True, True]),
+        ((BEHIND, BEHIND), [True, True, True]),
+        ((CUT_OFF, DOWN), [False, False, True]),
+        ((DOWN, IDLE), [False, False, False]),
+        ((BEHIND, SAVING), [False, False, False]),
+        ((BLOCKED, BLOCKED), [False, False, False]),
+    ],
+)
+def test_auxiliary_writer_is_needed_only_if_it_could_help(statuses, expected):
+    history = SlotHistory()
+    for now, is_expected in enumerate(expected):
+        observe_statuses(history, statuses, now)
+        assert history.needs_auxiliary() == is_expected
+
+
+def test_auxiliary_writer_is_dismissed_after_it_has_been_idle():
+    timeline = [(build_saving_status(0.5), IDLE, build_saving_status(0.5))] * 10 + [(SAVING, IDLE, IDLE)] * 10
+    assert find_eviction(timeline, WriterRole.AUXILIARY) == (14, Cause.SUPERSEDED)
+
+
+def test_auxiliary_writers_that_do_not_help_are_replaced_less_and_less_often():
     delays = []
-    for move_count in range(4):
+    for attempt_count in range(3):
         history = SlotHistory()
-        for _ in range(move_count):
-            history.record_move(Cause.STALLED, 0)
-        delays.append(find_eviction([(SILENT, SILENT)] * 60, history)[0])
-    assert delays == [4, 4, 7, 13]
+        history.auxiliary_nodes += ["earlier"] * attempt_count
+        delays.append(find_eviction([(CUT_OFF,) * 3] * 60, WriterRole.AUXILIARY, history=history)[0])
+    assert delays == [4, 7, 13]
 
 
 def test_slot_is_isolated_from_its_third_crash_until_the_window_ends():
     history = SlotHistory()
     for now in range(3):
         assert not history.is_isolated(now)
-        history.record_move(Cause.EXITED, now)
+        history.record_crash(now)
     assert history.is_isolated(2) and not history.is_isolated(2 + CRASH_WINDOW_S)
 
 
 @pytest.mark.parametrize(
-    ("outgoing", "owner", "now", "is_expected"),
+    ("statuses", "now", "is_expected"),
     [
-        (WriterStatus(has_exited=True), SILENT, 0, True),
-        (SAVING, IDLE, 0, False),
-        (SAVING, SAVING, 0, True),
-        (SILENT, SILENT, 0, False),
-        (SILENT, BLOCKED, 0, True),
-        (WriterStatus(is_current=True, has_only_copy=True), SAVING, MAX_RETIREMENT_DELAY_S - 1, False),
-        (WriterStatus(is_current=True, has_only_copy=True), SAVING, MAX_RETIREMENT_DELAY_S, True),
+        ((WriterStatus(has_exited=True), DOWN), 0, True),
+        ((SAVING, IDLE), 0, False),
+        ((SAVING, SAVING), 0, True),
+        ((IDLE, SAVING, UNREPORTED), 0, False),
+        ((DOWN, DOWN), 0, False),
+        ((DOWN, BLOCKED), 0, True),
+        ((replace(BLOCKED, has_only_copy=True), SAVING), MAX_RETIREMENT_DELAY_S - 1, False),
+        ((replace(BLOCKED, has_only_copy=True), SAVING), MAX_RETIREMENT_DELAY_S, True),
     ],
 )
-def test_replaced_writer_is_retired_when_no_data_depends_on_it(outgoing, owner, now, is_expected):
-    leases, history = (build_lease(1, WriterRole.OUTGOING), build_lease(2)), SlotHistory()
-    statuses = {leases[0].writer: outgoing, leases[1].writer: owner}
-    history.observe_writers(statuses, 0)
-    assert history.can_retire(SlotRecord(SLOT, leases=leases), leases[0], statuses, now) == is_expected
+def test_replaced_writer_is_retired_when_no_data_depends_on_it(statuses, now, is_expected):
+    history, roles = SlotHistory(), (WriterRole.OUTGOING, *ACTIVE_ROLES)
+    observe_statuses(history, statuses, 0, roles)
+    record = observe_statuses(history, statuses, now, roles)
+    assert history.can_retire(record.leases[0]) == is_expected

@@ -6,7 +6,6 @@ from hypothesis import strategies as st
 
 from runctl.controller.slots.nodesets import NodesetAllocator, NodesetSelector, StorageNode
 from runctl.model.identifiers import Address
-from runctl.model.leases import Lease, Writer, WriterRole
 from runctl.protocol.storage import Priority
 from tests.support.leases import build_replicas
 
@@ -73,24 +72,29 @@ def test_selected_nodeset_is_never_replaced_while_the_nodes_are_unchanged(fields
     assert not selector.can_improve(nodeset)
 
 
+def allocate_nodeset(allocator, writer, rate=1):
+    allocator.remove_slot(writer)
+    nodeset = allocator.select_nodeset(writer, "")
+    allocator.set_slot(writer, writer, nodeset, rate)
+    return nodeset
+
+
 def test_writers_are_balanced_after_every_node_has_reached_its_dump_reserve():
-    names, leases = "abcdefgh", {}
+    names, nodesets = "abcdefgh", {}
+    allocator = NodesetAllocator(build_selector(names))
     for full_count in range(len(names) + 1):
-        selector = build_selector(names, **dict.fromkeys(names[:full_count], ON_RESERVE))
-        allocator = NodesetAllocator(selector, [(lease, 0) for lease in leases.values()])
+        allocator.set_selector(build_selector(names, **dict.fromkeys(names[:full_count], ON_RESERVE)))
         for writer in names:
-            if writer not in leases or selector.can_improve(leases[writer].nodeset):
-                leases[writer] = Lease(
-                    1, WriterRole.OWNER, Writer(writer, 1), allocator.allocate_nodeset(writer, "", 0), 2
-                )
+            if writer not in nodesets or allocator.selector.can_improve(nodesets[writer]):
+                nodesets[writer] = allocate_nodeset(allocator, writer)
         if full_count in (0, len(names)):
-            counts = Counter(replica.node for lease in leases.values() for replica in lease.nodeset[:2])
+            counts = Counter(replica.node for nodeset in nodesets.values() for replica in nodeset[:2])
             assert counts == dict.fromkeys(names, 2)
 
 
 def test_nodes_of_a_busy_writer_get_no_other_until_the_rates_are_even():
-    allocator, rates = NodesetAllocator(build_selector("abcd"), []), Counter()
+    allocator, rates = NodesetAllocator(build_selector("abcd")), Counter()
     for writer, bytes_per_s in enumerate([10e6] + [1e6] * 10):
-        for replica in allocator.allocate_nodeset(str(writer), "", bytes_per_s)[:2]:
+        for replica in allocate_nodeset(allocator, str(writer), bytes_per_s)[:2]:
             rates[replica.node] += bytes_per_s
     assert max(rates.values()) <= 11e6

@@ -92,5 +92,10 @@ def test_replicas_that_no_server_can_take_do_not_stall_a_rollout():
 def test_a_halted_rollout_replaces_nothing_and_a_lost_replica_keeps_its_version():
     replicas, edited = place_replicas(WORKER), replace(WORKER, command=("new",))
     options = {"reachable_servers": {"a1", "a2", "c1"}, "lost_servers": {"b1"}, "is_available": lambda name: False}
-    plan = compute_plan([edited], replicas, halted_processes={"worker"}, **options)
+    plan = compute_plan([edited], replicas, fallback_versions={"worker": replicas["worker-0"].process}, **options)
     assert [(placement.replica_index, placement.process.command) for placement in plan.placements] == [(1, ("work",))]
+
+
+def test_replicas_are_not_removed_while_the_remaining_ones_are_unproven():
+    replicas, smaller = place_replicas(WORKER), replace(WORKER, replicas=1)
+    assert compute_plan([smaller], replicas, unproven_processes={"worker"}).removals == []

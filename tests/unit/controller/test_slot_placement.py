@@ -4,7 +4,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from runctl.controller.slots.placement import Candidate, SlotLoad, place_slots, plan_rebalance
-from runctl.controller.slots.standbys import StandbyPlan
 
 
 def build_candidate(name, slot_capacity=4, slots=(), **options):
@@ -56,13 +55,6 @@ def test_isolated_slot_needs_an_empty_process():
 def test_rebalance_moves_only_what_lowers_the_peak_load():
     assert list(plan_rebalance([build_candidate("a", slots=range(4)), build_candidate("b")]).values()) == ["b", "b"]
     assert plan_rebalance([build_candidate("a", slots=[0, 1]), build_candidate("b", slots=[2])]) == {}
-
-
-def test_spare_capacity_counts_bandwidth():
-    loaded = build_candidate("a", slots=[0, 1])
-    for bandwidth in (2, 1):
-        reservations = StandbyPlan([loaded, build_candidate("b", bandwidth_bytes_per_s=bandwidth)])
-        assert len(reservations.reserve_standbys(loaded.slot_loads, loaded)) == bandwidth
 
 
 def test_slots_with_the_fewest_cabled_servers_are_placed_first():

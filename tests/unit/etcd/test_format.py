@@ -34,7 +34,8 @@ def test_every_key_of_versions_1_and_2_is_readable():
     tables, records = list_tables(), {}
     # The cluster of the backup had none of these records.
     other_values = json.loads((SAMPLE_DIRECTORY / "other_keys_v1.json").read_bytes())
-    other_values |= json.loads((SAMPLE_DIRECTORY / "new_keys_v2.json").read_bytes())
+    for path in sorted(SAMPLE_DIRECTORY.glob("new_keys_*.json")):
+        other_values |= json.loads(path.read_bytes())
     for key, value in (backup.values | {key: json.dumps(value) for key, value in other_values.items()}).items():
         [table] = [table for table in tables if key.startswith(table.prefix)]
         records[key] = table.decode(value.encode())

@@ -1,7 +1,9 @@
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
-from runctl.log.copysets import NodeStatus, find_min_priority, has_working_copyset, select_targets
+from runctl.log.completion import NodeStatus, estimate_completions
+from runctl.log.copysets import choose_copyset, find_min_priority, has_working_copyset, select_targets
 from runctl.protocol.storage import Priority
 from tests.support.leases import build_lease, build_replicas
 
@@ -9,7 +11,7 @@ LEASE = build_lease()
 DOWN, RESTARTED, LATE, ON_RESERVE = (
     NodeStatus(),
     NodeStatus(2),
-    NodeStatus(1, late_count=1),
+    NodeStatus(1, is_overdue=True),
     NodeStatus(1, Priority.DUMP),
 )
 
@@ -20,13 +22,14 @@ def build_nodes(**statuses):
 
 def select_nodes(priority=Priority.RUN, synced="", unanswered="", **statuses):
     nodes = build_nodes(**statuses)
-    targets = select_targets(LEASE, priority, nodes, build_replicas(synced), build_replicas(unanswered))
+    choice = choose_copyset(None, LEASE, priority, nodes, estimate_completions(nodes, {}, 0), 0.05, 0)
+    targets = select_targets(choice, LEASE.replica_count, nodes, build_replicas(synced), build_replicas(unanswered))
     return "".join(replica.node for replica in targets)
 
 
 def test_spare_replaces_a_node_that_is_down_restarted_late_or_full():
     assert select_nodes() == select_nodes(Priority.DUMP, a=ON_RESERVE) == "ab"
-    for status in (DOWN, RESTARTED, LATE, ON_RESERVE, NodeStatus(1, late_time=5.0)):
+    for status in (DOWN, RESTARTED, LATE, ON_RESERVE, NodeStatus(1, disk_s=0.5)):
         assert select_nodes(a=status) == "bc"
 
 
@@ -37,12 +40,35 @@ def test_batch_goes_to_the_spare_only_if_that_saves_it_sooner():
     assert select_nodes(unanswered="ab", a=LATE, b=LATE) == ""
 
 
+def test_copyset_is_kept_for_a_second_and_until_another_is_clearly_better():
+    lease, choice = replace(LEASE, nodeset=build_replicas("abcde")), None
+    nodes = dict.fromkeys("abcde", NodeStatus(1))
+    for now, delays_s, expected_nodes in [
+        (0, {}, "ab"),
+        (2, {"a": 0.1}, "ab"),
+        (3, {"a": 0.5, "c": 0.5}, "bd"),
+        (3.5, {"b": 0.5}, "bd"),
+        (4.5, {"b": 0.5}, "ad"),
+        (10, {}, "ad"),
+        (15, {}, "ab"),
+    ]:
+        choice = choose_copyset(choice, lease, Priority.RUN, nodes, dict.fromkeys(nodes, 0.01) | delays_s, 0.05, now)
+        assert {replica.node for replica in choice.copyset} == set(expected_nodes), now
+
+
+def test_idle_node_does_not_seem_faster_behind_the_writers_own_slow_link():
+    nodes = {name: NodeStatus(1) for name in "abc"}
+    for name in "ab":
+        nodes[name].record_append(2**20, send_time=0, disk_s=0, now=1)
+    assert estimate_completions(nodes, {}, 1) == dict.fromkeys("abc", 1)
+
+
 def test_copyset_works_unless_two_nodes_are_unusable_or_stalled():
     assert has_working_copyset(LEASE, build_nodes(a=DOWN, b=LATE))
     assert not has_working_copyset(LEASE, build_nodes(a=RESTARTED, b=NodeStatus(1, is_stalled=True)))
 
 
-STATUSES = st.builds(NodeStatus, st.sampled_from([1, 1, 2, None]), st.sampled_from(Priority), st.integers(0, 1))
+STATUSES = st.builds(NodeStatus, st.sampled_from([1, 1, 2, None]), st.sampled_from(Priority), st.booleans())
 NODES = st.fixed_dictionaries(dict.fromkeys("abc", STATUSES))
 
 

@@ -12,6 +12,7 @@ from runctl.model.ticks import to_seconds, to_ticks
 from runctl.protocol.leases import AssignedSlot, CaptureState
 from runctl.protocol.storage import Priority
 from runctl.readout.capture import SlotCapture
+from runctl.readout.claims import Demand, Pace, grant_demands, select_help
 from tests.support.leases import SLOT, STREAM, build_lease, build_replicas
 
 LEASES = [build_lease(1), build_lease(2, WriterRole.STANDBY)]
@@ -31,13 +32,19 @@ def create_captures(*windows):
     return captures
 
 
-def plan_reads(capture, now, throttled_writers=()):
-    reads = capture.plan_reads(to_ticks(now), to_ticks(now - 10), throttled_writers)
-    return [tuple(map(to_seconds, tick_range)) for _, tick_range in reads]
+def plan_reads(capture, now):
+    demands = capture.list_demands(to_ticks(now), to_ticks(now - 10), Pace(help_delay_s=0.6, claim_timeout_s=1), now)
+    return [(to_seconds(demand.start_tick), to_seconds(demand.end_tick)) for demand in demands]
+
+
+def build_demand(slot, start_s, **fields):
+    return Demand(slot, STREAM, to_ticks(start_s), to_ticks(start_s + 1), 1000, to_ticks(1))._replace(**fields)
 
 
 def read_ring(capture, start_s, end_s):
-    capture.add_chunks(STREAM, [build_data_chunk([Fragment(to_ticks(start_s), to_ticks(end_s), 0, b"")])])
+    capture.add_chunks(
+        STREAM, [build_data_chunk([Fragment(to_ticks(start_s), to_ticks(end_s), 0, b"")])], claim_time=0.0
+    )
 
 
 def save_queue(capture):
@@ -46,8 +53,8 @@ def save_queue(capture):
             batch.writer.record_sync(batch, replica)
 
 
-def send_report(sender, receiver):
-    receiver.set_peer_report(sender.lease.writer.node, sender.build_progress({}))
+def send_report(sender, receiver, claim_age_s=0.0):
+    receiver.set_peer_report(sender.lease.writer.node, sender.build_progress(now=claim_age_s))
 
 
 def test_standby_continues_after_a_silent_owner_which_then_skips_those_ticks():
@@ -73,23 +80,45 @@ def test_standby_repeats_the_queue_of_an_owner_that_reports_a_fault(state):
     assert plan_reads(standby, 101) == [(100, 101)]
 
 
-def test_standby_shares_the_backlog_of_a_late_owner_only_when_headroom_is_low():
+def test_standby_shares_the_backlog_of_a_late_owner_after_the_help_delay():
     owner, standby = create_captures()
     read_ring(owner, 100, 101)
     send_report(owner, standby)
-    assert (plan_reads(standby, 107), plan_reads(standby, 109)) == ([], [(101, 102)])
+    assert (plan_reads(standby, 102), plan_reads(standby, 102.2)) == ([], [(101, 102)])
     read_ring(standby, 101, 102)
     send_report(standby, owner)
     assert plan_reads(owner, 109) == [(102, 103)]
 
 
-@pytest.mark.parametrize(("own_start_s", "expected_reads"), [(101.5, []), (105, [(101, 102)])])
-def test_throttled_standby_shares_only_a_backlog_that_is_older_than_its_own(own_start_s, expected_reads):
-    (owner, standby), (own_capture, _) = create_captures(), create_captures()
+@pytest.mark.parametrize(("claim_age_s", "expected_reads"), [(0.9, [(101, 102)]), (1.1, [(100, 101)])])
+def test_standby_takes_claimed_ticks_only_if_the_claim_is_overdue(claim_age_s, expected_reads):
+    owner, standby = create_captures()
     read_ring(owner, 100, 101)
-    send_report(owner, standby)
-    read_ring(own_capture, own_start_s, own_start_s + 1)
-    assert plan_reads(standby, 109, own_capture.writers.values()) == expected_reads
+    send_report(owner, standby, claim_age_s)
+    assert plan_reads(standby, 103) == expected_reads
+
+
+@pytest.mark.parametrize(("own_start_s", "expected_slots"), [(101.5, []), (102, [1]), (105, [1, 2])])
+def test_process_helps_only_with_a_backlog_that_is_clearly_older_than_its_own(own_start_s, expected_slots):
+    selected = select_help([build_demand(2, 103), build_demand(1, 101)], to_ticks(own_start_s), [], 2)
+    assert [demand.slot for demand in selected] == expected_slots
+
+
+@pytest.mark.parametrize(("helped_slots", "expected_slots"), [([], [1]), ([2], [2]), ([3], [])])
+def test_process_with_one_spare_slot_does_not_take_turns(helped_slots, expected_slots):
+    selected = select_help([build_demand(2, 103), build_demand(1, 101)], to_ticks(105), helped_slots, 1)
+    assert [demand.slot for demand in selected] == expected_slots
+
+
+def test_window_goes_to_the_oldest_ticks_but_stops_no_forced_or_negligible_read():
+    demands = [build_demand(slot, 103 - slot) for slot in range(3)]
+    demands += [build_demand(3, 104, byte_count=1), build_demand(4, 105, is_forced=True)]
+
+    def grant_bytes(claimed_bytes):
+        return {grant.slot: grant.byte_count for grant in grant_demands(demands, 2000, claimed_bytes, to_ticks(0.5))}
+
+    assert grant_bytes(600) == {2: 1000, 1: 500, 3: 1, 4: 1000}
+    assert grant_bytes(1900) == {3: 1, 4: 1000}
 
 
 def test_standby_saves_a_window_that_the_owner_does_not_read():
@@ -98,7 +127,7 @@ def test_standby_saves_a_window_that_the_owner_does_not_read():
     assert (plan_reads(standby, 100.5), plan_reads(standby, 101.5)) == ([], [(95, 96)])
 
 
-def test_dump_on_the_reserve_displaces_the_run_and_is_read_only_by_the_owner():
+def test_dump_on_the_reserve_displaces_the_run_for_both_writers():
     owner, standby = create_captures(build_window(100, 100), build_window(120, 125, is_dump=True))
     read_ring(owner, 100, 120)
     assert plan_reads(owner, 125) == []
@@ -109,7 +138,8 @@ def test_dump_on_the_reserve_displaces_the_run_and_is_read_only_by_the_owner():
     assert owner.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(115), GapReason.STORAGE_FULL)]
     read_ring(owner, 120, 121)
     send_report(owner, standby)
-    assert plan_reads(standby, 125) == []
+    # The run requested these ticks 4 s ago, so the standby helps, but only with unclaimed ticks of the dump.
+    assert plan_reads(standby, 125) == [(121, 122)]
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import shutil
 from collections import defaultdict
+from types import SimpleNamespace
 
 import h5py
 import msgspec
@@ -30,6 +31,7 @@ from runctl.sim.audit.merge import merge_digests
 from runctl.sim.audit.report import AuditError
 from runctl.sim.audit.state import ClusterState
 from runctl.sim.audit.traces import read_traces
+from runctl.sim.frontend.fault_log import append_fault_ticks
 from runctl.sim.frontend.ledger import SessionWriter, read_ledgers
 from runctl.sim.frontend.server import Rings
 from runctl.sim.frontend.settings import TrafficSettings, prepare_frontends, read_plan
@@ -50,6 +52,7 @@ SPEC = ClusterSpec(
     ),
     slots=(SlotSpec(slot=0, module="m1", frontend=ADDRESS, streams=(Stream.REDUCED,), reduced_bytes_per_s=60_000),),
 )
+OTHER_CONNECTION = SimpleNamespace(peer_host="127.0.0.2")
 SLOT_GROUPS = build_slot_groups(SPEC.slots)
 
 
@@ -260,7 +263,7 @@ def test_overrun_must_end_exactly_at_the_oldest_readable_tick(scenario, gap_end_
 
 @pytest.mark.parametrize(
     ("connection", "read_end_s", "expected_kinds"),
-    [("other", 20.1, set()), ("other", 20.08, {"hidden"}), (None, 20.1, {"hidden"})],
+    [(OTHER_CONNECTION, 20.1, set()), (OTHER_CONNECTION, 20.08, {"hidden"}), (None, 20.1, {"hidden"})],
     ids=["concurrent read", "fragment that no read asked for", "sequential read"],
 )
 def test_rest_of_a_truncated_read_may_expire_only_behind_a_concurrent_read(
@@ -276,8 +279,31 @@ def test_rest_of_a_truncated_read_may_expire_only_behind_a_concurrent_read(
     assert scenario.list_violation_kinds() == expected_kinds
 
 
+@pytest.mark.parametrize("next_epoch", [1, 2])
+@pytest.mark.parametrize(
+    ("faulty_host", "fault_end_s", "expected_kinds"),
+    [
+        (OTHER_CONNECTION.peer_host, 5, set()),
+        (ADDRESS.host, 5, set()),
+        ("127.0.0.3", 5, {"hidden"}),
+        (OTHER_CONNECTION.peer_host, -60, {"hidden"}),
+    ],
+    ids=["reader", "front-end", "another host", "long before the read"],
+)
+def test_only_a_fault_excuses_the_loss_of_a_concurrent_read_that_was_served(
+    scenario, faulty_host, fault_end_s, expected_kinds, next_epoch
+):
+    scenario.rings.read_rings([RingRead(*LOG, to_tick(3), to_tick(4), 2**30)], to_tick(4), OTHER_CONNECTION)
+    scenario.append_gap(4, GapReason.RING_OVERRUN)
+    scenario.start_epoch(next_epoch)
+    for end_s in (5, 14, 20):
+        scenario.capture_until(end_s)
+    append_fault_ticks(scenario.directory / "frontends", {faulty_host: to_tick(fault_end_s)})
+    assert scenario.list_violation_kinds() == expected_kinds
+
+
 def test_first_read_after_an_outage_is_not_concurrent_with_the_last_one_before_it(scenario):
-    scenario.rings.read_rings([RingRead(*LOG, to_tick(2), to_tick(3), 2**20)], to_tick(3), "previous connection")
+    scenario.rings.read_rings([RingRead(*LOG, to_tick(2), to_tick(3), 2**20)], to_tick(3), OTHER_CONNECTION)
     scenario.read_ring(to_tick(3), 30, 1)
     scenario.append_gap(30, GapReason.RING_OVERRUN)
     scenario.capture_until(39)

@@ -132,6 +132,25 @@ def test_packet_loss_applies_once_to_each_packet(hardware):
     assert 1277 < delivered_count < 1523
 
 
+def measure_upload_time(hardware, source, destination, byte_count):
+    address = (SPEC.servers_by_name[destination].host, 9002)
+    call_probe(hardware, destination, "open_listener", address)
+    start_time = time.monotonic()
+    call_probe(hardware, source, "start_upload", address, byte_count)
+    assert call_probe(hardware, destination, "count_uploaded_bytes") == byte_count
+    return time.monotonic() - start_time
+
+
+@pytest.mark.parametrize(("source", "destination"), [("r1-s1", "r2-s1"), ("r2-s1", "r1-s1")])
+def test_slow_link_has_the_lowest_rate_of_its_faults_until_it_is_restored(hardware, source, destination):
+    hardware.inject_fault("slow-link", "server/r1-s1", bytes_per_s=100_000)
+    hardware.inject_fault("slow-link", "rack/r1", bytes_per_s=1e12)
+    assert measure_upload_time(hardware, source, destination, 50_000) > 0.45
+    hardware.restore("server/r1-s1")
+    # At the fault's rate, this would take 20 s.
+    assert measure_upload_time(hardware, source, destination, 2_000_000) < 10
+
+
 def test_clock_step_shifts_only_the_wall_clock_of_its_target(hardware):
     hardware.inject_fault("clock-step", "server/r1-s1", offset_s=-3600)
     for server, offset_s in (("r1-s1", -3600), ("r1-s2", 0)):
@@ -218,6 +237,7 @@ def test_wipe_leaves_a_powered_off_server_off(hardware):
         ("packet-loss", "rack/r1", {"loss_percent": 101}, "between 0 and 100"),
         ("frontend-down", "rack/r1", {}, "applies to front-ends"),
         ("frontend-clock", "rack/r1", {}, "applies to front-ends"),
+        ("slow-link", "rack/r1", {}, "needs the option bytes_per_s"),
         ("slow-cpu", "rack/r1", {"cpu_percent": 0}, "between 1 and 100"),
         ("rollback-disk", "rack/r3", {}, "no snapshot"),
     ],

@@ -1,10 +1,14 @@
 """Applying the configuration file, and its history."""
 
 from datetime import datetime
+from typing import Annotated
 
 from pydantic import Field
 
 from runctl.api.schemas.base import CommandRequest, ResponseModel
+
+# The command is refused unless this, if given, is the current generation.
+ExpectedGeneration = Annotated[int | None, Field(ge=0, exclude_if=lambda value: value is None)]
 
 
 class ApplyRequest(CommandRequest):
@@ -12,6 +16,7 @@ class ApplyRequest(CommandRequest):
 
     text: str
     filename: str = Field(default="configuration", max_length=4096)
+    expected_generation: ExpectedGeneration = None
     dry_run: bool = False
 
 
@@ -19,6 +24,7 @@ class RollbackRequest(CommandRequest):
     """The default `generation` is the one before the current one."""
 
     generation: int | None = Field(default=None, ge=1, lt=2**63)
+    expected_generation: ExpectedGeneration = None
     dry_run: bool = False
 
 

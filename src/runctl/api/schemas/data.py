@@ -2,7 +2,10 @@
 
 from typing import Any, Literal
 
+from pydantic import computed_field
+
 from runctl.api.schemas.base import JsonTick, JsonTickCount, NormalizedName, RequestModel, ResponseModel
+from runctl.model.formatting import format_bytes, format_count, format_slot_time
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import TickRange, subtract_ranges
@@ -67,10 +70,42 @@ class VerificationReport(ResponseModel):
     pending_ticks: JsonTickCount = 0
     released_ticks: JsonTickCount = 0
 
+    # False if the run or dump had not ended, so that only its beginning was read.
+    is_final: bool = True
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def verdict(self) -> Literal["intact", "incomplete", "failed"]:
+        """`intact` means that every requested tick was read and is correct. `ok` covers only what was read."""
+        if self.violations:
+            return "failed"
+        return "incomplete" if self._list_findings() else "intact"
+
+    @computed_field  # type: ignore[prop-decorator]
+    @property
+    def summary(self) -> str:
+        findings = self._list_findings()
+        prefix = f"{'; '.join(findings)};" if findings else "OK:"
+        return f"{prefix} read {format_count(self.fragment_count, 'fragment')} with {format_bytes(self.payload_bytes)}."
+
     def add_report(self, other: "VerificationReport") -> None:
-        for name in type(self).model_fields.keys() - {"ok"}:
+        for name in type(self).model_fields.keys() - {"ok", "is_final"}:
             setattr(self, name, getattr(self, name) + getattr(other, name))
         self.ok = not self.violations
+        self.is_final &= other.is_final
+
+    def _list_findings(self) -> list[str]:
+        findings = [f"FAILED with {format_count(len(self.violations), 'violation')}"] if self.violations else []
+        for label, tick_count, state in (
+            ("DATA LOST", self.lost_ticks, "lost"),
+            ("PENDING", self.pending_ticks, "not saved yet"),
+            ("NOT READ", self.released_ticks, "in released files"),
+        ):
+            if tick_count:
+                findings.append(f"{label}: {format_slot_time(tick_count)} {state}")
+        if not self.is_final:
+            findings.append("NOT ENDED: more data will follow")
+        return findings
 
 
 class ExportReport(ResponseModel):

@@ -4,7 +4,7 @@ import base64
 from datetime import datetime
 from typing import Literal, Self
 
-from runctl.api.schemas.base import CommandRequest, NormalizedName, RequestModel, ResponseModel
+from runctl.api.schemas.base import CommandRequest, ExpectedValue, NormalizedName, ResponseModel
 from runctl.model.control import PartitionState
 from runctl.model.identifiers import NodeKind
 from runctl.protocol.processes import ProcessState
@@ -57,10 +57,16 @@ class ProcessOutput(ResponseModel):
         return base64.b64decode(self.data_base64) if self.data_base64 else self.text.encode()
 
 
-class RestartProcessRequest(RequestModel):
-    """The process is restarted only if it still has `pid`, so the request can be resent."""
+class RestartProcessRequest(CommandRequest):
+    """The command is refused unless the process is running, and still has `pid`, if given."""
 
-    pid: int
+    pid: int | None = None
+
+
+class CancelRestartRequest(CommandRequest):
+    """The command is refused unless `restart_id`, if given, is the `id` of the rolling restart that is running."""
+
+    restart_id: ExpectedValue = None
 
 
 class RebootRequest(CommandRequest):
@@ -70,6 +76,7 @@ class RebootRequest(CommandRequest):
 
 
 class RollingRestartInfo(ResponseModel):
+    id: str = ""
     state: Literal["running", "finished", "cancelled", "failed"]
     operator: str
     start_time: datetime

@@ -33,6 +33,7 @@ class CheckpointRequest(RequestModel):
     # The slots that the replicas share, in range notation. None means those of the process's partition, or all.
     slots: str | None = None
     stream: StreamName = "reduced"
+    live: bool = False
     unread: JsonUnreadRanges = {}
     state: str | None = Field(default=None, max_length=MAX_STATE_LENGTH)
 

@@ -1,9 +1,9 @@
 """Partitions, runs, exclusions, gaps and uptime."""
 
 from datetime import datetime
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, Self
 
-from pydantic import Field
+from pydantic import Field, JsonValue, model_validator
 
 from runctl.api.schemas.base import (
     CommandRequest,
@@ -22,6 +22,7 @@ from runctl.model.identifiers import SlotId, Stream
 from runctl.model.names import MAX_SLOT_COUNT
 
 MAX_COMMENT_LENGTH = 1000
+QUEUE_ID_PATTERN = "^q[0-9]{1,18}$"
 
 RecordNumber = Annotated[int, Field(ge=1, lt=2**63)]
 RunDuration = Annotated[float, Field(ge=MIN_RUN_DURATION_S, le=MAX_RUN_DURATION_S)]
@@ -51,13 +52,27 @@ class NextRunRequest(QueueRequest, RunRequest):
 
 
 class RemoveQueuedRunRequest(QueueRequest):
-    position: int = Field(ge=1)
+    """Give the run's `id`, or its `position`. Once the queue has moved, a position needs `queue_digest`."""
+
+    id: str | None = Field(default=None, pattern=QUEUE_ID_PATTERN)
+    position: int | None = Field(default=None, ge=1)
+
+    @model_validator(mode="after")
+    def check_target(self) -> Self:
+        if (self.id is None) == (self.position is None):
+            raise ValueError("give exactly one of id and position")
+        return self
 
 
 class ConfigureRequest(PartitionRequest):
-    """The default `run_type` is physics, or else the first declared type."""
+    """The default `run_type` is physics, or else the first declared type.
+
+    `parameters` overrides those of the type with JSON values, and `parameter_assignments` with texts KEY=VALUE.
+    """
 
     run_type: Name | None = None
+    parameters: dict[str, JsonValue] = Field(default={}, exclude_if=lambda value: not value)
+    parameter_assignments: list[UserText] = Field(default=[], exclude_if=lambda value: not value)
 
 
 class RunSettingsRequest(ConfigureRequest):
@@ -73,6 +88,8 @@ class StartRunRequest(QueueRequest, RunSettingsRequest):
     is_untimed: bool = False
     rolls_over: bool | None = None
     from_queue: bool = False
+    # The start is refused if the partition has had a run with a higher number.
+    last_run_number: int | None = Field(default=None, ge=0, exclude_if=lambda value: value is None)
 
 
 class QueueRunRequest(RunSettingsRequest):
@@ -108,6 +125,11 @@ class RunSettingsInfo(ResponseModel):
     rolls_over: bool
     comment: str
     operator: str
+    parameter_overrides: dict[str, Any] = {}
+
+
+class QueuedRunInfo(RunSettingsInfo):
+    id: str = ""
 
 
 class RunTypeInfo(ResponseModel):
@@ -125,7 +147,9 @@ class PartitionInfo(ResponseModel):
     run_number: int | None
     modules: list[str]
     configure_failure: str
-    queue: list[RunSettingsInfo]
+    last_run_number: int = 0
+    queue: list[QueuedRunInfo]
+    # The IDs of the queued runs, separated by commas, or "empty".
     queue_digest: str | None = None
     configured_run_type: str | None = None
     # The first queued run starts as soon as the processes are configured for it.

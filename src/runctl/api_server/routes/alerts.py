@@ -31,6 +31,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import commit_control_command, fetch_present_tick, get_mirrored_control
 from runctl.api_server.routes.dumps import describe_dump
 from runctl.api_server.token_registry import TokenRegistry
+from runctl.api_server.window_delivery import WindowDelivery
 from runctl.etcd.shift_tables import TOKENS
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.health import Condition
@@ -41,7 +42,7 @@ from runctl.runs.change import ControlChange
 from runctl.runs.notices import decode_notice, parse_notice
 
 router = APIRouter()
-SERVICES = [AlertDispatcher, AlertCorrector, RefusalLog]
+SERVICES = [WindowDelivery, AlertDispatcher, AlertCorrector, RefusalLog]
 
 # How long the reply waits for the progress of a dump that had begun before the request.
 _PROGRESS_TIMEOUTS_S = {Disposition.ACCEPTED: 0.1, Disposition.DUPLICATE: 1.0}

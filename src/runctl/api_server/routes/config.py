@@ -74,6 +74,7 @@ async def roll_back_config(context: Context, principal: Expert, request: Rollbac
 
     async def plan_rollback() -> Decision[ApplyResult]:
         current, revision = await context.read_record(SPEC)
+        _check_generation(current, request.expected_generation)
         if not (generation := request.generation or (current.generation - 1 if current else 0)):
             raise CommandRefusedError("there is no earlier generation; see `runctl config history`")
         text = (await get_config(context, principal, generation)).text
@@ -104,6 +105,14 @@ async def _commit_apply(
     return await commit_command(context, principal, "config_applied", request, ApplyResult, decide_apply)
 
 
+def _check_generation(spec: ClusterSpec | None, expected_generation: int | None) -> None:
+    generation = spec.generation if spec else 0
+    if expected_generation not in (None, generation):
+        raise CommandRefusedError(
+            f"the current generation is {generation}, not {expected_generation}; see `runctl config history`"
+        )
+
+
 async def _read_text(context: ApiContext, generation: int) -> str:
     compressed, _ = await context.read_record(CONFIG_FILES, generation)
     return zlib.decompress(compressed).decode("utf-8-sig") if compressed else ""
@@ -113,6 +122,7 @@ async def _plan_apply(
     context: ApiContext, principal: Principal, request: ApplyRequest, spec: ClusterSpec, may_be_truncated: bool = True
 ) -> Decision[ApplyResult]:
     old_spec, spec_revision = await context.read_record(SPEC)
+    _check_generation(old_spec, request.expected_generation)
     changes = describe_changes(old_spec, spec)
     old_generation = old_spec.generation if old_spec else 0
     generation = old_generation + bool(changes)

@@ -11,6 +11,7 @@ from runctl.api.errors import CommandRefusedError, NotFoundError, UnavailableErr
 from runctl.api.schemas.base import CommandRequest, NormalizedName
 from runctl.api.schemas.processes import (
     DEFAULT_LINE_COUNT,
+    CancelRestartRequest,
     ProcessInfo,
     ProcessOutput,
     RebootRequest,
@@ -120,19 +121,30 @@ async def restart_process(
     context: Context, principal: Operator, name: NormalizedName, request: RestartProcessRequest
 ) -> ProcessInfo:
     """Restart one process on its server, and return its status before the restart."""
-    status = await _fetch_status(context, name)
-    partition = next((spec.partition for spec in context.spec.processes if name in list_replica_names(spec)), None)
-    if partition:
-        await check_control_lock(context, principal, [partition])
-    else:
-        await check_all_control_locks(context, principal)
-    control, _ = await read_control_for_change(context)
-    if control and control.is_dump_in_progress:
-        raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
-    if status.pid == request.pid:
-        await context.record_event(principal.name, "process_restarted", f"restarted process {name}")
-        await context.controller.call(RestartProcess(name, request.pid))
-    return _describe_process(status)
+
+    async def decide_restart() -> Decision[ProcessInfo]:
+        status = await _fetch_status(context, name)
+        partition = next((spec.partition for spec in context.spec.processes if name in list_replica_names(spec)), None)
+        if partition:
+            compares = await check_control_lock(context, principal, [partition])
+        else:
+            compares = await check_all_control_locks(context, principal)
+        control, _ = await read_control_for_change(context)
+        if control and control.is_dump_in_progress:
+            raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
+        if status.pid is None:
+            raise CommandRefusedError(f"process {name} is not running: its state is {status.state}")
+        if request.pid not in (None, status.pid):
+            raise CommandRefusedError(
+                f"process {name} has already restarted: its PID is {status.pid}, not {request.pid}"
+            )
+        return Decision(_describe_process(status), f"restarted process {name}", compares)
+
+    process = await commit_command(context, principal, "process_restarted", request, ProcessInfo, decide_restart)
+    assert process.pid is not None
+    # A retry sends this again. The agent ignores it if the process no longer has that PID.
+    await context.controller.call(RestartProcess(name, process.pid))
+    return process
 
 
 @router.get("/restart")
@@ -141,7 +153,7 @@ async def get_rolling_restart(context: Context, _: Viewer) -> RollingRestartInfo
     record, _revision = await context.read_record(RESTART)
     if record is None:
         raise CommandRefusedError("there has been no rolling restart; `runctl restart cluster` starts one")
-    return RollingRestartInfo.model_validate(record)
+    return _describe_restart(record)
 
 
 @router.post("/restart")
@@ -183,13 +195,19 @@ async def _start_restart(context: ApiContext, principal: Principal, request: Com
 
 
 @router.post("/restart/cancel")
-async def cancel_rolling_restart(context: Context, principal: Operator, request: CommandRequest) -> RollingRestartInfo:
+async def cancel_rolling_restart(
+    context: Context, principal: Operator, request: CancelRestartRequest
+) -> RollingRestartInfo:
     """Stop the rolling restart or reboot where it is, and undrain the servers that it has drained."""
 
     async def decide_cancellation() -> Decision[RollingRestartInfo]:
         old, revision = await context.read_record(RESTART)
         if old is None or old.state != "running":
             raise CommandRefusedError("no rolling restart is running")
+        if request.restart_id not in (None, _describe_restart(old).id):
+            raise CommandRefusedError(
+                f"{old.operator} has since started another rolling restart; see `runctl restart status`"
+            )
         compares = await check_all_control_locks(context, principal)
         new = replace(old, is_cancelled=True)
         puts = {}
@@ -204,8 +222,13 @@ async def cancel_rolling_restart(context: Context, principal: Operator, request:
     )
 
 
+def _describe_restart(record: RestartRecord) -> RollingRestartInfo:
+    restart_id = f"r{round(1000 * record.start_time):x}"
+    return RollingRestartInfo.model_validate(record).model_copy(update={"id": restart_id})
+
+
 def _build_decision(
     record: RestartRecord, message: str, compares: dict[str, int], other_puts: Mapping[str, bytes] = {}
 ) -> Decision[RollingRestartInfo]:
     puts = {**other_puts, RESTART.build_key(): RESTART.encode(record)}
-    return Decision(RollingRestartInfo.model_validate(record), message, compares, puts)
+    return Decision(_describe_restart(record), message, compares, puts)

@@ -22,7 +22,7 @@ from runctl.model.identifiers import SlotId, Stream
 from runctl.model.processes import ReplicaRecord
 from runctl.model.replica_alarms import ReplicaAlarm
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import floor_to_grid, to_ticks
+from runctl.model.ticks import MIN_TICK, floor_to_grid, to_ticks
 
 router = APIRouter()
 
@@ -40,7 +40,15 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
         key = CHECKPOINTS.build_key(replica.process.name, replica.index)
         old, revision = await context.read_record(CHECKPOINTS, replica.process.name, replica.index)
         state = request.state or (old.state if old else "{}")
-        new = Checkpoint(Stream(request.stream), (old.unread if old else {}) | request.unread, state)
+        is_starting = request.state is None and not request.unread
+        new = Checkpoint(
+            stream=Stream(request.stream),
+            unread=(old.unread if old else {}) | request.unread,
+            state=state,
+            is_live=request.live,
+            epoch=replica.epoch,
+            heartbeat_tick=MIN_TICK if is_starting else context.clock.get_present_tick() or MIN_TICK,
+        )
         if old and old.unread.keys() == new.unread.keys() == share:
             transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
         else:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import hashlib
 from collections.abc import Callable, Sequence
-from functools import partial
 
 from fastapi import APIRouter
 from msgspec.structs import asdict, replace
@@ -16,6 +15,7 @@ from runctl.api.schemas.runs import (
     NextRunRequest,
     PartitionInfo,
     PartitionRequest,
+    QueueRequest,
     QueueRunRequest,
     RemoveQueuedRunRequest,
     RunInfo,
@@ -38,7 +38,8 @@ from runctl.model.spec import PartitionSpec
 from runctl.protocol.queries import GetHealth
 from runctl.runs import transitions
 from runctl.runs.change import ControlChange
-from runctl.runs.run_types import build_run_settings, get_default_run_type
+from runctl.runs.parameters import ParameterError, Parameters, check_overrides, parse_assignments
+from runctl.runs.run_types import build_run_settings, get_declared_parameters, get_default_run_type
 from runctl.runs.tables import CONTROL, RUNS
 from runctl.transport.errors import RefusedError, TransportError
 
@@ -75,8 +76,11 @@ async def configure_partition(
     context: Context, principal: Operator, request: ConfigureRequest, wait: bool = True
 ) -> PartitionInfo:
     """Make the partition's declared processes ready for a run. If a required one fails, the response names it."""
-    configure = partial(transitions.configure_partition, run_type=request.run_type)
-    outcome = await _change_partition(context, principal, "configure", request, configure)
+
+    def apply_configure(change: ControlChange, name: str) -> None:
+        transitions.configure_partition(change, name, request.run_type, _resolve_overrides(change, request))
+
+    outcome = await _change_partition(context, principal, "configure", request, apply_configure)
     partition = await _wait_for_partition(context, outcome) if wait else outcome.partition
     if partition.state is PartitionState.INITIAL and partition.configure_failure:
         raise CommandRefusedError(
@@ -112,19 +116,29 @@ async def enqueue_run(context: Context, principal: Operator, request: QueueRunRe
 
 @router.post("/queue/remove")
 async def remove_queued_run(context: Context, principal: Operator, request: RemoveQueuedRunRequest) -> PartitionInfo:
-    """Remove the queued run at `position`, which counts from 1."""
+    """Remove one queued run."""
 
     def apply_removal(change: ControlChange, name: str) -> None:
         transitions.check_queue_digest(change, name, request.queue_digest)
-        transitions.remove_queued_run(change, name, request.position)
+        if request.id:
+            transitions.remove_queued_run(change, name, request.id)
+        elif request.position:
+            is_verified = request.queue_digest is not None
+            run_id = transitions.resolve_queue_position(change, name, request.position, is_verified)
+            transitions.remove_queued_run(change, name, run_id)
 
     return (await _change_partition(context, principal, "dequeue", request, apply_removal)).partition
 
 
 @router.post("/queue/clear")
-async def clear_queue(context: Context, principal: Operator, request: PartitionRequest) -> PartitionInfo:
+async def clear_queue(context: Context, principal: Operator, request: QueueRequest) -> PartitionInfo:
     """Remove every queued run."""
-    return (await _change_partition(context, principal, "clear_queue", request, transitions.clear_queue)).partition
+
+    def apply_clear(change: ControlChange, name: str) -> None:
+        transitions.check_queue_digest(change, name, request.queue_digest)
+        transitions.clear_queue(change, name)
+
+    return (await _change_partition(context, principal, "clear_queue", request, apply_clear)).partition
 
 
 @router.post("/runs/start")
@@ -134,18 +148,22 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
     given_settings = RunSettings(**request.model_dump(include=set(RunSettings.__struct_fields__), exclude_none=True))
     if request.is_untimed and (request.duration_s or request.from_queue):
         raise BadInputError("--untimed cannot be combined with --duration or --queued")
-    if request.from_queue and given_settings != RunSettings():
-        raise BadInputError("a queued run has its own settings; omit --type, --raw, --duration and --comment")
-    may_configure, run_type = True, request.run_type
+    if request.from_queue and (given_settings != RunSettings() or request.parameters or request.parameter_assignments):
+        raise BadInputError(
+            "a queued run has its own settings; omit --type, --raw, --duration, --parameter and --comment"
+        )
+    may_configure = True
+    # The settings of the run that the last attempt tried to start.
+    attempted = RunSettings()
 
     def apply_start(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
-        nonlocal run_type
+        nonlocal attempted
+        transitions.check_last_run(change, name, request.last_run_number)
         transitions.check_queue_digest(change, name, request.queue_digest)
         settings = None if request.from_queue else _build_settings(change, request)
         if settings and request.is_untimed:
             settings = replace(settings, duration_s=None)
-        if request.from_queue and (queue := change.control.get_partition(name).queue):
-            run_type = queue[0].run_type
+        attempted = settings or next(iter(change.control.get_partition(name).queue), attempted)
         try:
             return transitions.start_run(change, name, settings, conditions)
         except RefusedError as error:
@@ -160,7 +178,14 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
         # If configuring fails, the second attempt stores the refusal with its cause.
         with contextlib.suppress(CommandRefusedError):
             await configure_partition(
-                context, principal, ConfigureRequest(partition=name, run_type=run_type, request_id=configure_id)
+                context,
+                principal,
+                ConfigureRequest(
+                    partition=name,
+                    run_type=attempted.run_type,
+                    parameters=attempted.parameter_overrides,
+                    request_id=configure_id,
+                ),
             )
         may_configure = False
         outcome = await _change_run(context, principal, "start", request, name, apply_start, needs_health=True)
@@ -211,7 +236,21 @@ async def resume_run(context: Context, principal: Operator, request: RunRequest,
 
 def _build_settings(change: ControlChange, request: StartRunRequest | QueueRunRequest) -> RunSettings:
     overrides = request.model_dump(include=set(RunSettings.__struct_fields__))
-    return build_run_settings(change.spec, **overrides, operator=change.actor)
+    parameter_overrides = _resolve_overrides(change, request)
+    return build_run_settings(change.spec, **overrides, parameter_overrides=parameter_overrides, operator=change.actor)
+
+
+def _resolve_overrides(change: ControlChange, request: ConfigureRequest) -> Parameters:
+    declared = get_declared_parameters(change.spec, request.run_type)
+    try:
+        overrides = parse_assignments(declared, request.parameter_assignments)
+        if repeated_keys := overrides.keys() & request.parameters.keys():
+            raise ParameterError(f"parameter {min(repeated_keys)!r} is given twice")
+        overrides |= request.parameters
+        check_overrides(declared, overrides)
+    except ParameterError as error:
+        raise BadInputError(str(error)) from error
+    return overrides
 
 
 async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> _RunOutcome:

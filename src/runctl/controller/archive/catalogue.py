@@ -9,9 +9,12 @@ from bisect import bisect_left, insort
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from runctl.controller.archive.planning import Span, build_spans
 from runctl.controller.term_store import TermStore
-from runctl.etcd.keys import HISTORY_PREFIX, Table, ValueT
+from runctl.etcd.archive_tables import CATALOGUE, RESTORED_OFFSITE_COPIES
+from runctl.etcd.keys import Table, ValueT
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, Store, StoreUnavailableError, Transaction
 from runctl.model.archive import ArchiveFile, FileState
@@ -21,8 +24,6 @@ from runctl.model.ticks import MAX_TICK, Tick
 from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
-# Keyed by file name.
-CATALOGUE = Table(HISTORY_PREFIX + "catalogue/", ArchiveFile)
 # Small transactions do not delay the commits of a failover.
 KEYS_PER_TRANSACTION = 100
 _PAGE_SIZE = 200
@@ -53,6 +54,8 @@ class Catalogue:
         self.loaded = asyncio.Event()
         # Held from a decision about the catalogue or the trims until its commit.
         self.lock = asyncio.Lock()
+        self._restored_copies = self._store.mirror.get_view(RESTORED_OFFSITE_COPIES)
+        self._restored_copies.listeners.append(self._observe_restored_copy)
 
     async def load_files(self) -> None:
         while not self.loaded.is_set():
@@ -67,9 +70,13 @@ class Catalogue:
         """Write or, for None, delete entries. Return only when the catalogue in memory is known to match etcd."""
         values = {CATALOGUE.build_key(name): CATALOGUE.encode(file) if file else None for name, file in files.items()}
         puts = {key: value for key, value in values.items() if value is not None}
+        deletes = [key for key in values if key not in puts]
+        for name, file in files.items():
+            if file is None and name in self.files and self._restored_copies.get(name, self.files[name].sha256):
+                deletes.append(RESTORED_OFFSITE_COPIES.build_key(name, self.files[name].sha256))
         while any(self.files.get(name) != file for name, file in files.items()):
             compares = {key: self._revisions.get(key, ABSENT_REVISION) for key in values}
-            result = await self._store.commit(Transaction(compares, puts, [key for key in values if key not in puts]))
+            result = await self._store.commit(Transaction(compares, puts, deletes))
             if result.outcome is Outcome.APPLIED:
                 for key, value in values.items():
                     self._apply_entry(Entry(key, value, result.revision))
@@ -95,6 +102,16 @@ class Catalogue:
                 next_tick = min(next_tick, file_range.start_tick)
         return None, next_tick
 
+    def _add_restored_copy(self, file: ArchiveFile) -> ArchiveFile:
+        """A mark in the catalogue is at least as new as the backup's."""
+        return replace(file, offsite_copy=file.offsite_copy or self._restored_copies.get(file.name, file.sha256))
+
+    def _observe_restored_copy(self, key: str, *_: object) -> None:
+        name = key.removeprefix(RESTORED_OFFSITE_COPIES.prefix).rpartition("/")[0]
+        for files in (self.files, self.untrimmed_files):
+            if name in files:
+                files[name] = self._add_restored_copy(files[name])
+
     def _apply_entry(self, entry: Entry) -> None:
         name = entry.key.removeprefix(CATALOGUE.prefix)
         if old_file := self.files.pop(name, None):
@@ -102,7 +119,8 @@ class Catalogue:
             del self._revisions[entry.key]
             self.untrimmed_files.pop(name, None)
         if entry.value is not None:
-            file = self.files[name] = self.untrimmed_files[name] = CATALOGUE.decode(entry.value)
+            file = self._add_restored_copy(CATALOGUE.decode(entry.value))
+            self.files[name] = self.untrimmed_files[name] = file
             self._revisions[entry.key] = entry.revision
             insort(self._names_by_end_tick, (file.end_tick, name))
         self.unsettled_names.add(name)

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 
 from runctl.controller.archive.planning import PlannedFile
 from runctl.model.archive import iterate_log_ranges
-from runctl.model.blocks import LogId
+from runctl.model.blocks import LogId, LogRange
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 
@@ -33,16 +33,17 @@ class FinalityGate:
         is_stalled = log in self._stalled and self._stalled[log] == self._get_final_tick(*log)
         return [(self._stalled[log], MAX_TICK)] if is_stalled else []
 
-    def select_final_files(self, files: Iterable[PlannedFile]) -> tuple[list[PlannedFile], list[SlotId]]:
-        """Return the files that can be written, and the slots whose commit the others wait for."""
-        final_files, self._awaited = [], {}
+    def select_final_files(self, files: Iterable[PlannedFile]) -> tuple[list[PlannedFile], list[LogRange]]:
+        """Return the files that can be written, and the ranges that must become final for the others."""
+        final_files, awaited_ranges = [], []
         for file in files:
-            awaited = {
-                (slot, stream): final_tick
-                for slot, stream, _, end_tick in iterate_log_ranges(file.key.stream, file.ranges)
-                if (final_tick := self._get_final_tick(slot, stream)) < end_tick
-            }
-            self._awaited |= awaited
+            awaited = [
+                log_range
+                for log_range in iterate_log_ranges(file.key.stream, file.ranges)
+                if self._get_final_tick(log_range.slot, log_range.stream) < log_range.end_tick
+            ]
+            awaited_ranges += awaited
             if not awaited:
                 final_files.append(file)
-        return final_files, sorted({slot for slot, _ in self._awaited})
+        self._awaited = {(slot, stream): self._get_final_tick(slot, stream) for slot, stream, _, _ in awaited_ranges}
+        return final_files, awaited_ranges

@@ -162,9 +162,9 @@ class ArchiveReconciler:
                 planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, state.skipped))
         archiver_count = sum(view.is_current and not view.is_draining for view in self._pool.views.values())
         due_files = planner.list_due_files(archiver_count)
-        self._assigner.planned_files, awaited_slots = self._gate.select_final_files(due_files)
-        if awaited_slots:
-            self._table.request_commit(awaited_slots)
+        self._assigner.planned_files, awaited_ranges = self._gate.select_final_files(due_files)
+        for slot, stream, _, end_tick in awaited_ranges:
+            self._table.await_ranges(slot, stream, [(MIN_TICK, end_tick)])
         self.health.set_backlog(planner.backlog_bytes, present_tick - planner.oldest_backlog_tick)
         return trims
 

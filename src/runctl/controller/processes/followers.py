@@ -1,59 +1,115 @@
 """What the controller does with the records that replicas write: it shows their lag and alarms, and deletes them."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from runctl.controller.batching import BatchCommitter
+from runctl.controller.processes.rollouts import FollowerProgress
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
+from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
-from runctl.etcd.mirror import Mirror
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import Transaction
+from runctl.frontend.clock import DetectorClock, get_monotonic_time
 from runctl.model.extents import list_extent_ranges
-from runctl.model.followers import Checkpoint, FollowerStatus
+from runctl.model.followers import Checkpoint, FollowerStatus, find_live_position
 from runctl.model.health import Condition, Health, format_names
+from runctl.model.identifiers import Address
 from runctl.model.processes import format_replica_name
-from runctl.model.ticks import MIN_TICK, count_ticks, intersect_ranges, to_seconds
+from runctl.model.ticks import MIN_TICK, Tick, count_ticks, intersect_ranges, to_seconds
+from runctl.runs.transitions import get_partition_spec
 
 SCAN_INTERVAL_S = 1.0
 # A follower that keeps up can be behind by its checkpoint interval and a few progress reports.
 MIN_LAG_LIMIT_S = 3.0
+# Followers go on working while etcd is down, but their checkpoints show that only this long after it has returned.
+CHECKPOINT_RECOVERY_S = 3.0
 
 
 class FollowerMonitor:
     def __init__(
-        self, mirror: Mirror, batches: BatchCommitter, membership: Membership, table: SlotTable, progress: ProgressTable
+        self, store: TermStore, membership: Membership, table: SlotTable, progress: ProgressTable, clock: DetectorClock
     ) -> None:
-        self._mirror = mirror
-        self._batches = batches
+        self._store = store
+        self._mirror = store.mirror
         self._membership = membership
         self._table = table
         self._progress = progress
+        self._clock = clock
+        # The start of this term, or the last time at which etcd was unreachable.
+        self._outage_time = membership.clock.time
+        # By replica name: its latest heartbeat tick, and when this controller first saw that.
+        self._heartbeats: dict[str, tuple[Tick, float]] = {}
+        # The last monotonic time at which each front-end was faulty.
+        self._fault_times: dict[Address, float] = {}
         self.statuses: list[FollowerStatus] = []
+        # By replica name.
+        self.progress: dict[str, FollowerProgress] = {}
 
     async def run(self) -> None:
         while True:
-            statuses = []
-            replica_counts = {process.name: process.replicas for process in self._membership.spec.processes}
-            for key, checkpoint in sorted(self._mirror.get_view(CHECKPOINTS).values.items()):
-                process, index = parse_replica_key(CHECKPOINTS, key)
-                if index < replica_counts.get(process, 0):
-                    name, lag_s = format_replica_name(process, index), self._compute_lag(checkpoint)
-                    statuses.append(FollowerStatus(name, process, len(checkpoint.unread), lag_s))
-                    await asyncio.sleep(0)
-            self.statuses[:] = statuses
+            scan_time = get_monotonic_time()
+            await self._assess_followers()
             await self._delete_undeclared_records()
             await asyncio.sleep(SCAN_INTERVAL_S)
+            # A controller that was paused together with etcd has not seen it fail.
+            if not self._store.is_reachable or get_monotonic_time() - scan_time > 2 * SCAN_INTERVAL_S:
+                self._outage_time = self._membership.clock.time
+
+    async def _assess_followers(self) -> None:
+        statuses, progress = [], {}
+        replica_counts = {process.name: process.replicas for process in self._membership.spec.processes}
+        is_current = self._membership.clock.time - self._outage_time > CHECKPOINT_RECOVERY_S
+        for key, checkpoint in sorted(self._mirror.get_view(CHECKPOINTS).values.items()):
+            process, index = parse_replica_key(CHECKPOINTS, key)
+            if index < replica_counts.get(process, 0):
+                name = format_replica_name(process, index)
+                lag_s = (
+                    self._compute_live_lag(checkpoint) if checkpoint.is_live else self._compute_saved_lag(checkpoint)
+                )
+                # A follower that hangs between runs has no saved data to fall behind on.
+                if (silence_s := self._measure_silence(name, checkpoint)) > self._get_lag_limit_s():
+                    lag_s = max(lag_s, silence_s)
+                statuses.append(FollowerStatus(name, process, len(checkpoint.unread), lag_s))
+                processed_tick = max((unread[-1][0] for unread in checkpoint.unread.values() if unread), default=0)
+                progress[name] = FollowerProgress(lag_s, self._get_lag_limit_s(), processed_tick, is_current)
+                await asyncio.sleep(0)
+        self.statuses[:] = statuses
+        self.progress.clear()
+        self.progress.update(progress)
+        self._heartbeats = {name: self._heartbeats[name] for name in progress}
+
+    def _measure_silence(self, name: str, checkpoint: Checkpoint) -> float:
+        """Return the seconds since the follower's loop was last seen to store a checkpoint."""
+        now = self._membership.clock.time
+        if name not in self._heartbeats or checkpoint.heartbeat_tick not in (self._heartbeats[name][0], MIN_TICK):
+            self._heartbeats[name] = checkpoint.heartbeat_tick, now
+        return now - self._heartbeats[name][1]
+
+    def _compute_live_lag(self, checkpoint: Checkpoint) -> float:
+        """A slot whose front-end is faulty trails through no fault of the follower, and has an alarm of its own."""
+        clock, spec = self._clock, self._membership.spec
+        if (present_tick := clock.get_present_tick()) is None:
+            return 0.0
+        fault_times = [*clock.invalid_reply_times.items()]
+        fault_times += [(address, time) for address, (time, _error) in clock.latest_errors.items()]
+        start_time = get_monotonic_time() - CHECKPOINT_RECOVERY_S
+        faulty = clock.unreachable | {address for address, time in fault_times if time > start_time}
+        self._fault_times |= dict.fromkeys(faulty, get_monotonic_time())
+        ignored_slots = {
+            slot.slot for slot in spec.slots if self._fault_times.get(slot.frontend, -math.inf) > start_time
+        }
+        return to_seconds(max(0, present_tick - find_live_position(checkpoint, ignored_slots)))
 
     def list_conditions(self) -> Iterator[Condition]:
         yield from self._list_lag_conditions()
         yield from self._list_replica_alarms()
 
-    def _compute_lag(self, checkpoint: Checkpoint) -> float:
+    def _compute_saved_lag(self, checkpoint: Checkpoint) -> float:
         """Return the most seconds of saved data that any one slot has after the checkpoint."""
         tick_count = 0
         for slot, unread in checkpoint.unread.items():
@@ -64,20 +120,23 @@ class FollowerMonitor:
                 tick_count = max(tick_count, count_ticks(intersect_ranges(unread, saved)))
         return to_seconds(tick_count)
 
-    def _list_lag_conditions(self) -> Iterator[Condition]:
-        """The limit is the age beyond which a trigger's alert comes too late for the whole look-back."""
+    def _get_lag_limit_s(self) -> float:
+        """Return the lag beyond which a trigger's alert comes too late for the whole look-back."""
         spec = self._membership.spec
-        limit_s = max(MIN_LAG_LIMIT_S, spec.ring_depth_s - spec.dump.pretrigger_s)
+        return max(MIN_LAG_LIMIT_S, spec.ring_depth_s - spec.dump.pretrigger_s)
+
+    def _list_lag_conditions(self) -> Iterator[Condition]:
+        spec = self._membership.spec
+        behind = [status for status in self.statuses if self.progress[status.name].is_behind]
         for process in spec.processes:
-            if late := [
-                status for status in self.statuses if status.process == process.name and status.lag_s > limit_s
-            ]:
+            if late := [status for status in behind if status.process == process.name]:
                 names = [status.name for status in late]
                 yield Condition(
                     key=f"follower_behind/{process.name}",
-                    health=Health.HEALTHY,
+                    health=Health.DEGRADED if process.required else Health.HEALTHY,
+                    modules=get_partition_spec(spec, process.partition).modules if process.partition else None,
                     cause=f"process {format_names(names)} has not processed "
-                    f"{max(status.lag_s for status in late):.0f} s of saved data",
+                    f"{max(status.lag_s for status in late):.0f} s of data",
                     remedy=f"read its output with `runctl logs {names[0]}`; if it is too slow, add replicas",
                     subjects=tuple(names),
                 )
@@ -109,4 +168,4 @@ class FollowerMonitor:
                 for key, revision in view.revisions.items()
                 if view.table.split_key(key)[0] not in names
             ]
-            await asyncio.gather(*map(self._batches.submit, deletions))
+            await asyncio.gather(*map(self._store.batches.submit, deletions))

@@ -11,7 +11,14 @@ from msgspec.structs import replace
 
 from runctl.model.health import format_names
 from runctl.model.processes import ReplicaRecord, format_replica_name, list_replica_names
-from runctl.model.spec import DEFAULT_MIN_READY_S, ClusterSpec, PlacementSpec, ProcessSpec, ServerSpec
+from runctl.model.spec import (
+    DEFAULT_MIN_READY_S,
+    DEFAULT_READY_TIMEOUT_S,
+    ClusterSpec,
+    PlacementSpec,
+    ProcessSpec,
+    ServerSpec,
+)
 
 # A rollout replaces this fraction of a process's replicas at a time, and at least one.
 ROLLOUT_FRACTION = 0.1
@@ -29,10 +36,15 @@ class ProcessSnapshot:
     returning_servers: Container[str] = ()
     draining_servers: Container[str] = ()
     is_dump_in_progress: bool = False
-    # The processes whose declared version has failed, and so replaces no further replica.
-    halted_processes: Container[str] = ()
+    # For each process whose declared version has failed: the version that its replicas run instead.
+    fallback_versions: Mapping[str, ProcessSpec] = field(default_factory=dict)
+    # The processes that have replicas of a version that is not known to work.
+    unproven_processes: Container[str] = ()
     # Whether the named replica works, so that a rollout may take down another one.
     is_available: Callable[[str], bool]
+
+    def get_target_version(self, process: ProcessSpec) -> ProcessSpec:
+        return self.fallback_versions.get(process.name) or build_template(process)
 
 
 class ReplicaPlacement(NamedTuple):
@@ -53,7 +65,13 @@ class ProcessPlan:
 def build_template(process: ProcessSpec) -> ProcessSpec:
     """Return `process` without the settings that can change while its replicas keep running."""
     return replace(
-        process, replicas=1, placement=PlacementSpec(), required=False, order=0, min_ready_s=DEFAULT_MIN_READY_S
+        process,
+        replicas=1,
+        placement=PlacementSpec(),
+        required=False,
+        order=0,
+        min_ready_s=DEFAULT_MIN_READY_S,
+        ready_timeout_s=DEFAULT_READY_TIMEOUT_S,
     )
 
 
@@ -121,7 +139,8 @@ def plan_processes(snapshot: ProcessSnapshot) -> ProcessPlan:
     for name, replica in snapshot.replicas.items():
         if replica.index >= replica_counts.get(replica.process.name, 0):
             plan.is_converged = False
-            if not snapshot.is_dump_in_progress:
+            # A rollout begins at index 0 and removals at the other end, so they could leave only broken replicas.
+            if not snapshot.is_dump_in_progress and replica.process.name not in snapshot.unproven_processes:
                 plan.removals.append(name)
     removed_names = set(plan.removals)
     loads = ServerLoads(replica for name, replica in snapshot.replicas.items() if name not in removed_names)
@@ -134,7 +153,7 @@ def plan_processes(snapshot: ProcessSnapshot) -> ProcessPlan:
 
 
 def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan) -> None:
-    template = build_template(process)
+    template = snapshot.get_target_version(process)
     if not (causes := _select_replicas(snapshot, process, plan)):
         return
     eligible = {
@@ -164,7 +183,7 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
 
 def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan) -> dict[int, str]:
     """Return the indexes of the replicas that need a new record now, each with its cause."""
-    template = build_template(process)
+    template = snapshot.get_target_version(process)
     names = list_replica_names(process)
     selected: dict[int, str] = {}
     outdated: dict[int, str] = {}
@@ -187,8 +206,6 @@ def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: Proc
         unavailable = {index for index, name in placed if not snapshot.is_available(name)}
         budget = max(1, int(ROLLOUT_FRACTION * process.replicas)) - len(unavailable)
         for index, cause in outdated.items():
-            if process.name in snapshot.halted_processes and snapshot.replicas[names[index]].process != template:
-                continue
             if index in unavailable or (budget := budget - 1) >= 0:
                 selected[index] = cause
     return selected

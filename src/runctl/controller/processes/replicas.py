@@ -14,7 +14,7 @@ from runctl.controller.processes.placement import (
     list_pinned_replicas,
     plan_processes,
 )
-from runctl.controller.processes.rollouts import RolloutAssessment, RolloutTracker
+from runctl.controller.processes.rollout_records import RolloutAssessment, RolloutRecorder
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
@@ -22,12 +22,12 @@ from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.health import Condition, Health, format_names
+from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord, find_followed_partition
 from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.signals import Signal
-from runctl.protocol.processes import ProcessState, ProcessStatus, ReplicaAssignment
+from runctl.protocol.processes import ProcessState, ReplicaAssignment
 
 # Epochs count from the term times this number, so they rise across failovers and restores without being stored.
 EPOCHS_PER_TERM = 10**9
@@ -42,6 +42,7 @@ class ReplicaReconciler:
     _membership: Membership
     _watchdog: Watchdog
     _agents: AgentTable
+    _rollouts: RolloutRecorder
 
     def __post_init__(self) -> None:
         self._clock = self._membership.clock
@@ -52,9 +53,6 @@ class ReplicaReconciler:
         self._arrival_time = self._clock.time
         # For each replica placed in this term and not yet proven: its PID, and since when it has worked.
         self._unproven: dict[str, tuple[int | None, float]] = {}
-        self._rollouts = RolloutTracker()
-        self._assessment = RolloutAssessment()
-        self._agents.report_listeners.append(self._observe_statuses)
         self.planned_generation = 0
         self._view.listeners.append(self._record_change)
         self._store.mirror.get_view(SPEC).listeners.append(self._changed.notify)
@@ -69,21 +67,6 @@ class ReplicaReconciler:
             group.create_task(self._watch_for_lost_servers())
             await self._reconcile_replicas()
 
-    def list_conditions(self) -> Iterator[Condition]:
-        for process, status in self._assessment.failures.items():
-            yield Condition(
-                key=f"rollout_halted/{process}",
-                health=Health.HEALTHY,
-                cause=f"the rollout of process {process} is halted, because {status.name} failed: {status.last_error}",
-                remedy="return to the previous file with `runctl config rollback`, or apply a corrected one",
-                subjects=(status.name,),
-            )
-
-    def _observe_statuses(self, statuses: list[ProcessStatus]) -> None:
-        """A report may describe a stale copy, so each status is looked up again."""
-        names = (status.name for status in statuses if status.kind is NodeKind.DECLARED)
-        self._rollouts.observe_statuses(map(self._agents.get_replica_status, names), self._clock.time)
-
     async def _watch_for_lost_servers(self) -> None:
         """A server is lost before its agent times out, so no change of membership announces it."""
         lost_servers: set[str] = set()
@@ -96,27 +79,27 @@ class ReplicaReconciler:
         while True:
             needs_scan = True
             if self._is_ready_to_place():
-                self._track_unproven_replicas()
-                self._assessment = self._rollouts.assess_rollouts(
-                    self._membership.spec.processes,
-                    self._agents.replicas,
-                    self._agents.get_replica_status,
-                    self._clock.time,
-                )
-                snapshot = self._build_snapshot()
-                plan = plan_processes(snapshot)
                 with self._watchdog.monitor_pass("processes"):
-                    await self._commit_plan(plan)
-                self.planned_generation = snapshot.spec.generation
-                used_servers = (server for server, replicas in self._replicas_by_server.items() if replicas)
-                are_reachable = all(server in snapshot.reachable_servers for server in used_servers)
-                needs_scan = not (plan.is_converged and are_reachable) or bool(self._unproven)
+                    needs_scan = await self._place_replicas()
             for server in sorted(self._changed_servers):
                 self._send_assignment(server)
             self._changed_servers.clear()
             await self._changed.wait(SCAN_INTERVAL_S if needs_scan else None)
             # Merges the registrations of a booting cluster, and stays out of the first moments of a failover.
             await asyncio.sleep(self._membership.timing.flush_interval_s)
+
+    async def _place_replicas(self) -> bool:
+        """Return whether the next decision can depend on time alone."""
+        self._track_unproven_replicas()
+        if (assessment := await self._rollouts.update_records()) is None:
+            return True
+        snapshot = self._build_snapshot(assessment)
+        plan = plan_processes(snapshot)
+        await self._commit_plan(plan)
+        self.planned_generation = snapshot.spec.generation
+        used_servers = (server for server, replicas in self._replicas_by_server.items() if replicas)
+        are_reachable = all(server in snapshot.reachable_servers for server in used_servers)
+        return not (plan.is_converged and are_reachable) or bool(self._unproven) or assessment.is_undecided
 
     def _check_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.AGENT:
@@ -152,8 +135,8 @@ class ReplicaReconciler:
         is_settled = self._clock.time - self._arrival_time > BOOT_SETTLE_S
         return is_settled or all(map(self._agents.has_reported, awaited_servers))
 
-    def _build_snapshot(self) -> ProcessSnapshot:
-        unproven = {*self._unproven, *self._assessment.unproven_replicas}
+    def _build_snapshot(self, assessment: RolloutAssessment) -> ProcessSnapshot:
+        unproven = {*self._unproven, *assessment.unproven_replicas}
         return ProcessSnapshot(
             spec=self._membership.spec,
             replicas=self._agents.replicas,
@@ -162,7 +145,8 @@ class ReplicaReconciler:
             returning_servers=list_returning_servers(self._membership),
             draining_servers=self._store.directives.draining_servers,
             is_dump_in_progress=self._store.control.is_dump_in_progress,
-            halted_processes=self._assessment.failures,
+            fallback_versions=assessment.fallback_versions,
+            unproven_processes=assessment.unproven_processes,
             is_available=lambda name: name not in unproven and self._is_working(name),
         )
 

@@ -1,55 +1,146 @@
-"""Decides whether the replicas of a new version have worked for long enough that its rollout may go on. No I/O.
+"""Decides whether a process's new version is good, has failed, or must be watched for longer. No I/O.
 
-Nothing is stored: agents report each replica's last failure, and a new controller only starts the waits again.
+Each process has a `RolloutRecord` in etcd, with its last good version and, after a failure, the failed one. Replicas
+converge on the declared version unless that has failed, and then on the good one. Only the timers are in memory, so
+a new controller starts the waits again and forgets no verdict.
 """
 
-from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from runctl.controller.processes.placement import build_template
-from runctl.model.processes import ReplicaRecord, list_replica_names
+from runctl.model.processes import ReplicaRecord, RolloutFailure, RolloutRecord
 from runctl.model.spec import ProcessSpec
 from runctl.protocol.processes import ProcessState, ProcessStatus
 
-# Added to `min_ready_s` for a replica that has failed, so that a version that fails periodically stays halted.
-FAILURE_COOLDOWN_S = 60.0
+# A new follower that is behind has failed once its lag has not fallen for this long.
+FOLLOWER_STALL_TIMEOUT_S = 20.0
+
+
+class FollowerProgress(NamedTuple):
+    lag_s: float
+    lag_limit_s: float
+    # The highest tick that it has processed on any slot.
+    processed_tick: int
+    # False while an outage of etcd can explain an old checkpoint.
+    is_current: bool = True
+
+    @property
+    def is_behind(self) -> bool:
+        return self.is_current and self.lag_s > self.lag_limit_s
+
+
+class ReplicaObservation(NamedTuple):
+    record: ReplicaRecord
+    status: ProcessStatus
+    # None unless the replica follows slots.
+    progress: FollowerProgress | None = None
+
+    @property
+    def is_ready(self) -> bool:
+        return self.status.state is ProcessState.RUNNING and not (self.progress and self.progress.is_behind)
+
+
+class RolloutDecision(NamedTuple):
+    record: RolloutRecord
+    # While a rollout has such replicas, it takes down no further one that works.
+    unproven_replicas: set[str]
 
 
 @dataclass
-class RolloutAssessment:
-    unproven_replicas: set[str] = field(default_factory=set)
-    # By the name of each process whose rollout is halted: a failed replica of the new version.
-    failures: dict[str, ProcessStatus] = field(default_factory=dict)
+class _ReplicaHistory:
+    """What this controller has seen of one launch of a replica."""
+
+    epoch: int
+    pid: int | None
+    # Its launch, or the last time at which it was ready.
+    start_time: float
+    # The last time at which it was not a running follower that is behind and not catching up.
+    progress_time: float
+    ready_time: float = math.inf
+    progress: FollowerProgress | None = None
+    # When its checkpoint was first and last seen to advance.
+    first_advance_time: float = math.inf
+    last_advance_time: float = -math.inf
 
 
 class RolloutTracker:
     def __init__(self) -> None:
-        # For each ready replica: its epoch and PID, and since when that instance has been ready.
-        self._ready_times: dict[str, tuple[tuple[int, int | None], float]] = {}
+        self._histories: dict[str, _ReplicaHistory] = {}
 
-    def observe_statuses(self, statuses: Iterable[ProcessStatus], now: float) -> None:
-        for status in statuses:
-            if status.state is not ProcessState.RUNNING or status.epoch is None:
-                self._ready_times.pop(status.name, None)
-            elif self._ready_times.get(status.name, (None, now))[0] != (status.epoch, status.pid):
-                self._ready_times[status.name] = (status.epoch, status.pid), now
+    def observe_replica(self, replica: ReplicaObservation, now: float) -> None:
+        record, status, progress = replica
+        history = self._histories.get(record.name)
+        # A replica's timeouts do not run while its agent is silent, because that says nothing about its version.
+        is_unknown = status.state is ProcessState.UNKNOWN
+        if history is None or is_unknown or (history.epoch, history.pid) != (record.epoch, status.pid):
+            history = self._histories[record.name] = _ReplicaHistory(record.epoch, status.pid, now, now)
+        if replica.is_ready:
+            history.start_time, history.ready_time = now, min(history.ready_time, now)
+        else:
+            history.ready_time = math.inf
+        is_catching_up = False
+        if progress and history.progress:
+            is_catching_up = progress.lag_s < history.progress.lag_s
+            if progress.processed_tick > history.progress.processed_tick:
+                history.first_advance_time, history.last_advance_time = min(history.first_advance_time, now), now
+        if replica.is_ready or is_catching_up or status.state is not ProcessState.RUNNING:
+            history.progress_time = now
+        history.progress = progress
 
-    def assess_rollouts(
-        self,
-        processes: Iterable[ProcessSpec],
-        replicas: Mapping[str, ReplicaRecord],
-        get_status: Callable[[str], ProcessStatus],
-        now: float,
-    ) -> RolloutAssessment:
-        assessment = RolloutAssessment()
-        for process in processes:
-            template = build_template(process)
-            placed = [name for name in list_replica_names(process) if name in replicas]
-            updated = [name for name in placed if replicas[name].process == template]
-            for status in map(get_status, updated if updated != placed else ()):
-                _, ready_time = self._ready_times.get(status.name, (None, now))
-                if now - ready_time < process.min_ready_s + (FAILURE_COOLDOWN_S if status.last_error else 0):
-                    assessment.unproven_replicas.add(status.name)
-                    if status.last_error:
-                        assessment.failures.setdefault(process.name, status)
-        return assessment
+    def forget_replica(self, name: str) -> None:
+        self._histories.pop(name, None)
+
+    def decide_rollout(
+        self, process: ProcessSpec, record: RolloutRecord, replicas: Sequence[ReplicaObservation], now: float
+    ) -> RolloutDecision:
+        """`replicas` are the placed ones of `process`, and `record` is its stored record."""
+        version = build_template(process)
+        for replica in replicas:
+            self.observe_replica(replica, now)
+        if record.failure and record.failure.version != version:
+            record = replace(record, failure=None)
+        if record.good_version is None:
+            # A version that is replaced within `min_ready_s` of its first start is still better than a failed one.
+            versions = (replica.record.process for replica in replicas if replica.is_ready)
+            record = replace(record, good_version=next((other for other in versions if other != version), None))
+        if version == record.good_version:
+            return RolloutDecision(record, set())
+
+        updated = [replica for replica in replicas if replica.record.process == version]
+        unproven = {replica.record.name for replica in updated if not self._is_proven(process, replica, now)}
+        # Without a good version there is nothing to return to, and the agents keep restarting this one.
+        if record.good_version and not record.failure:
+            failures = (self._find_failure(process, replica, now) for replica in updated)
+            record = replace(record, failure=next(filter(None, failures), None))
+        is_complete = bool(updated) and len(updated) == len(replicas) and not unproven and not record.failure
+        if is_complete and (record.good_version is None or any(map(self._has_processed_data, updated))):
+            record = RolloutRecord(good_version=version)
+        return RolloutDecision(record, unproven if record.good_version else set())
+
+    def _is_proven(self, process: ProcessSpec, replica: ReplicaObservation, now: float) -> bool:
+        # A follower that hangs at once still looks ready until its lag has grown to the limit.
+        min_ready_s = max(process.min_ready_s, 2 * replica.progress.lag_limit_s if replica.progress else 0)
+        return now - self._histories[replica.record.name].ready_time >= min_ready_s
+
+    def _has_processed_data(self, replica: ReplicaObservation) -> bool:
+        """A follower of saved data that is replaced between runs can hang only when the next run gives it a batch."""
+        history = self._histories[replica.record.name]
+        processing_s = history.last_advance_time - history.first_advance_time
+        return replica.progress is None or processing_s >= replica.progress.lag_limit_s
+
+    def _find_failure(self, process: ProcessSpec, replica: ReplicaObservation, now: float) -> RolloutFailure | None:
+        history = self._histories[replica.record.name]
+        if replica.status.last_error:
+            cause = replica.status.last_error
+        elif now - history.progress_time > FOLLOWER_STALL_TIMEOUT_S:
+            cause = f"it is behind the data that it follows, and has not caught up for {FOLLOWER_STALL_TIMEOUT_S:g} s"
+        elif now - history.start_time > process.ready_timeout_s:
+            cause = f"it was not ready within ready_timeout_s={process.ready_timeout_s:g}"
+        else:
+            return None
+        return RolloutFailure(replica.record.process, replica.record.name, cause)

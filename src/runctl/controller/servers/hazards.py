@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from runctl.controller.processes.placement import describe_pinned_replicas, list_pinned_replicas
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
-from runctl.controller.slots.capacity import CapacitySnapshot, list_owned_slots
+from runctl.controller.slots.capacity import CapacityTracker, list_owned_slots
 from runctl.controller.slots.placement import place_slots
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
@@ -69,9 +69,9 @@ class DrainHazards:
         }
         if server_name in owners.values():
             draining_servers = {*removed_servers, *self._store.directives.draining_servers}
-            snapshot = CapacitySnapshot(self._table, self._progress, self._membership, draining_servers)
-            candidates = list(snapshot.candidates.values())
-            placement = place_slots([snapshot.build_load(slot) for slot in owners], candidates)
+            capacity = CapacityTracker(self._table, self._progress, self._membership, draining_servers)
+            candidates = capacity.ledger.list_candidates()
+            placement = place_slots([capacity.build_load(slot) for slot in owners], candidates)
             if unplaced := [slot for slot in owners if slot not in placement]:
                 yield f"no other server has capacity for slots {format_slots(unplaced)}"
 

@@ -36,8 +36,6 @@ class Member:
     return_time: float = 0.0
     # Until when nodesets avoid this storage node, because writers could not use it.
     avoidance_end_time: float = 0.0
-    # When it was last sent changed leases. It is infinite while a change waits to be sent.
-    assignment_time: float = 0.0
     past_incarnations: deque[Incarnation | None] = field(default_factory=lambda: deque(maxlen=8))
 
     @property

@@ -1,26 +1,22 @@
 """Tells each readout process its leases."""
 
-import asyncio
-import itertools
 from collections.abc import Callable
 
 from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.capacity import compute_slot_capacity
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
+from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.model.directives import Directives
 from runctl.model.extents import list_extent_ranges
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges, to_ticks
-from runctl.node.pacing import SLICE_INTERVAL_S
-from runctl.node.signals import Signal
 from runctl.protocol.leases import AssignedSlot, Assignment, ReportProgress
 
 # A new final tick only lets a writer forget extents, so it is sent up to this many progress intervals later.
 REFRESH_INTERVAL_COUNT = 20
-# The assignments that are built in one iteration of the event loop.
-SLICE_SIZE = 12
 
 
 class AssignmentPublisher:
@@ -29,40 +25,34 @@ class AssignmentPublisher:
         table: SlotTable,
         progress: ProgressTable,
         membership: Membership,
+        work: WorkQueue,
         get_directives: Callable[[], Directives],
     ) -> None:
         self._table = table
         self._progress = progress
         self._membership = membership
         self._get_directives = get_directives
-        self._changed = Signal()
-        # When each readout node must get a new assignment.
-        self._deadlines: dict[str, float] = {}
+        self._work = work
         # What the latest assignment of each slot had, if it had any.
         self._unavailable_ranges: dict[SlotId, dict[Stream, list[TickRange]]] = {}
         table.record_listeners.append(self._mark_writers)
         progress.listeners.append(self._check_report)
 
-    async def run(self) -> None:
-        sent_counts = itertools.count(1)
-        while True:
-            await self._changed.wait(2 * self._membership.timing.progress_interval_s)
-            for name, deadline in list(self._deadlines.items()):
-                member = self._membership.members.get(name)
-                # A process without a connection is marked again when it registers. A silent one gets nothing until
-                # it returns, because the assignment would wait in its socket and be outdated by then.
-                if deadline <= self._membership.clock.time and (member is None or member.is_alive):
-                    del self._deadlines[name]
-                    if member and member.connection:
-                        member.assignment_time = min(member.assignment_time, self._membership.clock.time)
-                        member.connection.send(self._build_assignment(member))
-                        if next(sent_counts) % SLICE_SIZE == 0:
-                            await asyncio.sleep(SLICE_INTERVAL_S)
-
     def mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
-            self._deadlines[member.node.name], member.assignment_time = 0.0, float("inf")
-            self._changed.notify()
+            self._work.add_item(self._send_assignment, member.node.name, WorkPriority.LEASES)
+
+    def _send_assignment(self, node: str) -> None:
+        # A process without a connection is marked again when it registers. A silent one gets nothing until it returns,
+        # because the assignment would wait in its socket and be outdated by then.
+        member = self._membership.members.get(node)
+        if member is None or member.connection is None:
+            return
+        if member.is_alive:
+            member.connection.send(self._build_assignment(member))
+        else:
+            delay_s = self._membership.timing.progress_interval_s
+            self._work.add_delayed_item(self._send_assignment, node, WorkPriority.LEASES, delay_s)
 
     def _mark_writers(self, old: SlotRecord, new: SlotRecord) -> None:
         old_leases, new_leases = (
@@ -70,9 +60,10 @@ class AssignmentPublisher:
         )
         delay_s = REFRESH_INTERVAL_COUNT * self._membership.timing.progress_interval_s
         for writer in filter(None, new_leases | old_leases):
-            self._deadlines.setdefault(writer.node, self._membership.clock.time + delay_s)
-            if old_leases != new_leases and (member := self._membership.members.get(writer.node)):
-                self.mark_member(member)
+            if old_leases == new_leases:
+                self._work.add_delayed_item(self._send_assignment, writer.node, WorkPriority.PERIODIC_COMMITS, delay_s)
+            else:
+                self._work.add_item(self._send_assignment, writer.node, WorkPriority.LEASES)
 
     def _check_report(self, report: ReportProgress) -> None:
         """A standby can report its dead owner's last extents after their nodes are known to be down."""
@@ -92,7 +83,8 @@ class AssignmentPublisher:
         leases = [lease for slot in slots for lease in slot.leases]
         names = [item.node for lease in leases for item in (lease.writer, *lease.nodeset) if item]
         addresses = {name: spec.nodes_by_name[name].address for name in names if name in spec.nodes_by_name}
-        return Assignment(slots, addresses, to_ticks(spec.ring_depth_s), spec.grid_ticks)
+        slot_capacity = compute_slot_capacity(member.node)
+        return Assignment(slots, addresses, to_ticks(spec.ring_depth_s), spec.grid_ticks, slot_capacity)
 
     def _describe_slot(self, spec: SlotSpec) -> AssignedSlot:
         slot, valid_leases = spec.slot, self._table.get_record(spec.slot).list_valid_leases()

@@ -1,9 +1,11 @@
-"""When a slot's owner or standby is replaced, and when a replaced one is retired. Nothing here does I/O.
+"""When a slot gets an auxiliary writer, when a writer is replaced, and when its lease is retired. There is no I/O here.
 
-The other writer keeps the data safe meanwhile, so eviction is slow and has four rules, which are the members of Cause.
+Adding a writer is safe and cheap, so it happens on suspicion. Moving a slot is neither urgent nor free, so it needs one
+of the facts in `Cause`. No rule judges whether a writer is slow: the writers share the work by their own progress, and
+the controller only observes who did it.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Hashable, Mapping
 from enum import Enum
 
 from msgspec import Struct
@@ -14,15 +16,23 @@ ISOLATION_CRASH_COUNT = 3
 # A crash is counted after the slot is placed again, so this is the first crash after a placement in isolation.
 EXCLUSIVE_CRASH_COUNT = ISOLATION_CRASH_COUNT + 2
 CRASH_WINDOW_S = 60.0
-MAX_BACKOFF = 32
+MAX_BACKOFF_FACTOR = 32
 # The longest that a replaced writer which saves nothing keeps its lease for the data in its memory.
 MAX_RETIREMENT_DELAY_S = 60.0
+# An owner is superseded while it saves at most this fraction of its slot's ticks, and other writers save the rest.
+MAX_SUPERSEDED_SHARE = 0.1
+# These two are fractions of the eviction timeout. A new lease counts as a fault until its writer has reported it, so
+# faults start an auxiliary writer only after a delay.
+AUXILIARY_DELAY_FRACTION = 1 / 3
+MAX_OBSERVATION_GAP_FRACTION = 1 / 2
 
 
 class Cause(Enum):
+    """Why a writer is replaced. The value completes "the slot got a new owner because"."""
+
     EXITED = "its owner exited or left the configuration"
+    SILENT = "its owner was silent"
     SUPERSEDED = "its standby was saving and its owner was not"
-    STALLED = "its owner was not saving and its standby was not known to work"
     OPERATOR = "an operator asked"
 
 
@@ -32,90 +42,163 @@ class WriterStatus(Struct, frozen=True, kw_only=True):
     has_exited: bool = False
     # Its server is draining or no longer cabled, or its capacity was lowered.
     must_leave: bool = False
+    # The time since its last heartbeat or report. It is 0 until the writer counts as down.
+    silence_s: float = 0.0
     # It reports, and has its newest lease and the current schedule.
     is_current: bool = False
     # It reports that it can save, whether or not it has to.
     is_working: bool = False
+    # It is current and working, and does not leave the slot to another writer.
     is_saving: bool = False
+    # It is saving, but the slot's oldest unsaved tick has waited longer than help from a standby explains.
+    is_behind: bool = False
+    # Its fraction of the ticks that the slot's writers have saved recently.
+    saved_share: float = 0.0
     # It does not report, or it reports a fault of a front-end or of storage that the controller finds working.
     is_at_fault: bool = False
     # It holds unsaved ticks that have left the ring, or soon will.
     has_only_copy: bool = False
-    # It cannot have been failing for its own fault since before this time.
-    earliest_failure_time: float = 0.0
-    # Its last heartbeat, if it is down. Every controller knows that, so a new term does not start counting again.
-    silence_time: float = float("inf")
+    # It could still reach a copyset after the loss of any one rack.
+    has_spare_node: bool = True
+
+    @property
+    def is_ready(self) -> bool:
+        return self.is_current and self.is_working
+
+    @property
+    def is_keeping_up(self) -> bool:
+        return self.is_saving and not self.is_behind
+
+
+Statuses = Mapping[Writer, WriterStatus]
+
+
+def is_owner_superseded(owner: WriterStatus, others: Collection[WriterStatus]) -> bool:
+    """Return whether `others` do the work of `owner`, and keep up with it."""
+    if not any(other.is_keeping_up for other in others):
+        return False
+    others_share = sum(other.saved_share for other in others)
+    # Between runs nothing is saved. Then it suffices that another writer has taken over from an owner at fault.
+    if owner.is_at_fault and (owner.is_current or others_share == 0):
+        return True
+    # Two writers that cannot hear each other both save everything, so both shares must agree.
+    return owner.saved_share <= MAX_SUPERSEDED_SHARE and others_share >= 1 - MAX_SUPERSEDED_SHARE
+
+
+class DurationTracker:
+    """Measures for how long each key has been in every observation."""
+
+    def __init__(self) -> None:
+        self._start_times: dict[Hashable, float] = {}
+        self._observation_time = 0.0
+
+    def observe_keys(self, keys: Collection[Hashable], now: float, max_gap_s: float = float("inf")) -> None:
+        """Two observations that are over `max_gap_s` apart say nothing about the time between them."""
+        known_times = self._start_times if now - self._observation_time <= max_gap_s else {}
+        self._start_times = {key: known_times.get(key, now) for key in keys}
+        self._observation_time = now
+
+    def get_duration(self, key: Hashable) -> float:
+        return self._observation_time - self._start_times.get(key, self._observation_time)
 
 
 class SlotHistory:
+    """Call `observe_writers` first. The other methods decide on its latest arguments."""
+
     def __init__(self) -> None:
-        # When each writer's latest failure began, and when it was last observed.
-        self._failure_times: dict[Writer, tuple[float, float]] = {}
-        self._failing_writers: set[Writer] = set()
-        # Since when each failing writer has been at fault.
-        self._fault_times: dict[Writer, float] = {}
-        self._backoff = 1
+        self._unready = DurationTracker()
+        self._at_fault = DurationTracker()
+        self._superseded = DurationTracker()
         self._crash_count, self._crash_time = 0, float("-inf")
+        # The nodes that have been the auxiliary writer since the slot last had a writer that kept up.
+        self.auxiliary_nodes: list[str] = []
 
-    def observe_writers(self, statuses: Mapping[Writer, WriterStatus], now: float) -> None:
-        failing = {writer for writer, status in statuses.items() if not (status.is_current and status.is_working)}
-        self._failure_times = {writer: times for writer, times in self._failure_times.items() if writer in statuses}
-        for writer in failing:
-            start_time = self._failure_times[writer][0] if writer in self._failing_writers else now
-            status = statuses[writer]
-            self._failure_times[writer] = max(min(start_time, status.silence_time), status.earliest_failure_time), now
-        self._failing_writers = failing
-        self._fault_times = {
-            writer: max(
-                self._fault_times.get(writer, min(now, statuses[writer].silence_time)), self._failure_times[writer][0]
-            )
-            for writer in failing
-            if statuses[writer].is_at_fault
-        }
+    def observe_writers(self, record: SlotRecord, statuses: Statuses, now: float, timeout_s: float) -> None:
+        """`timeout_s` is the eviction timeout."""
+        self._record, self._statuses, self._now, self._timeout_s = record, statuses, now, timeout_s
+        max_gap_s = MAX_OBSERVATION_GAP_FRACTION * timeout_s
+        self._unready.observe_keys([writer for writer in statuses if not statuses[writer].is_ready], now)
+        self._at_fault.observe_keys([writer for writer in statuses if statuses[writer].is_at_fault], now, max_gap_s)
+        self._superseded.observe_keys([writer for writer in statuses if self._is_superseded(writer)], now, max_gap_s)
+        auxiliary = record.find_writer(WriterRole.AUXILIARY)
+        if any(status.is_keeping_up for status in statuses.values()):
+            self.auxiliary_nodes.clear()
+        elif auxiliary and self.auxiliary_nodes[-1:] != [auxiliary.node]:
+            self.auxiliary_nodes.append(auxiliary.node)
 
-    def find_cause(
-        self, writer: Writer, statuses: Mapping[Writer, WriterStatus], now: float, timeout_s: float
-    ) -> Cause | None:
-        status = statuses[writer]
-        if status.has_exited:
-            return Cause.EXITED
-        if self._get_failure_duration(writer, now) > timeout_s:
-            for other in statuses.keys() - self._failing_writers:
-                if other not in self._failure_times or now - self._failure_times[other][1] > timeout_s:
-                    return Cause.SUPERSEDED
-            # The first two moves are prompt, because the second owner may share the first one's fault.
-            if now - self._fault_times.get(writer, now) > timeout_s * max(1, self._backoff // 2):
-                return Cause.STALLED
-        return Cause.OPERATOR if status.must_leave else None
+    def find_causes(self) -> dict[Writer, Cause]:
+        """Return the writers that should give up their role."""
+        causes = {}
+        for role in (WriterRole.OWNER, WriterRole.STANDBY, WriterRole.AUXILIARY):
+            writer = self._record.find_writer(role)
+            if writer and (cause := self._find_cause(writer, role)):
+                causes[writer] = cause
+        return causes
 
-    def can_retire(self, record: SlotRecord, lease: Lease, statuses: Mapping[Writer, WriterStatus], now: float) -> bool:
+    def needs_auxiliary(self) -> bool:
+        """Return whether the owner and the standby do not suffice, although a third writer might."""
+        writers = list(filter(None, (self._record.owner, self._record.find_writer(WriterRole.STANDBY))))
+        statuses = [self._statuses[writer] for writer in writers]
+        if not writers or any(status.is_keeping_up for status in statuses):
+            return False
+        if any(status.is_behind for status in statuses):
+            # An isolated slot is behind after each crash, and would crash the auxiliary writer too.
+            return not self.is_isolated(self._now)
+        delay_s = AUXILIARY_DELAY_FRACTION * self._timeout_s
+        return all(
+            self._statuses[writer].silence_s or self._at_fault.get_duration(writer) > delay_s for writer in writers
+        )
+
+    def can_retire(self, lease: Lease) -> bool:
         """A writer that still reports is fenced only after its successor saves, and not while it has the only copy."""
         assert lease.writer
-        status, owner = statuses[lease.writer], record.owner
+        record, statuses = self._record, self._statuses
+        status, standby = statuses[lease.writer], record.find_writer(WriterRole.STANDBY)
         if status.has_exited:
             return True
-        if lease.writer in (owner, record.find_writer(WriterRole.STANDBY)):
+        if lease.writer in (record.owner, standby, record.find_writer(WriterRole.AUXILIARY)):
             return status.is_current
-        if status.has_only_copy and self._get_failure_duration(lease.writer, now) < MAX_RETIREMENT_DELAY_S:
+        if status.has_only_copy and self._unready.get_duration(lease.writer) < MAX_RETIREMENT_DELAY_S:
             return False
-        return owner is None or statuses[owner].is_saving or (statuses[owner].is_current and not status.is_working)
+        if record.owner is None:
+            return True
+        if not status.is_working:
+            return statuses[record.owner].is_current
+        # Until a new standby has its lease, this writer is the one that would take over from the owner.
+        return statuses[record.owner].is_saving and (standby is None or statuses[standby].is_current)
 
-    def record_move(self, cause: Cause, now: float) -> None:
+    def record_crash(self, now: float) -> None:
         is_recent = now - self._crash_time < CRASH_WINDOW_S
-        if cause is Cause.EXITED:
-            self._crash_count, self._crash_time = 1 + (self._crash_count if is_recent else 0), now
-        self._backoff = min(2 * self._backoff, MAX_BACKOFF) if cause is Cause.STALLED else 1
+        self._crash_count, self._crash_time = 1 + (self._crash_count if is_recent else 0), now
+
+    def get_crash_expiry_time(self) -> float:
+        return self._crash_time + CRASH_WINDOW_S
 
     def is_isolated(self, now: float) -> bool:
-        return self._crash_count >= ISOLATION_CRASH_COUNT and now - self._crash_time < CRASH_WINDOW_S
+        return self._crash_count >= ISOLATION_CRASH_COUNT and now < self.get_crash_expiry_time()
 
     def needs_own_process(self, now: float) -> bool:
         return self.is_isolated(now) and self._crash_count >= EXCLUSIVE_CRASH_COUNT
 
-    def is_obsolete(self, now: float, timeout_s: float) -> bool:
-        """Return whether an empty history would lead to the same decisions."""
-        last_failure_time = max([end for _, end in self._failure_times.values()], default=float("-inf"))
-        return now - last_failure_time > timeout_s and now - self._crash_time > CRASH_WINDOW_S
+    def _is_superseded(self, writer: Writer) -> bool:
+        status = self._statuses[writer]
+        others = [self._statuses[other] for other in self._statuses if other != writer]
+        if writer == self._record.owner:
+            return is_owner_superseded(status, others)
+        is_useful = status.is_saving if writer == self._record.find_writer(WriterRole.AUXILIARY) else status.is_ready
+        return not is_useful and any(other.is_keeping_up for other in others)
 
-    def _get_failure_duration(self, writer: Writer, now: float) -> float:
-        return now - self._failure_times[writer][0] if writer in self._failing_writers else 0.0
+    def _find_cause(self, writer: Writer, role: WriterRole) -> Cause | None:
+        status = self._statuses[writer]
+        if status.has_exited:
+            return Cause.EXITED
+        if status.silence_s > (0 if role is WriterRole.AUXILIARY else self._timeout_s):
+            return Cause.SILENT
+        if self._superseded.get_duration(writer) > self._timeout_s:
+            return Cause.SUPERSEDED
+        if role is WriterRole.AUXILIARY:
+            # It shares the fault of the other two. So may every server, and then further attempts should be rare.
+            backoff_factor = min(2 ** (len(self.auxiliary_nodes) - 1), MAX_BACKOFF_FACTOR)
+            if self._at_fault.get_duration(writer) > backoff_factor * self._timeout_s:
+                return Cause.SUPERSEDED
+        return Cause.OPERATOR if status.must_leave else None

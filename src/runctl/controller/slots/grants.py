@@ -8,6 +8,9 @@ from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Epoch
 from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
 
+# In the order of their epochs.
+ACTIVE_ROLES = (WriterRole.OWNER, WriterRole.STANDBY, WriterRole.AUXILIARY)
+
 
 def assign_writers(
     record: SlotRecord,
@@ -15,17 +18,19 @@ def assign_writers(
     standby: Writer | None,
     nodeset: tuple[StorageReplica, ...],
     replica_count: int,
+    auxiliary: Writer | None = None,
 ) -> SlotRecord:
-    """A writer keeps its epoch if its nodeset is unchanged, and the standby's epoch stays above the owner's."""
-    current = [lease for lease in record.leases if lease.role in (WriterRole.OWNER, WriterRole.STANDBY)]
-    expected = [(writer, nodeset, replica_count) for writer in (owner, standby) if writer]
-    if [(lease.writer, lease.nodeset, lease.replica_count) for lease in current] == expected:
+    """A writer keeps its epoch if its nodeset is unchanged, and the epochs stay in the order of ACTIVE_ROLES."""
+    writers = owner, standby, auxiliary
+    current = [lease for lease in record.leases if lease.role in ACTIVE_ROLES]
+    has_same_terms = all((lease.nodeset, lease.replica_count) == (nodeset, replica_count) for lease in current)
+    if has_same_terms and writers == tuple(map(record.find_writer, ACTIVE_ROLES)):
         return record
     leases = {
         lease.epoch: replace(lease, role=WriterRole.OUTGOING) if lease in current else lease for lease in record.leases
     }
     last_epoch, min_epoch = record.last_epoch, 0
-    for role, writer in ((WriterRole.OWNER, owner), (WriterRole.STANDBY, standby)):
+    for role, writer in zip(ACTIVE_ROLES, writers, strict=True):
         if writer:
             terms = writer, nodeset, replica_count
             kept = [lease.epoch for lease in current if (lease.writer, lease.nodeset, lease.replica_count) == terms]

@@ -7,9 +7,9 @@ from runctl.etcd.keys import parse_log_key
 from runctl.etcd.mirror import TableView
 from runctl.etcd.store import ABSENT_REVISION, Transaction
 from runctl.model.extents import Extent
-from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps, remove_overlaps, subtract_overruns
+from runctl.model.gaps import Gap, GapReason, clip_gaps, remove_overlaps, select_gaps, subtract_overruns
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 
 ValueT = TypeVar("ValueT", Extent, Gap)
 
@@ -67,10 +67,5 @@ class LossIndex(LogIndex[Gap]):
 
     def build_insertion(self, slot: SlotId, stream: Stream, losses: list[Gap]) -> Transaction:
         """Return the transaction that adds the ticks of `losses`. It has no puts if all are indexed."""
-        merged = self.list_losses(slot, stream)
-        for loss in losses:
-            merged = subtract_overruns(merged, [loss])
-            covered = [(gap.start_tick, gap.end_tick) for gap in merged]
-            new_ranges = subtract_ranges([(loss.start_tick, loss.end_tick)], covered)
-            merged = merge_gaps([*merged, *(Gap(start, end, loss.reason) for start, end in new_ranges)])
-        return self.build_replacement(slot, stream, merged)
+        indexed = subtract_overruns(self.list_losses(slot, stream), losses)
+        return self.build_replacement(slot, stream, select_gaps([*indexed, *subtract_overruns(losses, losses)]))

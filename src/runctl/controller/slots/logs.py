@@ -1,40 +1,46 @@
-"""The log reconciler: it gathers the inputs of `log.commit`, and sends the fences, copies and commits that follow."""
+"""The log reconciler: it runs `log.commit` for a slot when needed, and sends the resulting fences, copies and commits.
+
+A slot whose logs only grow needs no decision, because readers use the writers' reports. It gets one when:
+
+- someone awaits ranges that are now saved, such as the end of a run or of an archive file;
+- extents have been trimmed, a lease has been retired, or a fence is in progress;
+- requested ticks are lost, by a writer's report or because they have left the ring;
+- a reader or the archive waits at a hole that no writer can fill, such as the one between two runs;
+- MAX_COMMIT_INTERVAL_S has passed.
+
+Each of these events queues `_check_slot`, which also sets a timer for the only condition that no event announces: the
+time at which the slot's first unsaved tick leaves the ring.
+"""
 
 import asyncio
 import logging
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+
+from msgspec.structs import replace
 
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.slots.fences import FenceSender
+from runctl.controller.slots.log_facts import FactCollector, is_rebuilding
 from runctl.controller.slots.nodesets import NodesetSelector
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
+from runctl.controller.work_queue import WorkPriority
 from runctl.etcd.store import Outcome
-from runctl.log.commit import LogFacts, decide_slot
-from runctl.log.requests import LogRequest
+from runctl.log.commit import SlotDecision, decide_slot
 from runctl.model.directives import Directives
 from runctl.model.extents import Extent, StorageReplica
-from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord, WriterRole
-from runctl.model.schedule import compute_max_lookback_s
-from runctl.model.ticks import (
-    MAX_TICK,
-    MIN_TICK,
-    TICKS_PER_SECOND,
-    Tick,
-    floor_to_grid,
-    intersect_ranges,
-    merge_ranges,
-    to_ticks,
-)
+from runctl.model.schedule import Schedule
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, intersect_ranges, to_seconds
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
-from runctl.node.pacing import SLICE_INTERVAL_S
-from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
+from runctl.protocol.leases import ReportProgress
 from runctl.protocol.storage import CopyRange, Priority
 from runctl.transport.errors import TransportError
 
@@ -42,22 +48,8 @@ logger = logging.getLogger(__name__)
 
 # Reported extents are committed at least this often, which bounds what writers and controllers hold in memory.
 MAX_COMMIT_INTERVAL_S = 60.0
-# The slots that are decided in one iteration of the event loop.
-SLICE_SIZE = 8
-FENCE_BATCH_SIZE = 300
-# A cluster with few slots is scanned more often, so that its holes close sooner.
-SCANNED_SLOTS_PER_S = 200
-
-
-def _is_rebuilding(record: SlotRecord) -> bool:
-    return any(lease.writer is None for lease in record.leases)
-
-
-def _find_held_tick(progress: SlotProgress, stream: Stream) -> Tick:
-    """Return the first tick that the writer holds in memory, or that may be on its way there from the ring."""
-    logs = [log for log in progress.streams if log.stream is stream]
-    reads = [log.reading for log in logs if log.reading and progress.state in WORKING_STATES]
-    return min([*reads, *(log.queued[0] for log in logs if log.queued)], default=(MAX_TICK,))[0]
+# The periodic commits of this many consecutive slots share a transaction. The next group's are one second earlier.
+PERIODIC_GROUP_SLOT_COUNT = 16
 
 
 class LogReconciler:
@@ -71,46 +63,30 @@ class LogReconciler:
         get_directives: Callable[[], Directives],
         get_past_tick: Callable[[], Tick | None],
     ) -> None:
-        """`get_past_tick` returns a tick that the detector has certainly passed, or None if no clock can be trusted.
-
-        `history` has the requests of settled runs and dumps, which a log that is rebuilt must honour too.
-        """
         self._table = table
         self._progress = progress
         self._requests = requests
-        self._history = history
+        self._facts = FactCollector(table, progress, requests, history, membership, get_past_tick)
         self._membership = membership
-        self._clock = membership.clock
+        self._work = work = progress.work
         self._get_directives = get_directives
-        self._get_past_tick = get_past_tick
-        self._start_time = self._clock.time
-        self._group = asyncio.TaskGroup()
-        self._fences = FenceSender(membership, self._group, table.request_commit)
+        self._fences = FenceSender(membership, work, partial(self._queue_checks, priority=WorkPriority.FENCES))
         self._copying_slots: set[SlotId] = set()
-        self._commit_times: defaultdict[SlotId, float] = defaultdict(lambda: self._start_time)
+        # Their checks found another commit in progress, and are repeated when it changes the record.
+        self._blocked_slots: set[SlotId] = set()
+        table.request_listeners.append(self._queue_checks)
+        table.reader_listeners.append(self._observe_reader)
+        table.record_listeners.append(self._observe_record)
+        progress.listeners.append(self._observe_report)
+        requests.listeners.append(self._observe_schedule)
 
     async def run(self) -> None:
-        table, scan_time = self._table, self._start_time
-        async with self._group:
-            while True:
-                interval_s = self._membership.timing.progress_interval_s
-                await table.commit_requested.wait(interval_s / 2)
-                slots = table.due_slots & table.records.keys()
-                if self._clock.time - scan_time >= min(2 * interval_s, len(table.records) / SCANNED_SLOTS_PER_S):
-                    scan_time, slots = self._clock.time, set(table.records)
-                ring_tick = self._find_ring_tick(0.0)
-                for index, slot in enumerate(
-                    (slot for slot in sorted(slots) if self._needs_decision(slot, ring_tick)), 1
-                ):
-                    self._reconcile_slot(table.get_record(slot))
-                    if index % FENCE_BATCH_SIZE == 0:
-                        self._fences.send_fences()
-                    if index % SLICE_SIZE == 0:
-                        await asyncio.sleep(SLICE_INTERVAL_S)
-                self._fences.send_fences()
+        """Queue each slot's first check. The work queue does the rest."""
+        for slot, record in sorted(self._table.records.items()):
+            self._observe_record(SlotRecord(slot), record)
 
     def list_conditions(self) -> Iterator[Condition]:
-        if waiting := self._fences.find_overdue_nodes(self._get_directives().lost_nodes):
+        if waiting := self._fences.find_blocking_nodes(self._get_directives().lost_nodes):
             slots = tuple(sorted(waiting))
             servers = {node.removeprefix(f"{NodeKind.STORAGE}-") for nodes in waiting.values() for node in nodes}
             yield Condition(
@@ -122,112 +98,148 @@ class LogReconciler:
                 slots=slots,
             )
 
-    def _is_due(self, slot: SlotId) -> bool:
-        return slot in self._table.due_slots or self._clock.time - self._commit_times[slot] > MAX_COMMIT_INTERVAL_S
+    def _observe_record(self, old: SlotRecord, new: SlotRecord) -> None:
+        if not old.logs:
+            offset_s = new.slot // PERIODIC_GROUP_SLOT_COUNT % MAX_COMMIT_INTERVAL_S
+            self._queue_periodic_commit(new.slot, MAX_COMMIT_INTERVAL_S - offset_s)
+        if not old.logs or old.leases != new.leases or new.slot in self._blocked_slots:
+            self._queue_checks([new.slot], WorkPriority.FENCES)
+
+    def _observe_report(self, report: ReportProgress) -> None:
+        for progress in report.slots:
+            if progress.slot in self._table.awaited_ranges:
+                self._queue_checks([progress.slot])
+            for log in progress.streams:
+                if log.losses:
+                    self._queue_later_check(progress.slot)
+
+    def _observe_reader(self, slot: SlotId, stream: Stream) -> None:
+        """A follower cannot pass the hole between two runs until that is committed as `not_requested`."""
+        hole = self._progress.list_unsaved_ranges(slot, stream)[0]
+        if not clip_ranges(self._requests.list_ranges(slot, stream), *hole):
+            self._table.await_ranges(slot, stream, [hole])
+
+    def _observe_schedule(self, old: Schedule, new: Schedule) -> None:
+        """A slot has no timer for ticks that were not requested at its latest check, so all slots need another."""
+        old_windows = [replace(window, stop_tick=MAX_TICK) for window in old.windows]
+        new_windows = [window for window in new.windows if replace(window, stop_tick=MAX_TICK) not in old_windows]
+        delay_s = self._compute_expiry_delay(min((window.start_tick for window in new_windows), default=MAX_TICK))
+        self._work.add_delayed_item(self._queue_all_checks, None, WorkPriority.SETTLEMENT, delay_s)
+
+    def _queue_all_checks(self, _key: None) -> None:
+        self._queue_checks(self._table.records)
+
+    def _queue_checks(self, slots: Iterable[SlotId], priority: WorkPriority = WorkPriority.SETTLEMENT) -> None:
+        for slot in slots:
+            self._work.add_item(self._check_slot, slot, priority)
+
+    def _queue_later_check(self, slot: SlotId, delay_s: float = 0.0) -> None:
+        """The facts change with the writers' reports, so a timer that is shorter than their interval gains nothing."""
+        delay_s = max(delay_s, self._membership.timing.progress_interval_s)
+        self._work.add_delayed_item(self._check_slot, slot, WorkPriority.SETTLEMENT, delay_s)
+
+    def _queue_periodic_commit(self, slot: SlotId, delay_s: float) -> None:
+        self._work.add_delayed_item(self._commit_periodically, slot, WorkPriority.PERIODIC_COMMITS, delay_s)
+
+    def _commit_periodically(self, slot: SlotId) -> None:
+        """This commit also closes the holes that nobody waits for."""
+        self._queue_periodic_commit(slot, MAX_COMMIT_INTERVAL_S)
+        self._table.due_slots.add(slot)
+        self._check_slot(slot)
+
+    def _check_slot(self, slot: SlotId) -> None:
+        table = self._table
+        if slot not in table.records:
+            return
+        if table.is_busy(slot) or slot in table.reserved_slots:
+            self._blocked_slots.add(slot)
+            self._queue_later_check(slot)
+            return
+        self._blocked_slots.discard(slot)
+        delay_s = self._compute_decision_delay(table.records[slot])
+        if delay_s <= 0:
+            self._reconcile_slot(table.records[slot])
+        if delay_s < math.inf:
+            self._queue_later_check(slot, delay_s)
+
+    def _compute_decision_delay(self, record: SlotRecord) -> float:
+        """Return the time until the slot needs a decision, if no event comes first. This is cheaper than deciding."""
+        has_retired_lease = any(lease.role is WriterRole.RETIRED for lease in record.leases)
+        if has_retired_lease or self._fences.is_requested(record.slot) or self._is_commit_due(record):
+            return 0.0
+        return min((self._compute_gap_delay(record.slot, stream) for stream in record.logs), default=math.inf)
+
+    def _is_commit_due(self, record: SlotRecord) -> bool:
+        slot = record.slot
+        return slot in self._table.due_slots or any(
+            not intersect_ranges(awaited, self._progress.list_unsaved_ranges(slot, stream))
+            for stream in record.logs
+            for awaited in self._table.list_awaited_ranges(slot, stream)
+        )
+
+    def _compute_gap_delay(self, slot: SlotId, stream: Stream) -> float:
+        """Return the time until the log may have a gap that must be committed without waiting for other changes."""
+        unsaved, requested = self._progress.list_unsaved_ranges(slot, stream), self._requests.list_ranges(slot, stream)
+        skipped = self._table.get_log_state(slot, stream).skipped
+        if self._progress.losses[slot, stream] or intersect_ranges(requested, skipped):
+            return 0.0
+        delay_s = math.inf
+        if missing := intersect_ranges(requested, unsaved):
+            delay_s = self._compute_expiry_delay(missing[0][0])
+        hole_start_tick, hole_end_tick = unsaved[0]
+        if hole_end_tick == MAX_TICK or clip_ranges(requested, hole_start_tick, hole_end_tick):
+            return delay_s
+        if any(awaited[0][0] < hole_end_tick for awaited in self._table.list_awaited_ranges(slot, stream)):
+            if hole_end_tick <= self._facts.find_requestable_tick(slot, stream):
+                return 0.0
+            return min(delay_s, self._compute_expiry_delay(hole_end_tick))
+        return delay_s
+
+    def _compute_expiry_delay(self, tick: Tick) -> float:
+        """Return the time until `tick` leaves the ring. The clock can step, so it is at most the ring's depth."""
+        interval_s = self._membership.timing.progress_interval_s
+        ring_tick = self._facts.find_ring_tick(interval_s)
+        if ring_tick == MIN_TICK:
+            return 2 * interval_s
+        return min(to_seconds(tick - ring_tick), self._membership.spec.ring_depth_s)
 
     def _reconcile_slot(self, record: SlotRecord) -> None:
-        table, slot, is_due = self._table, record.slot, self._is_due(record.slot)
-        table.due_slots.discard(slot)
-        logs = {stream: self._collect_facts(record, stream) for stream in record.logs}
+        table, slot = self._table, record.slot
+        logs = {stream: self._facts.collect_facts(record, stream) for stream in record.logs}
         lost_nodes, replica_count = self._get_directives().lost_nodes, self._membership.spec.replica_count
         # A tick gets the highest epoch among the answers, and no writer reports the epochs of a log that is rebuilt.
-        is_deferred = _is_rebuilding(record) and self._fences.is_collecting_answers(slot, lost_nodes)
+        is_deferred = is_rebuilding(record) and self._fences.is_collecting_answers(slot, lost_nodes)
         answers = {} if is_deferred else self._fences.get_answers(slot)
         decision = decide_slot(record, logs, answers, lost_nodes, replica_count)
-        if is_due:
-            self._commit_times[slot] = self._clock.time
-        is_changed = decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks
-        if is_changed and (is_due or decision.is_urgent):
+        self._start_fence_or_copies(decision)
+        # The fence's answers will need a commit in a few milliseconds, which includes the reported extents too.
+        expects_answer = self._fences.is_awaiting_answer(slot, self._membership.timing.progress_interval_s)
+        if not decision.is_urgent and (expects_answer or not self._is_commit_due(record)):
+            return
+        table.due_slots.discard(slot)
+        if decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks:
             commit = table.commit_change(decision.record, decision.extents, decision.losses, decision.trimmed_ticks)
-            commit.add_done_callback(
-                lambda _: None if commit.result() is Outcome.APPLIED else table.due_slots.add(slot)
-            )
+            commit.add_done_callback(partial(self._finish_commit, decision))
+
+    def _finish_commit(self, decision: SlotDecision, commit: asyncio.Future[Outcome]) -> None:
+        slot = decision.record.slot
+        if commit.result() is not Outcome.APPLIED:
+            self._table.due_slots.add(slot)
+            self._queue_later_check(slot)
+        elif decision.is_partial:
+            self._table.request_commit([slot])
+
+    def _start_fence_or_copies(self, decision: SlotDecision) -> None:
+        slot = decision.record.slot
         if decision.copies:
             # A later answer may show that the data has enough copies.
             if slot not in self._copying_slots and not self._fences.is_awaiting_answer(slot):
                 self._copying_slots.add(slot)
-                self._group.create_task(self._copy_extents(slot, decision.copies))
+                self._work.start_task(self._copy_extents(slot, decision.copies))
         elif decision.fence:
             self._fences.request_fence(decision.record, decision.fence)
-        else:
+        elif not decision.is_partial:
             self._fences.discard_answers(slot)
-
-    def _needs_decision(self, slot: SlotId, ring_tick: Tick) -> bool:
-        """A cheap test that is false for a slot whose logs only grow, until it is due."""
-        record, progress = self._table.get_record(slot), self._progress
-        if self._table.is_busy(slot) or slot in self._table.reserved_slots:
-            return False
-        if self._is_due(slot):
-            return True
-        for stream, state in record.logs.items():
-            unsaved, requested = progress.list_unsaved_ranges(slot, stream), self._requests.list_ranges(slot, stream)
-            extents = self._table.extents.list_values(slot, stream)
-            if progress.losses[slot, stream]:
-                return True
-            # The hole before a new run is closed only after the command that started the run has finished.
-            is_run_established = unsaved[-1][0] - unsaved[0][1] > TICKS_PER_SECOND and not self._has_lookback(
-                slot, stream
-            )
-            if unsaved[0][1] <= ring_tick or is_run_established:
-                return True
-            if extents and extents[0].end_tick <= self._table.get_trimmed_tick(slot, stream):
-                return True
-            if requested and intersect_ranges([*state.skipped, (unsaved[0][0], ring_tick)], requested):
-                return True
-        return self._fences.is_requested(slot) or any(lease.role is WriterRole.RETIRED for lease in record.leases)
-
-    def _has_lookback(self, slot: SlotId, stream: Stream) -> bool:
-        spec = self._membership.spec.slots_by_id.get(slot)
-        return spec is not None and spec.dump_stream is stream
-
-    def _find_ring_tick(self, age_s: float) -> Tick:
-        """Return a tick that had certainly left the rings `age_s` ago."""
-        spec, past_tick = self._membership.spec, self._get_past_tick()
-        return (
-            floor_to_grid(past_tick - to_ticks(spec.ring_depth_s + age_s), spec.grid_ticks) if past_tick else MIN_TICK
-        )
-
-    def _collect_facts(self, record: SlotRecord, stream: Stream) -> LogFacts:
-        spec, timing, progress, slot = self._membership.spec, self._membership.timing, self._progress, record.slot
-        max_age_s, queued_tick = 0.0, MAX_TICK
-        for lease in record.list_valid_leases():
-            report = progress.find_report(lease.writer)
-            age_s = self._clock.time - (report.time if report else self._start_time)
-            # A writer that stays silent and cannot be replaced must not keep a loss pending.
-            if min(age_s, self._clock.time - self._membership.isolation_end_time) < 2 * timing.eviction_timeout_s:
-                # Until it has reported, it may hold any tick in memory, or know why it was lost.
-                max_age_s, queued_tick = max(max_age_s, age_s), queued_tick if report else MIN_TICK
-                if report and slot in report.slots:
-                    queued_tick = min(queued_tick, _find_held_tick(report.slots[slot], stream))
-        slot_spec = spec.slots_by_id.get(slot)
-        indexes = [self._requests, self._history] if _is_rebuilding(record) else [self._requests]
-        requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
-        return LogFacts(
-            trimmed_tick=self._table.get_trimmed_tick(slot, stream),
-            committed_extents=self._table.extents.list_values(slot, stream),
-            committed_losses=self._table.losses.list_losses(slot, stream),
-            reported_extents=progress.extents[slot, stream],
-            reported_losses=progress.losses[slot, stream],
-            unsavable=self._list_unsavable_ranges(record, requests[0]) if requests else [],
-            requested=merge_ranges(ticks for request in requests for ticks in request.ranges),
-            timely=merge_ranges(ticks for request in requests for ticks in request.timely_ranges),
-            # The margin is for a read that was in flight at the report.
-            expired_tick=self._find_ring_tick(max_age_s + timing.progress_interval_s),
-            queued_tick=queued_tick,
-            requestable_tick=self._find_ring_tick(compute_max_lookback_s(spec))
-            if self._has_lookback(slot, stream)
-            # After a cold start, a wrong clock can have saved ticks that are still far ahead.
-            else min(progress.get_saved_tick(slot, stream), self._get_past_tick() or MIN_TICK),
-        )
-
-    def _list_unsavable_ranges(self, record: SlotRecord, request: LogRequest) -> list[Gap]:
-        state, min_priority = self._progress.get_state(record.slot), Priority.DUMP
-        if state is CaptureState.STORAGE_FULL and (lease := record.find_lease(WriterRole.OWNER)):
-            members = filter(None, (self._membership.members.get(replica.node) for replica in lease.nodeset))
-            reports = filter(None, (member.storage_report for member in members if member.is_serving_storage))
-            if sum(report.min_priority <= Priority.DUMP for report in reports) < lease.replica_count:
-                min_priority = Priority.ESSENTIAL
-        return request.list_unsavable_ranges(state, min_priority)
 
     async def _copy_extents(self, slot: SlotId, copies: list[tuple[Stream, Extent]]) -> None:
         try:

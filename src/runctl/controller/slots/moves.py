@@ -1,5 +1,6 @@
 """The operators' `move` and `rebalance`."""
 
+import asyncio
 from collections.abc import Mapping
 
 from runctl.controller.servers.membership import Membership
@@ -18,6 +19,8 @@ class MoveService:
         self._table = table
         self._membership = membership
         self._leases = leases
+        # A retry must see the result of the request that it repeats.
+        self._lock = asyncio.Lock()
         router.add(MoveSlots, self._move_slots)
         router.add(RebalanceSlots, self._rebalance_slots)
 
@@ -35,16 +38,18 @@ class MoveService:
             raise RefusedError(
                 f"server {target} is not cabled to the front-end of slots {format_slots(uncabled_slots)}"
             )
-        async with self._leases.placement_lock:
-            snapshot = self._leases.build_snapshot()
+        async with self._lock:
+            planner = self._leases.get_planner()
             finished_moves = self._find_finished_moves(request)
             sources = {slot: self._find_server(slot) for slot in request.slots if slot not in finished_moves}
             loads = [
-                snapshot.build_load(slot, (*filter(None, [source]), *request.excluded_servers))
+                planner.build_load(slot, (*filter(None, [source]), *request.excluded_servers))
                 for slot, source in sources.items()
                 if target is None or source != target
             ]
-            candidates = [candidate for candidate in snapshot.candidates.values() if target in (None, candidate.server)]
+            candidates = [
+                process for process in planner.capacity.ledger.list_candidates() if target in (None, process.server)
+            ]
             placement = place_slots(loads, candidates)
             if unplaced := [load.slot for load in loads if load.slot not in placement]:
                 subject = f"server {target} is down, is draining or has no" if target else "no other server has"
@@ -68,16 +73,15 @@ class MoveService:
         return moves
 
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
-        async with self._leases.placement_lock:
-            placement = plan_rebalance(list(self._leases.build_snapshot().candidates.values()))
+        async with self._lock:
+            placement = plan_rebalance(self._leases.get_planner().capacity.list_measured_candidates())
             return SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
 
     async def _commit_moves(
         self, placement: Mapping[SlotId, str], operator: str, resets_nodesets: bool = False
     ) -> list[SlotMove]:
         sources = {slot: self._find_server(slot) for slot in sorted(placement)}
-        await self._table.wait_for_commits(placement)
-        await self._leases.reconcile_leases(placement, operator, resets_nodesets)
+        await self._leases.move_slots(placement, operator, resets_nodesets)
         moves = []
         for slot, source in sources.items():
             record, server = self._table.get_record(slot), self._find_server(slot)

@@ -4,18 +4,19 @@ A nodeset has `replica_count` + 1 nodes in distinct racks that take dumps. If so
 also lists nodes that do. Run data thus converges on the last nodes with space, while dumps stay spread over all.
 """
 
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Sequence
 
 from msgspec import Struct
 
 from runctl.model.extents import StorageReplica
-from runctl.model.identifiers import Address, Incarnation
-from runctl.model.leases import Lease
+from runctl.model.identifiers import Address, Incarnation, SlotId
 from runctl.protocol.storage import Priority
 
 # The load of a slot on a node of its first copyset, relative to that on a spare node.
 COPYSET_WEIGHT = 8
+
+Nodeset = tuple[StorageReplica, ...]
 
 
 class StorageNode(Struct, frozen=True, gc=False):
@@ -45,23 +46,24 @@ class NodesetSelector:
         # The cause may be the rack's network, which the nodes without writers have not shown yet.
         self._slow_racks = {node.rack for node in self._working_nodes if node.is_slow}
         self.replica_count = replica_count
-        self._ratings: dict[tuple[StorageReplica, ...], tuple[int, ...]] = {}
+        self._ratings: dict[Nodeset, tuple[int, ...]] = {}
         self._best_rating = self._rate_nodeset(self.select_nodeset(Counter(), ""))
 
     def list_working_nodes(self, nodeset: Iterable[StorageReplica]) -> list[StorageNode]:
         pairs = [(self._nodes.get(replica.node), replica) for replica in nodeset]
         return [node for node, replica in pairs if node and node.boot_id is not None and node.replica == replica]
 
-    def can_improve(self, nodeset: tuple[StorageReplica, ...]) -> bool:
+    def can_improve(self, nodeset: Nodeset) -> bool:
         return self._best_rating[0] == self.replica_count and self._rate_nodeset(nodeset) < self._best_rating
 
-    def has_spare_node(self, nodeset: tuple[StorageReplica, ...]) -> bool:
-        return len({node.rack for node in self.list_working_nodes(nodeset)}) > self.replica_count
+    def has_spare_node(self, nodeset: Nodeset, unreachable_nodes: Container[str] = ()) -> bool:
+        racks = {node.rack for node in self.list_working_nodes(nodeset) if node.name not in unreachable_nodes}
+        return len(racks) > self.replica_count
 
-    def is_ideal(self, nodeset: tuple[StorageReplica, ...]) -> bool:
+    def is_ideal(self, nodeset: Nodeset) -> bool:
         return self.has_spare_node(nodeset) and not self.can_improve(nodeset)
 
-    def select_nodeset(self, loads: Counter[str], writer_domain: str) -> tuple[StorageReplica, ...]:
+    def select_nodeset(self, loads: Counter[str], writer_domain: str) -> Nodeset:
         """Return the best nodeset, or none if too few racks work.
 
         The first copyset avoids `writer_domain`, so that a standby that starts does not meet a dead node too.
@@ -101,7 +103,7 @@ class NodesetSelector:
             chosen.append(best)
         return chosen
 
-    def _rate_nodeset(self, nodeset: tuple[StorageReplica, ...]) -> tuple[int, ...]:
+    def _rate_nodeset(self, nodeset: Nodeset) -> tuple[int, ...]:
         """Higher is better. A node that has just gone silent still counts, unless no copyset works without it."""
         if nodeset not in self._ratings:
             working = self.list_working_nodes(nodeset)
@@ -128,25 +130,54 @@ class NodesetSelector:
 class NodesetAllocator:
     """Gives all the slots of one process the same nodeset, so that one message per node carries them all."""
 
-    def __init__(self, selector: NodesetSelector, owner_leases: Iterable[tuple[Lease, float]]) -> None:
-        """Each lease comes with the dump rate of its slot."""
-        self._selector = selector
+    def __init__(self, selector: NodesetSelector) -> None:
+        self.selector = selector
+        # Each slot's owner node and nodeset, and the same by owner node.
+        self._entries: dict[SlotId, tuple[str, Nodeset]] = {}
+        self._nodesets_by_writer: defaultdict[str, dict[SlotId, Nodeset]] = defaultdict(dict)
+        # The rates of the slots that use each nodeset.
+        self._rates: dict[Nodeset, dict[SlotId, int]] = {}
+        # By storage node. A nodeset that is about to be replaced does not count.
         self._loads: Counter[str] = Counter()
-        self._nodesets: dict[str, tuple[StorageReplica, ...]] = {}
-        for lease, bytes_per_s in owner_leases:
-            if lease.writer and not selector.can_improve(lease.nodeset):
-                self._add_load(lease.nodeset, bytes_per_s)
-                if selector.is_ideal(lease.nodeset):
-                    self._nodesets.setdefault(lease.writer.node, lease.nodeset)
 
-    def allocate_nodeset(self, writer_node: str, writer_domain: str, bytes_per_s: float) -> tuple[StorageReplica, ...]:
-        if writer_node not in self._nodesets:
-            self._nodesets[writer_node] = self._selector.select_nodeset(self._loads, writer_domain)
-        self._add_load(self._nodesets[writer_node], bytes_per_s)
-        return self._nodesets[writer_node]
+    def set_selector(self, selector: NodesetSelector) -> list[SlotId]:
+        """Return the slots whose nodesets are not ideal, or were not until now."""
+        previous, self.selector = self.selector, selector
+        self._loads.clear()
+        slots: list[SlotId] = []
+        for nodeset, rates in self._rates.items():
+            self._add_load(nodeset, sum(rates.values()))
+            if not (selector.is_ideal(nodeset) and previous.is_ideal(nodeset)):
+                slots += rates
+        return slots
 
-    def _add_load(self, nodeset: tuple[StorageReplica, ...], bytes_per_s: float) -> None:
+    def set_slot(self, slot: SlotId, writer_node: str, nodeset: Nodeset, rate: int) -> None:
+        if self._entries.get(slot) != (writer_node, nodeset):
+            self.remove_slot(slot)
+            self._entries[slot] = writer_node, nodeset
+            self._nodesets_by_writer[writer_node][slot] = nodeset
+            self._rates.setdefault(nodeset, {})[slot] = rate
+            self._add_load(nodeset, rate)
+
+    def remove_slot(self, slot: SlotId) -> None:
+        if slot in self._entries:
+            writer_node, nodeset = self._entries.pop(slot)
+            del self._nodesets_by_writer[writer_node][slot]
+            self._add_load(nodeset, -self._rates[nodeset].pop(slot))
+            if not self._rates[nodeset]:
+                del self._rates[nodeset]
+
+    def select_nodeset(self, writer_node: str, writer_domain: str) -> Nodeset:
+        for nodeset in self._nodesets_by_writer[writer_node].values():
+            is_complete = len(self.selector.list_working_nodes(nodeset)) == len(nodeset)
+            if is_complete and not self.selector.can_improve(nodeset):
+                return nodeset
+        return self.selector.select_nodeset(self._loads, writer_domain)
+
+    def _add_load(self, nodeset: Nodeset, rate: int) -> None:
+        if self.selector.can_improve(nodeset):
+            return
         # A spare node counts too, so that the writers of a failed node do not all turn to the same one.
         for index, replica in enumerate(nodeset):
-            weight = COPYSET_WEIGHT if index < self._selector.replica_count else 1
-            self._loads[replica.node] += weight * max(1, round(bytes_per_s))
+            weight = COPYSET_WEIGHT if index < self.selector.replica_count else 1
+            self._loads[replica.node] += weight * rate

@@ -2,7 +2,7 @@
 
 import heapq
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
 
 from msgspec import Struct
@@ -13,7 +13,7 @@ from runctl.model.identifiers import SlotId
 class SlotLoad(Struct, frozen=True, gc=False):
     slot: SlotId
     dump_bytes_per_s: float = 0.0
-    # The slot's share of the load. It grows with the measured rate.
+    # The slot's share of the load. It grows with the slot's rate.
     weight: float = 1.0
     ring_headroom_s: float = 0.0
     # The slot may crash its owners, so it joins only other isolated slots, and only if no process is empty.
@@ -23,6 +23,11 @@ class SlotLoad(Struct, frozen=True, gc=False):
     cabled_servers: frozenset[str] | None = None
     # The slot is isolated, and its owner has crashed in isolation too.
     needs_own_process: bool = False
+
+    @property
+    def rate(self) -> int:
+        """`dump_bytes_per_s` as a positive integer, so that sums of rates can be updated without rounding errors."""
+        return max(1, round(self.dump_bytes_per_s))
 
     def allows_server(self, server: str) -> bool:
         return server not in self.excluded_servers and (self.cabled_servers is None or server in self.cabled_servers)
@@ -47,6 +52,12 @@ class Candidate:
     is_suspected: bool = False
     row: str | None = None
     has_etcd_member: bool = False
+    # It is reachable and not draining, so it can be given slots.
+    is_available: bool = True
+    # It has no current report, or reports a backlog of its own.
+    is_behind: bool = False
+    # The slots that it last reported as saving, in any role.
+    saving_slots: Collection[SlotId] = ()
 
     def compute_utilization(self, extra_weight: float = 0.0) -> float:
         return (sum([load.weight for load in self.slot_loads]) + extra_weight) / self.slot_capacity

@@ -1,82 +1,196 @@
-"""Chooses every slot's owner and standby from a snapshot and the evictions. It does no I/O."""
+"""Chooses one slot's writers and nodeset, given the evictions. It does no I/O."""
 
-from collections import defaultdict
-from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from runctl.controller.slots.capacity import CapacitySnapshot
-from runctl.controller.slots.placement import SlotLoad, place_slots
-from runctl.controller.slots.standbys import StandbyPlan
-from runctl.model.identifiers import SlotId
+from runctl.controller.servers.membership import Membership
+from runctl.controller.slots.capacity import CapacityTracker
+from runctl.controller.slots.eviction import Cause, SlotHistory, Statuses
+from runctl.controller.slots.grants import assign_writers
+from runctl.controller.slots.nodesets import NodesetAllocator, NodesetSelector
+from runctl.controller.slots.placement import Candidate, SlotLoad, place_slots
+from runctl.controller.slots.standbys import SlotNodes
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.leases import SlotRecord, Writer, WriterRole
 
 
-@dataclass(slots=True)
-class WriterPair:
-    """The node names of one slot's writers. None stands for a writer that is gone."""
-
-    owner: str | None = None
-    standby: str | None = None
-    # The nodes that should give up the slot. They keep their role while no other process can take it.
-    evicted_nodes: set[str] = field(default_factory=set)
-
-
-def place_owners(pairs: Mapping[SlotId, WriterPair], snapshot: CapacitySnapshot, moves: Mapping[SlotId, str]) -> None:
-    """Apply `moves`, and replace missing and evicted owners: by the standby if it has room, so that no data waits."""
-
-    def set_owner(slot: SlotId, node: str) -> None:
-        pair = pairs[slot]
-        if pair.owner:
-            source = snapshot.processes[pair.owner]
-            source.slot_loads = [load for load in source.slot_loads if load.slot != slot]
-        snapshot.processes[node].slot_loads.append(snapshot.build_load(slot))
-        pair.owner, pair.standby = node, None if pair.standby == node else pair.standby
-
-    unplaced = []
-    for slot, pair in pairs.items():
-        if slot in moves:
-            set_owner(slot, moves[slot])
-        elif pair.owner is None or pair.owner in pair.evicted_nodes:
-            load, standby = _build_load(slot, pair, snapshot), snapshot.candidates.get(pair.standby or "")
-            if standby and standby.can_accept(load):
-                set_owner(slot, standby.node)
-            else:
-                unplaced.append(load)
-    # Without an empty process, a slot that has not crashed its owners in isolation too joins ordinary slots.
-    for loads in (unplaced, [replace(load, is_isolated=load.needs_own_process) for load in unplaced]):
-        if loads := [load for load in loads if pairs[load.slot].owner in (None, *pairs[load.slot].evicted_nodes)]:
-            for slot, node in place_slots(loads, list(snapshot.candidates.values())).items():
-                set_owner(slot, node)
+class SlotNeeds(NamedTuple):
+    statuses: Statuses
+    # The writers that should give up their role. A live owner keeps it while no other process can take it.
+    causes: Mapping[Writer, Cause]
+    needs_auxiliary: bool
+    # Capacity has changed, so a better standby than the present one may exist.
+    reviews_standby: bool
 
 
-def place_standbys(pairs: Mapping[SlotId, WriterPair], snapshot: CapacitySnapshot) -> Collection[SlotId]:
-    """Replace missing, evicted and unreserved standbys where possible. Return the slots without a reserved one."""
-    plan = StandbyPlan(list(snapshot.candidates.values()))
-    loads_by_owner: defaultdict[tuple[float, str], list[SlotLoad]] = defaultdict(list)
-    for slot, pair in pairs.items():
-        load, standby = _build_load(slot, pair, snapshot), snapshot.processes.get(pair.standby or "")
-        # A slot that crashes its owners would crash its standby too.
-        if pair.owner is None or load.is_isolated:
-            pair.standby = None
-        elif standby and plan.can_reserve(load, snapshot.processes[pair.owner], standby):
-            plan.add_standby(load, snapshot.processes[pair.owner], standby)
+class SlotPlanner:
+    def __init__(
+        self,
+        membership: Membership,
+        capacity: CapacityTracker,
+        selector: NodesetSelector,
+        histories: Mapping[SlotId, SlotHistory],
+    ) -> None:
+        self._membership = membership
+        self._histories = histories
+        self._ledger = capacity.ledger
+        self.capacity = capacity
+        self.nodesets = NodesetAllocator(selector)
+        # The next owner of each slot that has been placed but not committed yet. None means that no process has room.
+        self.targets: dict[SlotId, str | None] = {}
+        # The slots that wait for `place_owners`.
+        self.unplaced_loads: dict[SlotId, SlotLoad] = {}
+        # Cached between two refreshes, because in an overloaded cluster every slot asks and no process qualifies.
+        self._spare_processes: list[Candidate] | None = None
+
+    def refresh_processes(self) -> bool:
+        """Return whether any process has become available, or has ended its backoff."""
+        self._spare_processes = None
+        changes = [self.capacity.refresh_process(member) for member in self._membership.list_members(NodeKind.READOUT)]
+        return any(changes)
+
+    def build_load(self, slot: SlotId, excluded_servers: tuple[str, ...] = ()) -> SlotLoad:
+        load, history = self.capacity.build_load(slot, excluded_servers), self._histories.get(slot)
+        now = self._membership.clock.time
+        if history and history.is_isolated(now):
+            return replace(load, is_isolated=True, needs_own_process=history.needs_own_process(now))
+        return load
+
+    def account_record(self, record: SlotRecord) -> None:
+        """Charge the slot to its writers and storage nodes, or to its target, so that no capacity is granted twice."""
+        slot = record.slot
+        if slot not in self.capacity.spec.slots_by_id:
+            return
+        load, target = self.build_load(slot), self.targets.get(slot)
+        self._ledger.set_slot(load, SlotNodes(target) if target else self.capacity.get_running_nodes(record))
+        lease = record.find_lease(WriterRole.OWNER)
+        if lease and lease.writer and not target:
+            self.nodesets.set_slot(slot, lease.writer.node, lease.nodeset, load.rate)
         else:
-            loads_by_owner[load.count_cabled_servers(), pair.owner].append(load)
-    unreserved = {}
-    for (_, node), loads in sorted(loads_by_owner.items(), key=lambda entry: entry[0][0]):
-        reserved = plan.reserve_standbys(loads, snapshot.processes[node])
+            self.nodesets.remove_slot(slot)
+
+    def place_owners(self, headrooms_s: Mapping[SlotId, float]) -> dict[SlotId, str | None]:
+        """Return a target for each of `unplaced_loads`. They compete for capacity, so they are placed together."""
+        loads = [
+            replace(load, ring_headroom_s=headrooms_s.get(slot, 0.0)) for slot, load in self.unplaced_loads.items()
+        ]
+        self.unplaced_loads = {}
+        placement = place_slots(loads, self._ledger.list_candidates())
         for load in loads:
-            if load.slot in reserved:
-                pairs[load.slot].standby = reserved[load.slot]
-            else:
-                unreserved[load.slot] = load, snapshot.processes[node]
-    for slot, (load, owner) in unreserved.items():
-        pair = pairs[slot]
-        if pair.standby is None or pair.standby in pair.evicted_nodes:
-            pair.standby = plan.add_unreserved_standby(load, owner)
-    return unreserved.keys()
+            if load.slot in placement:
+                self._ledger.set_slot(load, SlotNodes(placement[load.slot]))
+        # Without an empty process, a slot that has not crashed its owners in isolation too joins ordinary slots.
+        if remaining := [_relax_isolation(load) for load in loads if load.is_isolated and load.slot not in placement]:
+            placement |= place_slots(remaining, self._ledger.list_candidates())
+        return {load.slot: placement.get(load.slot) for load in loads}
+
+    def sort_slots(self, owners: Mapping[SlotId, str | None]) -> list[SlotId]:
+        """Return the slots of `owners` in the order in which they should choose their standbys and nodesets.
+
+        Those with few cabled servers have the least choice. Then come the busiest owners, so that the others can even
+        out the loads.
+        """
+        loads = [self.capacity.build_load(slot) for slot in owners]
+        rates: Counter[str | None] = Counter()
+        for load in loads:
+            rates[owners[load.slot]] += load.rate
+
+        def rank_load(load: SlotLoad) -> tuple[float, int, str, int]:
+            return load.count_cabled_servers(), -rates[owners[load.slot]], owners[load.slot] or "", load.slot
+
+        return [load.slot for load in sorted(loads, key=rank_load)]
+
+    def plan_leases(self, record: SlotRecord, needs: SlotNeeds) -> SlotRecord:
+        """Return `record` with the leases that it should have. The caller must then call `account_record`.
+
+        A slot that needs an owner, and has no writer to promote, is left unchanged and added to `unplaced_loads`.
+        """
+        slot, spec = record.slot, self.capacity.spec
+        if slot not in spec.slots_by_id:
+            return assign_writers(record, None, None, (), spec.replica_count)
+        evicted_nodes = {writer.node for writer in needs.causes if not self._membership.has_exited(writer)}
+        load, nodes = self.build_load(slot, self._list_servers(evicted_nodes)), self.capacity.get_running_nodes(record)
+        owner = self._select_owner(load, nodes, evicted_nodes, needs.statuses)
+        if owner is None and slot not in self.targets:
+            self.unplaced_loads[slot] = load
+            return record
+        if owner is None and record.owner and needs.causes[record.owner] not in (Cause.EXITED, Cause.SILENT):
+            owner = nodes.owner
+        if owner is None:
+            return assign_writers(record, None, None, (), spec.replica_count)
+        standby, auxiliary = (None if node == owner or node in evicted_nodes else node for node in nodes[1:])
+        standby = self._select_standby(load, SlotNodes(owner, standby, auxiliary), needs, owner != nodes.owner)
+        if auxiliary == standby:
+            auxiliary = None
+        if auxiliary is None and needs.needs_auxiliary and (owner, standby) == (nodes.owner, nodes.standby):
+            auxiliary = self._select_auxiliary(load, nodes)
+        return self._assign_nodes(record, SlotNodes(owner, standby, auxiliary))
+
+    def _list_servers(self, nodes: Iterable[str | None]) -> tuple[str, ...]:
+        return tuple(sorted(self._ledger.processes[node].server for node in nodes if node))
+
+    def _select_owner(
+        self, load: SlotLoad, nodes: SlotNodes, evicted_nodes: Collection[str], statuses: Statuses
+    ) -> str | None:
+        """Return the slot's target, its present owner, or else its most productive other writer that has room."""
+        processes = self._ledger.processes
+        if target := self.targets.get(load.slot):
+            if processes[target].is_available:
+                return target
+            del self.targets[load.slot]
+        if nodes.owner and nodes.owner not in evicted_nodes:
+            return nodes.owner
+        successors = [writer for writer in statuses if writer.node in (nodes.standby, nodes.auxiliary)]
+        successors.sort(key=lambda writer: (not statuses[writer].is_ready, -statuses[writer].saved_share))
+        for writer in successors:
+            if processes[writer.node].is_available and processes[writer.node].can_accept(load):
+                return writer.node
+        return None
+
+    def _select_standby(self, load: SlotLoad, nodes: SlotNodes, needs: SlotNeeds, has_moved: bool) -> str | None:
+        assert nodes.owner
+        # A slot that crashes its owners would crash its standby too.
+        if load.is_isolated:
+            return None
+        if nodes.standby:
+            is_saving = any(
+                writer.node == nodes.standby and status.is_saving for writer, status in needs.statuses.items()
+            )
+            if not has_moved and (is_saving or not needs.reviews_standby):
+                return nodes.standby
+            self._ledger.set_slot(load, nodes)
+            if self._ledger.is_reserved(load.slot) and not self._ledger.is_concentrated(load.slot):
+                return nodes.standby
+        self._ledger.set_slot(load, nodes._replace(standby=None))
+        return self._ledger.select_standby(load, nodes.owner, nodes.standby)
+
+    def _select_auxiliary(self, load: SlotLoad, nodes: SlotNodes) -> str | None:
+        processes = self._ledger.processes.values() if self._spare_processes is None else self._spare_processes
+        self._spare_processes = list(filter(self._ledger.has_spare_capacity, processes))
+        load = replace(_relax_isolation(load), excluded_servers=self._list_servers(nodes))
+        failed_nodes = [*filter(None, nodes), *self._histories[load.slot].auxiliary_nodes]
+        return self._ledger.select_auxiliary(load, self._spare_processes, failed_nodes)
+
+    def _assign_nodes(self, record: SlotRecord, nodes: SlotNodes) -> SlotRecord:
+        assert nodes.owner
+        lease = record.find_lease(WriterRole.OWNER)
+        nodeset = lease.nodeset if lease else ()
+        if not nodeset or self.targets.get(record.slot) or self.nodesets.selector.can_improve(nodeset):
+            process = self._ledger.processes[nodes.owner]
+            self.nodesets.remove_slot(record.slot)
+            nodeset = self.nodesets.select_nodeset(nodes.owner, process.row or process.rack) or nodeset
+        if not nodeset:
+            return record
+        # A controller that has just started may not have heard from a writer that keeps its role.
+        listed_writers = {lease.writer.node: lease.writer for lease in record.list_valid_leases() if lease.writer}
+        owner, standby, auxiliary = (
+            self._membership.members[node].writer or listed_writers[node] if node else None for node in nodes
+        )
+        return assign_writers(record, owner, standby, nodeset, self.capacity.spec.replica_count, auxiliary)
 
 
-def _build_load(slot: SlotId, pair: WriterPair, snapshot: CapacitySnapshot) -> SlotLoad:
-    return snapshot.build_load(slot, tuple(sorted(snapshot.processes[node].server for node in pair.evicted_nodes)))
+def _relax_isolation(load: SlotLoad) -> SlotLoad:
+    return replace(load, is_isolated=load.needs_own_process)

@@ -4,13 +4,13 @@ A reported extent will be in the log (F1), so readers and commands need not wait
 """
 
 import asyncio
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import NamedTuple
 
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.report_queue import ReportQueue
 from runctl.controller.slots.table import SlotTable
+from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.model.blocks import LogId
 from runctl.model.extents import (
     Extent,
@@ -23,10 +23,12 @@ from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap, clip_gaps, merge_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.leases import SlotRecord, Writer, WriterRole
-from runctl.model.ticks import MAX_TICK, Tick, TickRange, intersect_ranges, subtract_ranges
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, subtract_ranges
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
+from runctl.protocol.membership import NOT_ACTIVE
 from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
 
 # A report that a peer relays is one interval late.
 REPORT_LIFETIME_INTERVALS = 2.5
@@ -50,18 +52,23 @@ class WriterReport(NamedTuple):
         return self.slots[slot].epoch if slot in self.slots else self.message.idle_epochs.get(slot, Epoch(0))
 
 
+class QueuedReport(NamedTuple):
+    message: ReportProgress
+    arrival_time: float
+    reply: asyncio.Future[None]
+
+
 class ProgressTable:
-    def __init__(self, table: SlotTable, membership: Membership) -> None:
+    def __init__(self, table: SlotTable, membership: Membership, work: WorkQueue) -> None:
         self._table = table
         self._membership = membership
         self._clock = membership.clock
-        self._queue = ReportQueue(self._clock, self._apply_report)
+        self.work = work
+        self._queued_reports: deque[QueuedReport] = deque()
         self._rates: dict[SlotId, float] = {}
         self._state_change_times: dict[SlotId, float] = {}
         self.extents: defaultdict[LogId, list[Extent]] = defaultdict(list)
         self.losses: defaultdict[LogId, list[Gap]] = defaultdict(list)
-        # The ticks whose commit is requested as soon as they are saved.
-        self._awaited_ranges: dict[LogId, list[TickRange]] = {}
         # Each result of `list_unsaved_ranges`, after the two lists that it derives from.
         self._unsaved_ranges: dict[LogId, tuple[list[TickRange], list[Extent], list[TickRange]]] = {}
         # By node name: the slots that the writer owned and was capturing without a fault at its latest report.
@@ -77,16 +84,6 @@ class ProgressTable:
 
     def add_extents(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
         self.extents[slot, stream] = extend_extents(self.extents[slot, stream], extents)
-        if awaited := self._awaited_ranges.pop((slot, stream), None):
-            awaited = intersect_ranges(self._table.list_uncommitted_ranges(slot, stream), awaited)
-            self._awaited_ranges[slot, stream] = awaited
-            if any(extent.start_tick < end <= extent.end_tick for extent in extents for _, end in awaited):
-                self._table.request_commit([slot])
-
-    def commit_when_saved(self, slot: SlotId, stream: Stream, ranges: list[TickRange]) -> None:
-        self._awaited_ranges[slot, stream] = [*self._awaited_ranges.get((slot, stream), ()), *ranges]
-        if self.get_saved_tick(slot, stream) >= ranges[-1][1]:
-            self._table.request_commit([slot])
 
     def list_extents(self, slot: SlotId, stream: Stream) -> list[Extent]:
         """Return disjoint extents in order, with the epochs that readers show."""
@@ -114,7 +111,8 @@ class ProgressTable:
 
     def get_expiry_time(self) -> float:
         """Return the time before which a report no longer says what its writer is doing."""
-        return self._queue.get_applied_time() - REPORT_LIFETIME_INTERVALS * self._membership.timing.progress_interval_s
+        applied_time = self._queued_reports[0].arrival_time if self._queued_reports else self._clock.time
+        return applied_time - REPORT_LIFETIME_INTERVALS * self._membership.timing.progress_interval_s
 
     def find_report(self, writer: Writer | None) -> WriterReport | None:
         report = self.writer_reports.get(writer.node) if writer else None
@@ -156,7 +154,23 @@ class ProgressTable:
         return CaptureState.RECOVERING if is_connecting else progress.state
 
     def handle_report(self, _: Connection, message: ReportProgress) -> asyncio.Future[None]:
-        return self._queue.add_report(message)
+        """A writer awaits the reply before it sends another report, so a controller that is behind gets fewer."""
+        report = QueuedReport(message, self._clock.time, asyncio.get_running_loop().create_future())
+        self._queued_reports.append(report)
+        self.work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
+        return report.reply
+
+    def refuse_queued_reports(self, *_: object) -> None:
+        """The term has ended, and the writers must report to its successor without waiting for a timeout."""
+        while self._queued_reports:
+            self._queued_reports.popleft().reply.set_exception(RefusedError("the term has ended", NOT_ACTIVE))
+
+    def _apply_next_report(self, _key: None) -> None:
+        report = self._queued_reports.popleft()
+        if self._queued_reports:
+            self.work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
+        report.reply.set_result(None)
+        self._apply_report(report.message, report.arrival_time)
 
     def _apply_report(self, message: ReportProgress, arrival_time: float) -> None:
         previous = self.find_report(message.writer)

@@ -1,6 +1,7 @@
 """What the published schedule asks of each log. Slots with the same requests share one computation."""
 
 from collections import deque
+from collections.abc import Callable
 
 from runctl.log.requests import LogRequest
 from runctl.model.identifiers import SlotId, Stream
@@ -15,12 +16,17 @@ class RequestIndex:
     def __init__(self, schedule: Schedule, spec: ClusterSpec) -> None:
         # The times and versions of the most recently published schedules.
         self._publications: deque[tuple[float, int]] = deque(maxlen=MAX_PUBLICATION_COUNT)
+        # Each is called with the old and the new schedule when the requests may have changed.
+        self.listeners: list[Callable[[Schedule, Schedule], None]] = []
+        self.schedule = schedule
         self.set_inputs(schedule, spec, 0.0)
 
     def set_inputs(self, schedule: Schedule, spec: ClusterSpec, now: float) -> None:
         self._publications.append((now, schedule.version))
-        self.schedule, self._spec = schedule, spec
+        old_schedule, self.schedule, self._spec = self.schedule, schedule, spec
         self._requests: dict[tuple[object, ...], LogRequest] = {}
+        for listener in self.listeners:
+            listener(old_schedule, schedule)
 
     def find_version(self, time: float) -> int:
         """Return the version of a schedule that had been published at `time`."""

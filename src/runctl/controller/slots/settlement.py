@@ -41,7 +41,7 @@ class CommitTracker:
         ]
         self._unsaved_logs = list(self._logs)
         for slot, stream, requested in self._logs:
-            progress.commit_when_saved(slot, stream, requested)
+            table.await_ranges(slot, stream, requested)
 
     @property
     def is_committed(self) -> bool:

@@ -7,6 +7,7 @@ the slot's record, so a decision that was made from an outdated table is refused
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,10 +20,14 @@ from runctl.model.extents import Extent, list_extent_ranges
 from runctl.model.gaps import Gap, list_gap_ranges
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import LogState, SlotRecord, Writer
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, subtract_ranges
-from runctl.node.signals import Signal
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, intersect_ranges, subtract_ranges
 
 _EMPTY_LOG = LogState()
+
+
+class AwaitedRanges(NamedTuple):
+    stream: Stream
+    ranges: list[TickRange]
 
 
 class SlotTable:
@@ -49,7 +54,12 @@ class SlotTable:
         self.due_slots: set[SlotId] = set()
         # Their lease changes wait for a commit in flight, and go before the next commit of their logs.
         self.reserved_slots: set[SlotId] = set()
-        self.commit_requested = Signal()
+        # Each entry causes one commit, when all its ticks are saved or can be decided as gaps.
+        self.awaited_ranges: dict[SlotId, list[AwaitedRanges]] = {}
+        # Each is called with a log when a reader has asked for ticks in one of its holes.
+        self.reader_listeners: list[Callable[[SlotId, Stream], None]] = []
+        # Each is called with the slots that `request_commit` or `await_ranges` has named.
+        self.request_listeners: list[Callable[[list[SlotId]], None]] = []
         self._trimmed_ticks = {parse_log_key(TRIMS, key): tick for key, tick in self._trims.values.items()}
         self._trims.listeners.append(self._index_trim)
         self._view.listeners.append(self._index_record)
@@ -75,8 +85,36 @@ class SlotTable:
         return cached[stream]
 
     def request_commit(self, slots: Iterable[SlotId]) -> None:
+        slots = sorted(slots)
         self.due_slots.update(slots)
-        self.commit_requested.notify()
+        self._notify_request(slots)
+
+    def await_ranges(self, slot: SlotId, stream: Stream, ranges: list[TickRange]) -> None:
+        """Request one commit that decides all of `ranges`, as soon as that is possible."""
+        if (awaited := AwaitedRanges(stream, ranges)) in self.awaited_ranges.get(slot, ()):
+            return
+        if intersect_ranges(ranges, self.list_uncommitted_ranges(slot, stream)):
+            self.awaited_ranges.setdefault(slot, []).append(awaited)
+            self._notify_request([slot])
+
+    def list_awaited_ranges(self, slot: SlotId, stream: Stream) -> list[list[TickRange]]:
+        """Return the uncommitted ticks of each call of `await_ranges`, and forget the calls that have none."""
+        remainders = []
+        for awaited in self.awaited_ranges.pop(slot, ()):
+            if awaited.stream is stream:
+                if not (remainder := intersect_ranges(awaited.ranges, self.list_uncommitted_ranges(slot, stream))):
+                    continue
+                remainders.append(remainder)
+            self.awaited_ranges.setdefault(slot, []).append(awaited)
+        return remainders
+
+    def record_waiting_reader(self, slot: SlotId, stream: Stream) -> None:
+        for listener in self.reader_listeners:
+            listener(slot, stream)
+
+    def _notify_request(self, slots: list[SlotId]) -> None:
+        for listener in self.request_listeners:
+            listener(slots)
 
     def is_busy(self, slot: SlotId) -> bool:
         """After a refusal, the watch must first bring the slot's newer keys."""
@@ -122,7 +160,11 @@ class SlotTable:
         return self._last_commits[slot]
 
     def _index_trim(self, key: str, _old: Tick | None, tick: Tick | None) -> None:
-        self._trimmed_ticks[parse_log_key(TRIMS, key)] = tick or MIN_TICK
+        slot, stream = parse_log_key(TRIMS, key)
+        self._trimmed_ticks[slot, stream] = trimmed_tick = tick or MIN_TICK
+        extents = self.extents.list_values(slot, stream)
+        if extents and extents[0].end_tick <= trimmed_tick:
+            self.request_commit([slot])
 
     def _index_record(self, _key: str, old: SlotRecord | None, new: SlotRecord | None) -> None:
         if not (record := new or old):

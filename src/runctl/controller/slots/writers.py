@@ -2,21 +2,20 @@
 
 from collections.abc import Callable, Collection
 
-from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.slots.capacity import compute_slot_capacity
 from runctl.controller.slots.eviction import WriterStatus
 from runctl.controller.slots.nodesets import NodesetSelector
-from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.progress import REPORT_LIFETIME_INTERVALS, ProgressTable, WriterReport
 from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
-from runctl.model.identifiers import Address, SlotId
-from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
+from runctl.model.identifiers import Address, NodeKind, SlotId
+from runctl.model.leases import Lease, SlotRecord, Writer
 from runctl.model.timing import STALL_TIMEOUT_S
-from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
+from runctl.protocol.leases import WORKING_STATES, CaptureState, ReportProgress, SlotProgress
 
-# If more of the live writers than both of these have overdue reports, moves would only worsen the overload.
-MAX_OVERDUE_FRACTION = 0.25
-MAX_OVERDUE_COUNT = 6
+# Beyond the flush interval. A slot whose standby helps a slow owner in time stays below this unsaved age.
+MAX_UNSAVED_AGE_S = 1.5
 
 
 class WriterMonitor:
@@ -33,29 +32,43 @@ class WriterMonitor:
         self._requests = requests
         self._membership = membership
         self._is_frontend_working = is_frontend_working
-        self._overload_time = 0.0
 
-    def list_suspect_slots(self) -> set[SlotId]:
-        """Return the slots of the writers whose reports are overdue or show a fault. It costs little per slot."""
-        suspects: set[SlotId] = set()
-        expiry_time = self._progress.get_expiry_time()
-        version = self._requests.find_version(expiry_time)
-        overdue_count = 0
-        for node, slots in self._table.slots_by_node.items():
-            report = self._progress.writer_reports.get(node)
-            if report is None or report.applied_time < expiry_time or report.message.schedule_version < version:
-                suspects |= slots
-                overdue_count += node in self._membership.alive_nodes and bool(
-                    report and report.applied_time < expiry_time
-                )
-            else:
-                suspects |= slots.difference(report.slots, report.message.idle_epochs)
-                suspects.update(
-                    [progress.slot for progress in report.message.slots if progress.state is not CaptureState.CAPTURING]
-                )
-        if overdue_count > max(MAX_OVERDUE_COUNT, MAX_OVERDUE_FRACTION * len(self._table.slots_by_node)):
-            self._overload_time = self._membership.clock.time
-        return suspects
+    def list_unusual_slots(self, message: ReportProgress) -> set[SlotId]:
+        """Return the slots for which `message` shows anything but an owner that keeps up, or an idle standby."""
+        report, leased_slots = (
+            self._progress.find_report(message.writer),
+            self._table.slots_by_node[message.writer.node],
+        )
+        if report is None or message.unreachable_nodes or not self._has_schedule(report):
+            return set(leased_slots)
+        owned_slots = self._table.slots_by_owner.get(message.writer, ())
+        return leased_slots.difference(report.slots, message.idle_epochs).union(
+            progress.slot
+            for progress in message.slots
+            if progress.slot not in owned_slots or progress.state not in WORKING_STATES or self._is_behind(progress)
+        )
+
+    def list_overdue_nodes(self) -> list[str]:
+        """Return the readout nodes that have a lease and no current report."""
+        reports, expiry_time = self._progress.writer_reports, self._progress.get_expiry_time()
+        return [
+            node
+            for node, slots in self._table.slots_by_node.items()
+            if slots and (node not in reports or reports[node].applied_time < expiry_time)
+        ]
+
+    def is_hearing_most_writers(self) -> bool:
+        """Return whether most of the writers that send heartbeats also have a recent report.
+
+        If not, this controller is new, overloaded or badly connected, and a missing report says little of its writer.
+        """
+        membership, now = self._membership, self._membership.clock.time
+        if now - membership.isolation_end_time < membership.timing.failure_timeout_s:
+            return False
+        members = [member for member in membership.list_members(NodeKind.READOUT) if member.is_alive]
+        reports = [self._progress.writer_reports.get(member.node.name) for member in members]
+        min_time = now - REPORT_LIFETIME_INTERVALS * membership.timing.progress_interval_s
+        return 2 * sum(report is not None and report.time >= min_time for report in reports) > len(members)
 
     def describe_writers(
         self, record: SlotRecord, selector: NodesetSelector, draining_servers: Collection[str]
@@ -69,54 +82,70 @@ class WriterMonitor:
     def _describe_writer(
         self, slot: SlotId, writer: Writer, lease: Lease, selector: NodesetSelector, draining_servers: Collection[str]
     ) -> WriterStatus:
-        membership = self._membership
-        if membership.has_exited(writer):
+        if self._membership.has_exited(writer):
             return WriterStatus(has_exited=True)
-        member, report = membership.members[writer.node], self._progress.find_current_report(writer)
-        owned_slots, capacity = self._table.slots_by_owner.get(writer, ()), compute_slot_capacity(member.node)
-        excess_slots = sorted(owned_slots)[capacity:] if len(owned_slots) > capacity else ()
-        server = member.node.server.name
-        must_leave = server in draining_servers or slot in excess_slots or not membership.spec.is_cabled(slot, server)
-        # A controller that heard no writer gives all of them one failure timeout to return.
-        timing = membership.timing
-        deadline = membership.isolation_end_time + timing.failure_timeout_s
-        failure_time = max(member.return_time, deadline - timing.eviction_timeout_s)
-        if member.is_reachable:
-            failure_time = max(failure_time, self._overload_time)
-            if report and report.get_epoch(slot) < lease.epoch:
-                failure_time = max(failure_time, min(member.assignment_time, membership.clock.time))
-        # After a partition, TCP can take as long again to deliver the first report.
-        if report is None or not report.get_epoch(slot):
-            silence_time = float("inf") if member.is_alive or not member.heartbeat else member.last_heartbeat_time
-            return WriterStatus(
-                must_leave=must_leave, is_at_fault=True, earliest_failure_time=failure_time, silence_time=silence_time
-            )
+        member, report = self._membership.members[writer.node], self._progress.find_current_report(writer)
+        must_leave = member.node.server.name in draining_servers or not self._can_hold_slot(member, writer, slot)
+        silence_s = self._measure_silence(member, writer)
+        if silence_s or report is None or not report.get_epoch(slot):
+            return WriterStatus(must_leave=must_leave, silence_s=silence_s, is_at_fault=True)
         progress = report.slots.get(slot)
-        state = progress.state if progress else CaptureState.CAPTURING
-        # A report that was sent before the latest schedule arrived does not show that the writer misses it.
-        has_schedule = report.message.schedule_version >= self._requests.find_version(
-            self._progress.get_expiry_time() - (report.applied_time - report.time)
-        )
-        is_current = report.get_epoch(slot) >= lease.epoch and has_schedule
-        # A lease can never save again once too many of its nodes have restarted.
-        nodes = [(replica, membership.members.get(replica.node)) for replica in lease.nodeset]
-        valid_count = sum(node is not None and node.incarnation in (None, replica.boot_id) for replica, node in nodes)
-        is_queued = progress is not None and any(log.queued for log in progress.streams)
-        is_queued &= valid_count >= lease.replica_count
-        is_at_fault = not is_current or self._is_resource_working(progress, lease, selector)
-        # Slow storage stalls only the writer that has appends pending, so the other merely seems to do better.
-        is_waiting_for_storage = (
-            state is CaptureState.STORAGE_UNREACHABLE and not is_at_fault and lease.role is not WriterRole.OUTGOING
-        )
+        is_current = report.get_epoch(slot) >= lease.epoch and self._has_schedule(report)
+        is_working = progress is None or progress.state in WORKING_STATES
         return WriterStatus(
             must_leave=must_leave,
             is_current=is_current,
-            is_working=state in WORKING_STATES,
-            is_saving=is_current and progress is not None and state in WORKING_STATES,
-            is_at_fault=is_at_fault,
-            has_only_copy=is_queued and progress is not None and progress.ring_headroom_s < STALL_TIMEOUT_S,
-            earliest_failure_time=membership.clock.time if is_waiting_for_storage else failure_time,
+            is_working=is_working,
+            is_saving=is_current and is_working and progress is not None,
+            is_behind=progress is not None and self._is_behind(progress),
+            saved_share=progress.saved_share if progress else 0.0,
+            is_at_fault=not is_current or (not is_working and self._is_resource_working(progress, lease, selector)),
+            has_only_copy=progress is not None and self._has_only_copy(progress, lease),
+            has_spare_node=selector.has_spare_node(lease.nodeset, report.message.unreachable_nodes),
         )
+
+    def _can_hold_slot(self, member: Member, writer: Writer, slot: SlotId) -> bool:
+        owned_slots, capacity = self._table.slots_by_owner.get(writer, ()), compute_slot_capacity(member.node)
+        if len(owned_slots) > capacity and slot in sorted(owned_slots)[capacity:]:
+            return False
+        return self._membership.spec.is_cabled(slot, member.node.server.name)
+
+    def _measure_silence(self, member: Member, writer: Writer) -> float:
+        """Every controller receives the heartbeats, so a new term does not start counting again."""
+        if member.is_alive:
+            return 0.0
+        membership, timing = self._membership, self._membership.timing
+        heard_time, report = member.last_heartbeat_time, self._progress.find_report(writer)
+        # A writer that is cut off only from the controllers goes on reporting through its peers.
+        if report and report.time > heard_time + timing.failure_timeout_s / 2:
+            if self._progress.find_current_report(writer):
+                return 0.0
+            heard_time = report.time
+        # A controller that heard nobody gives every writer one failure timeout to return.
+        return_deadline = membership.isolation_end_time + timing.failure_timeout_s
+        return membership.clock.time - max(heard_time, return_deadline - timing.eviction_timeout_s)
+
+    def _has_schedule(self, report: WriterReport) -> bool:
+        """A report that was sent before the latest schedule arrived does not show that the writer misses it."""
+        queue_delay_s = report.applied_time - report.time
+        expected_version = self._requests.find_version(self._progress.get_expiry_time() - queue_delay_s)
+        return report.message.schedule_version >= expected_version
+
+    def _is_behind(self, progress: SlotProgress) -> bool:
+        """With a faulty front-end or full disks, ticks stay unsaved whoever the writer is."""
+        return (
+            progress.unsaved_age_s > MAX_UNSAVED_AGE_S + self._membership.timing.flush_interval_s
+            and progress.state is CaptureState.CAPTURING
+            and not progress.frontend_fault
+        )
+
+    def _has_only_copy(self, progress: SlotProgress, lease: Lease) -> bool:
+        if progress.ring_headroom_s >= STALL_TIMEOUT_S or not any(log.queued for log in progress.streams):
+            return False
+        # A lease can never save again once too many of its nodes have restarted.
+        members = [(replica, self._membership.members.get(replica.node)) for replica in lease.nodeset]
+        valid_count = sum(node is not None and node.incarnation in (None, replica.boot_id) for replica, node in members)
+        return valid_count >= lease.replica_count
 
     def _is_resource_working(self, progress: SlotProgress | None, lease: Lease, selector: NodesetSelector) -> bool:
         membership = self._membership

@@ -93,7 +93,7 @@ class StoreRecovery:
 
     async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
-        self._evidence = self._marker.get() or self._detector.describe_regression()
+        self._evidence = self._marker.get() or await self._detector.confirm_regression()
         if self._evidence is None and self._detector.has_seen_active_controller:
             return
         self._is_in_progress = True
@@ -187,7 +187,10 @@ class StoreRecovery:
 
     def _build_spec_puts(self) -> dict[str, bytes]:
         """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
-        spec, seen_generation = self._membership.spec, self._detector.state.marks.spec_generation
+        spec = self._membership.spec
+        # A cluster with anything to recover has had a spec, even if only storage's epochs are left to show it. No
+        # lease is granted while the store has none.
+        seen_generation = max(1, self._detector.state.marks.spec_generation)
         stored = self._store.mirror.get_view(SPEC).get()
         if (stored.generation if stored else 0) >= seen_generation:
             return {}

@@ -79,7 +79,25 @@ class RollbackDetector:
 
     def describe_regression(self) -> str | None:
         """Name a mark that the mirror is behind. That proves an older store only once the mirror has caught up."""
-        marks, control = self.state.marks, self._mirror.get_view(CONTROL).get() or ControlRecord()
+        return self._compare_marks(self.state.marks, self._mirror.get_view(CONTROL).get() or ControlRecord())
+
+    async def confirm_regression(self) -> str | None:
+        """Like `describe_regression`, for a mirror that has caught up with the start of this controller's term.
+
+        Such a mirror can still lag the marks of the control record: an API server commits a start and tells the
+        writers, and one of them reports its marks before the watch delivers that commit. So the record is read again.
+        """
+        while self.describe_regression():
+            marks = self.state.marks
+            try:
+                (entry,) = (await self._mirror.store.get_keys([CONTROL.prefix])).entries
+            except StoreUnavailableError:
+                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+            else:
+                return self._compare_marks(marks, CONTROL.decode(entry.value) if entry.value else ControlRecord())
+        return None
+
+    def _compare_marks(self, marks: HighWaterMarks, control: ControlRecord) -> str | None:
         spec = self._mirror.get_view(SPEC).get()
         for name, seen, stored in (
             ("run number", marks.run_number, control.last_run_number),

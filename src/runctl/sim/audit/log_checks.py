@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from runctl.frontend.client import READ_TIMEOUT_S
 from runctl.model.blocks import LogId
 from runctl.model.gaps import GapReason
 from runctl.model.ticks import (
@@ -25,7 +26,7 @@ from runctl.sim.audit.record_checks import LogRequests
 from runctl.sim.audit.report import ViolationKind
 from runctl.sim.audit.state import ClusterState
 from runctl.sim.frontend.faults import list_dropped_ranges
-from runctl.sim.frontend.ledger import Ledger
+from runctl.sim.frontend.ledger import ConcurrentRead, Ledger
 
 # A front-end whose ledger is this far behind the present has stopped, and its rings are lost.
 STOPPED_LAG_TICKS = to_ticks(1.0)
@@ -41,6 +42,8 @@ class SourceHistory(NamedTuple):
     dropped: Sequence[TickRange] = ()
     # The ranges that were asked for while another connection was reading too.
     concurrent_reads: Sequence[TickRange] = ()
+    # The parts of those that were served to a reader that no fault could have deprived of them.
+    delivered: Sequence[TickRange] = ()
 
 
 def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, SourceHistory]:
@@ -52,9 +55,12 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
             readable_tick = max(produced[-1][0], Tick(present_tick - ledger.plan.ring_depth_ticks))
         seeks: dict[tuple[int, int], dict[Tick, Tick]] = defaultdict(dict)
         concurrent_reads: dict[tuple[int, int], list[TickRange]] = defaultdict(list)
+        delivered: dict[tuple[int, int], list[TickRange]] = defaultdict(list)
         for session in ledger.sessions:
             for read in session.concurrent_reads:
                 concurrent_reads[read.slot, read.stream_code].append((read.start_tick, read.end_tick))
+                if read.served_start_tick < read.served_end_tick and not _could_lose_reply(ledger, read):
+                    delivered[read.slot, read.stream_code].append((read.served_start_tick, read.served_end_tick))
             for seek in session.seeks:
                 seeks[seek.slot, seek.stream_code][seek.start_tick] = seek.readable_tick
         for traffic in ledger.plan.streams:
@@ -64,9 +70,19 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
             ]
             key = traffic.slot, traffic.stream.code
             histories[traffic.slot, traffic.stream] = SourceHistory(
-                produced, seeks[key], readable_tick, dropped, concurrent_reads[key]
+                produced, seeks[key], readable_tick, dropped, concurrent_reads[key], merge_ranges(delivered[key])
             )
     return histories
+
+
+def _could_lose_reply(ledger: Ledger, read: ConcurrentRead) -> bool:
+    """A fault at either end can lose the reply in transit, and a later one can lose the reader's memory.
+
+    TCP's backoff outlasts a network fault, so one that ended within the timeout of a read counts too.
+    """
+    earliest_tick = read.reply_tick - to_ticks(READ_TIMEOUT_S)
+    hosts = read.reader_host.decode(), ledger.plan.address.host
+    return any(ledger.last_fault_ticks.get(host, MIN_TICK) >= earliest_tick for host in hosts)
 
 
 def check_production(log: AssembledLog, source: SourceHistory) -> None:
@@ -85,9 +101,14 @@ def check_loss_records(
     forced_reason = GapReason.STORAGE_LOST if state.lost_nodes else None
     losses = [loss for loss in log.list_recorded_losses() if loss.gap_reason is not forced_reason]
     for lost_range in list_content_ranges(losses):
+        start_tick, end_tick = lost_range
         readable_tick = _find_readable_tick(log, source, lost_range, capture_starts)
-        skipped = subtract_ranges(clip_ranges(held, max(lost_range[0], readable_tick), lost_range[1]), overtaken)
-        for loss in intersect_content(losses, skipped):
+        # Other reads and other writers do not excuse the loss of ticks that a reader has received.
+        discarded = clip_ranges(source.delivered, max(start_tick, readable_tick), end_tick)
+        if _has_other_writer(log, end_tick, readable_tick):
+            readable_tick = source.current_readable_tick
+        skipped = subtract_ranges(clip_ranges(held, max(start_tick, readable_tick), end_tick), overtaken)
+        for loss in intersect_content(losses, merge_ranges([*skipped, *intersect_ranges(discarded, held)])):
             cause = f"they are recorded as {loss.gap_reason}, but the ring still held them"
             log.add_violation(ViolationKind.HIDDEN, loss[:2], cause)
 
@@ -97,18 +118,24 @@ def _find_readable_tick(
 ) -> Tick:
     """Return the oldest tick that was readable when `lost_range` was skipped, or else at the time of the audit."""
     start_tick, end_tick = lost_range
-    data = log.list_data()
-    next_data = next((part for part in data if part.start_tick == end_tick), None)
-    if next_data is None or end_tick in capture_starts:
+    if _find_next_data(log, end_tick) is None or end_tick in capture_starts:
         return source.current_readable_tick
     # Without a seek, the next data was served in sequence with the lost ticks, or with the last ones that were dropped.
     sequence_start_tick = next((start for start, end in source.dropped if start < end_tick <= end), start_tick)
-    readable_tick = source.readable_ticks.get(end_tick, sequence_start_tick)
-    has_other_writer = any(
+    return source.readable_ticks.get(end_tick, sequence_start_tick)
+
+
+def _find_next_data(log: AssembledLog, end_tick: Tick) -> ContentRange | None:
+    return next((part for part in log.list_data() if part.start_tick == end_tick), None)
+
+
+def _has_other_writer(log: AssembledLog, end_tick: Tick, readable_tick: Tick) -> bool:
+    """Return whether the writer of the data after a loss may have left the lost ticks to another writer."""
+    next_data = _find_next_data(log, end_tick)
+    return next_data is not None and any(
         part.epoch != next_data.epoch and part.start_tick < end_tick and part.end_tick >= readable_tick
-        for part in [*data, *log.saves]
+        for part in [*log.list_data(), *log.saves]
     )
-    return source.current_readable_tick if has_other_writer else readable_tick
 
 
 def check_loss_index(log: AssembledLog) -> None:

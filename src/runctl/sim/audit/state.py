@@ -4,7 +4,7 @@ import contextlib
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from runctl.controller.archive.catalogue import CATALOGUE
+from runctl.etcd.archive_tables import CATALOGUE
 from runctl.etcd.keys import (
     DIRECTIVES,
     EVENTS,

@@ -117,6 +117,14 @@ class Experiment:
         wait_until(lambda: self.client.get_dump(number).state != "capturing", f"dump {number} ends")
         return str(self.client.get_dump(number).state)
 
+    def measure_settle_time(self) -> float:
+        """Wait until the latest dump is settled, and return the time since its end."""
+        number = max(self._dump_windows)
+        stop_tick = self._dump_windows[number].stop_tick
+        self.sleep_until(stop_tick)
+        wait_until(lambda: self.client.get_dump_record(number).is_settled, f"dump {number} is settled")
+        return time.monotonic() - self.clock.to_monotonic_time(stop_tick)
+
     def sleep_until(self, tick: int) -> None:
         time.sleep(max(0.0, self.clock.to_monotonic_time(tick) - time.monotonic()))
 

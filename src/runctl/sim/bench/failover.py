@@ -4,8 +4,9 @@ import contextlib
 import random
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 import psutil
@@ -152,18 +153,44 @@ def plan_no_control_rack_loss(experiment: Experiment, generator: random.Random) 
     )
 
 
-def inject_failure(cluster: SimulatedCluster, failure: Failure) -> float:
-    """Return the time of the fault, after any outage of the control plane has ended."""
-    kinds = (NodeKind.CONTROLLER, NodeKind.ETCD) if failure.control_outage_s else ()
-    nodes = [node for kind in kinds for node in cluster.spec.list_nodes(kind)]
+@contextlib.contextmanager
+def pause_control_plane(cluster: SimulatedCluster, failed_servers: Collection[str] = ()) -> Iterator[None]:
+    """Pause every controller and etcd member for the block. Those of `failed_servers` are not continued."""
+    nodes = [node for kind in (NodeKind.CONTROLLER, NodeKind.ETCD) for node in cluster.spec.list_nodes(kind)]
     for node in nodes:
         cluster.inject_fault(FaultKind.PAUSE, f"process/{node.name}")
-    fault_time = cluster.inject_fault(failure.kind, failure.target)
-    time.sleep(failure.control_outage_s)
+    yield
     for node in nodes:
-        if node.server.name not in failure.servers:
+        if node.server.name not in failed_servers:
             cluster.restore(f"process/{node.name}")
+
+
+def inject_failure(cluster: SimulatedCluster, failure: Failure) -> float:
+    """Return the time of the fault, after any outage of the control plane has ended."""
+    if not failure.control_outage_s:
+        return cluster.inject_fault(failure.kind, failure.target)
+    with pause_control_plane(cluster, failure.servers):
+        fault_time = cluster.inject_fault(failure.kind, failure.target)
+        time.sleep(failure.control_outage_s)
     return fault_time
+
+
+def measure_promotion_time(experiment: Experiment, orphaned_slots: Collection[int], fault_time: float) -> float:
+    """Return the time from the fault until the last of `orphaned_slots` got a new owner.
+
+    The times are those of the controller's events, because polling all slots would load the controller.
+    """
+    fault_date = datetime.now(UTC) - timedelta(seconds=time.monotonic() - fault_time)
+    move_dates: dict[int, datetime] = {}
+
+    def has_every_orphan_moved() -> bool:
+        for event in experiment.client.list_events(fault_date, kind="slots_moved"):
+            for slot in event.slots:
+                move_dates.setdefault(slot, event.time)
+        return move_dates.keys() >= set(orphaned_slots)
+
+    wait_until(has_every_orphan_moved, "the event log lists a move of every orphaned slot")
+    return (max(move_dates[slot] for slot in orphaned_slots) - fault_date).total_seconds()
 
 
 def measure_readable_time(experiment: Experiment, slot: int, fault_time: float) -> float:
@@ -215,12 +242,14 @@ def run_failover_trial(
                 orphaned = {slot for slot, info in slots.items() if failure.is_owner_lost(info)}
                 readable_s = measure_readable_time(experiment, min(orphaned), fault_time)
             dump = alert.result()
+            settle_s = experiment.measure_settle_time()
             dump_state = experiment.wait_for_dump()
             wait_until(
                 lambda: all(info.state == "capturing" for info in experiment.client.list_slots()),
                 "every slot has a working owner",
             )
             experiment.stop_run()
+        promotion_s = measure_promotion_time(experiment, orphaned, fault_time)
         saves = experiment.read_remaining_saves()
         after_fault = Extremes().add_saves(save for save in saves if save.time >= fault_time)
         peak_save = max((save for save in saves if save.time >= fault_time), key=lambda save: save.unsaved_age_s)
@@ -229,6 +258,8 @@ def run_failover_trial(
         return conclude_trial(experiment, after_fault, pollers, slots, orphaned) | {
             "violations": check_ring_headroom(Extremes().add_saves(saves).min_ring_headroom_s),
             "resume_s": compute_resume_time(saves, fault_time, affected, experiment.spec.grid_ticks),
+            "promotion_s": promotion_s,
+            "settle_s": settle_s,
             "peak_delay_s": peak_save.time - fault_time,
             "readable_s": readable_s,
             "controller_cores": controller_cores,

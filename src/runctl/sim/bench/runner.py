@@ -18,7 +18,7 @@ from runctl.api.errors import BadInputError, NotFoundError
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import derive_timing
-from runctl.sim.bench import load, noise, pollers, stalls
+from runctl.sim.bench import load, noise, pollers, slow_server, stalls
 from runctl.sim.bench.chaos.trial import STATUS_CLIENT_COUNT, run_chaos_trial
 from runctl.sim.bench.failover import (
     FAULT_WINDOW_FRACTION,
@@ -44,6 +44,8 @@ WORST_SELECTORS: dict[str, Callable[[list[float]], float]] = {
     "peak_unsaved_age_s": max,
     "min_ring_headroom_s": min,
     "resume_s": max,
+    "promotion_s": max,
+    "settle_s": max,
     "readable_s": max,
     "duplicate_fraction": max,
     "controller_cores": max,
@@ -98,6 +100,12 @@ BENCHMARKS = {
     "overload": Benchmark(
         load.run_overload_trial, "lab", 3, 1.0, load_fraction=1.5, overrides={"dump.pretrigger_s": 7.5}
     ),
+    "slow-server": Benchmark(
+        slow_server.run_slow_server_trial,
+        trial_count=6,
+        dump_duration_s=20.0,
+        conditions={"remaining_fraction": slow_server.REMAINING_FRACTION},
+    ),
     "process-kill": _define_failover(plan_process_kill),
     "row-loss": _define_failover(partial(plan_group_loss, FaultKind.POWER_LOSS, "row"), "large", 5, 15.0),
     "peer-rack-loss": _define_failover(partial(plan_group_loss, FaultKind.PAUSE, "rack"), "peer"),
@@ -132,6 +140,8 @@ def run_benchmark(
     controller_cpu_percent: float | None,
     load_fraction: float | None = None,
     roofline_bytes_per_s: float | None = None,
+    slow_resource: str | None = None,
+    has_control_plane: bool | None = None,
     parent_directory: Path,
     report_progress: Callable[[str], None],
 ) -> Metrics:
@@ -142,6 +152,10 @@ def run_benchmark(
         raise BadInputError(f"--controller-cpu-percent applies only to the failover benchmarks, not to {name}")
     if roofline_bytes_per_s and not benchmark.load_fraction:
         raise BadInputError(f"--roofline applies only to loaded-rack-loss and overload, not to {name}")
+    if (slow_resource is not None or has_control_plane is not None) and name != "slow-server":
+        raise BadInputError(f"--resource and --[no-]control-plane apply only to slow-server, not to {name}")
+    if slow_resource not in (None, *slow_server.Resource):
+        raise BadInputError(f"unknown --resource {slow_resource!r}: expected one of {', '.join(slow_server.Resource)}")
     trial_count = trial_count or benchmark.trial_count
     load_fraction = load_fraction or benchmark.load_fraction
     build_config = partial(_build_config, benchmark, profile or benchmark.profile, overrides)
@@ -173,6 +187,9 @@ def run_benchmark(
             report_progress=report_progress,
             load_fraction=load_fraction,
             roofline_bytes_per_s=roofline_bytes_per_s,
+            index=number - 1,
+            slow_resource=slow_resource,
+            has_control_plane=has_control_plane,
         )
         settings, rates = load.apply_load(settings) if load_fraction else (settings, {})
         report_progress(f"Trial {number} of {trial_count}: booting {conditions['server_count']} servers.")

@@ -39,6 +39,11 @@ class TrialSettings:
     load_fraction: float = 0.0
     # The payload rate to which the storage nodes' disks are limited together, in place of the measured roofline.
     roofline_bytes_per_s: float | None = None
+    # The trial's index in its benchmark.
+    index: int = 0
+    # In `slow-server`: what becomes slow, and whether the control plane runs. With None, the trials take turns.
+    slow_resource: str | None = None
+    has_control_plane: bool | None = None
 
 
 def limit_disk_rates(experiment: Experiment, settings: TrialSettings) -> None:
@@ -81,6 +86,8 @@ def describe_trial(experiment: Experiment, extremes: Extremes, pollers: StatusPo
         "violations": check_ring_headroom(extremes.min_ring_headroom_s),
         "duplicate_fraction": experiment.meter.duplicate_fraction,
         "resume_s": None,
+        "promotion_s": None,
+        "settle_s": None,
         "orphaned_slots": None,
         "healthy_moves": None,
         "lost_ticks": str(audit.lost_ticks),

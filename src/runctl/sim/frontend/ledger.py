@@ -19,6 +19,7 @@ from runctl.model.formats import check_format_version
 from runctl.model.identifiers import SlotId
 from runctl.model.ticks import Tick
 from runctl.node.files import write_file_atomically
+from runctl.sim.frontend.fault_log import read_last_fault_ticks
 from runctl.sim.frontend.faults import FaultPeriod, read_fault_periods
 from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, read_plan
 
@@ -26,7 +27,8 @@ FORMAT_VERSION = 1
 # format_version, start_tick, produced_tick
 HEADER = struct.Struct("=QQQ")
 READ_RECORD = struct.Struct("=IIQQ")
-CONCURRENT_SUFFIX = ".concurrent"
+CONCURRENT_RECORD = struct.Struct("=IIQQQQQ46p")
+CONCURRENT_SUFFIX = ".concurrent-reads"
 
 
 class Seek(NamedTuple):
@@ -46,6 +48,12 @@ class ConcurrentRead(NamedTuple):
     stream_code: int
     start_tick: Tick
     end_tick: Tick
+    # The part of that range whose fragments were in the reply.
+    served_start_tick: Tick
+    served_end_tick: Tick
+    # The front-end's newest tick at that time.
+    reply_tick: Tick
+    reader_host: bytes
 
 
 class Session(Struct, frozen=True):
@@ -59,6 +67,8 @@ class Ledger(Struct, frozen=True):
     plan: FrontendPlan
     sessions: list[Session]
     fault_periods: list[FaultPeriod] = []
+    # By host, from the simulator's fault log.
+    last_fault_ticks: dict[str, Tick] = {}
 
 
 class SessionWriter:
@@ -81,7 +91,7 @@ class SessionWriter:
         self._file.write(READ_RECORD.pack(*seek))
 
     def record_concurrent_read(self, read: ConcurrentRead) -> None:
-        self._concurrent_file.write(READ_RECORD.pack(*read))
+        self._concurrent_file.write(CONCURRENT_RECORD.pack(*read))
 
 
 def list_session_files(frontend_directory: Path) -> list[Path]:
@@ -92,19 +102,27 @@ def read_session(path: Path) -> Session:
     content = path.read_bytes()
     version, start_tick, produced_tick = HEADER.unpack_from(content)
     check_format_version(version, FORMAT_VERSION, path)
-    seeks = list(starmap(Seek, _unpack_records(content[HEADER.size :])))
+    seeks = list(starmap(Seek, _unpack_records(READ_RECORD, content[HEADER.size :])))
     concurrent_path = path.with_suffix(CONCURRENT_SUFFIX)
-    concurrent_reads = _unpack_records(concurrent_path.read_bytes() if concurrent_path.exists() else b"")
+    concurrent_reads = _unpack_records(
+        CONCURRENT_RECORD, concurrent_path.read_bytes() if concurrent_path.exists() else b""
+    )
     return Session(start_tick, produced_tick, seeks, list(starmap(ConcurrentRead, concurrent_reads)))
 
 
-def _unpack_records(content: bytes) -> Iterator[tuple[int, ...]]:
-    return READ_RECORD.iter_unpack(content[: len(content) - len(content) % READ_RECORD.size])
+def _unpack_records(layout: struct.Struct, content: bytes) -> Iterator[tuple[int | bytes, ...]]:
+    return layout.iter_unpack(content[: len(content) - len(content) % layout.size])
 
 
 def read_ledgers(directory: Path) -> list[Ledger]:
     """Return the ledger of every front-end under `directory`."""
+    last_fault_ticks = read_last_fault_ticks(directory)
     return [
-        Ledger(read_plan(path), list(map(read_session, list_session_files(path))), read_fault_periods(path))
+        Ledger(
+            read_plan(path),
+            list(map(read_session, list_session_files(path))),
+            read_fault_periods(path),
+            last_fault_ticks,
+        )
         for path in sorted(plan_path.parent for plan_path in directory.glob(f"*/{PLAN_FILE}"))
     ]

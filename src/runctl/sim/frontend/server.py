@@ -82,14 +82,20 @@ class Rings:
             chunks = self._read_ring(read, oldest_tick, newest_tick, free_bytes, allocate)
             results.append(chunks)
             if chunks is not None and read.max_bytes > PROBE_BYTES:
-                self._record_concurrency(read, newest_tick, connection)
+                self._record_concurrency(read, chunks, newest_tick, connection)
             for chunk in chunks or ():
                 free_bytes -= len(chunk.data.view)
         return RingData(present_tick, oldest_tick, newest_tick, results, self._plan.latency_ticks)
 
-    def _record_concurrency(self, read: RingRead, newest_tick: Tick, connection: Connection | None) -> None:
+    def _record_concurrency(
+        self, read: RingRead, chunks: list[Chunk], newest_tick: Tick, connection: Connection | None
+    ) -> None:
+        data_chunks = [chunk for chunk in chunks if not chunk.gap_reason]
+        served_range = (data_chunks[0].start_tick, data_chunks[-1].end_tick) if data_chunks else (MIN_TICK, MIN_TICK)
+        reader_host = connection.peer_host.encode() if connection else b""
         for tick_range in clip_ranges([(read.start_tick, read.end_tick)], MIN_TICK, newest_tick):
-            key, record = (read.slot, read.stream), ConcurrentRead(read.slot, read.stream.code, *tick_range)
+            key = read.slot, read.stream
+            record = ConcurrentRead(read.slot, read.stream.code, *tick_range, *served_range, newest_tick, reader_host)
             last_connection, last_record, last_tick = self._last_reads.get(key, (connection, record, newest_tick))
             self._last_reads[key] = connection, record, newest_tick
             if connection is not last_connection and to_seconds(newest_tick - last_tick) <= READ_TIMEOUT_S:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from runctl.api.errors import BadInputError
 from runctl.model.spec import iterate_server_nodes
+from runctl.model.ticks import MAX_TICK, Tick
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import (
     ALL_SERVERS,
@@ -22,6 +23,8 @@ from runctl.sim.faults import (
     Fault,
     FaultKind,
 )
+from runctl.sim.frontend.clock import open_clock
+from runctl.sim.frontend.fault_log import append_fault_ticks
 from runctl.sim.frontend.settings import read_plan
 from runctl.sim.host import disk_contents
 from runctl.sim.host.disk import DiskFault
@@ -68,7 +71,9 @@ class Injector:
         self._check_applicable(fault.kind, selections)
         _check_slots(fault, selections)
         if fault.kind in DISK_CONTENT_KINDS:
-            return self._change_disk_contents(fault.kind, selections)
+            effect_time = self._change_disk_contents(fault.kind, selections)
+            self._log_affected_hosts(selections)
+            return effect_time
         active = ActiveFault(fault, selections)
         if fault.kind in NETWORK_KINDS:
             self._update_firewall(active)
@@ -78,6 +83,8 @@ class Injector:
             }
         elif fault.kind is FaultKind.SLOW_CPU:
             active.throttle = Throttle(fault.cpu_percent, partial(self._list_throttled_pids, active))
+        elif fault.kind is FaultKind.SLOW_LINK:
+            self._update_link_rates(selections, [*self._active_faults, active])
         self._active_faults.append(active)
         if fault.kind in HALTING_KINDS:
             effect_time = self._halt_processes(active)
@@ -88,6 +95,7 @@ class Injector:
             effect_time = time.monotonic()
         if fault.duration_s is not None:
             active.end_time = effect_time + fault.duration_s
+        self._log_affected_hosts(selections)
         return effect_time
 
     def restore_targets(self, targets: Collection[str]) -> float:
@@ -136,12 +144,12 @@ class Injector:
         if kind in FRONTEND_KINDS and has_readout and (target == ALL_SERVERS or target.startswith("site/")):
             return [Selection(frontend) for frontend in self._machines.frontends.values()]
         # Power, network and clock belong to the machine that runs a process.
-        if kind in (*NETWORK_KINDS, FaultKind.CLOCK_STEP, FaultKind.POWER_LOSS):
+        if kind in (*NETWORK_KINDS, FaultKind.SLOW_LINK, FaultKind.CLOCK_STEP, FaultKind.POWER_LOSS):
             return [Selection(selection.machine) for selection in selections]
         return selections
 
     def _check_applicable(self, kind: FaultKind, selections: Iterable[Selection]) -> None:
-        if kind in NETWORK_KINDS and not self._machines.network:
+        if kind in (*NETWORK_KINDS, FaultKind.SLOW_LINK) and not self._machines.network:
             raise SimulationError(f"{kind} needs user and network namespaces, and this cluster runs without them")
         for selection in selections:
             machine, process_name = selection
@@ -204,8 +212,21 @@ class Injector:
             elif active.fault.kind in FRONTEND_REPLY_KINDS:
                 for selection in ended:
                     end_frontend_fault(selection.directory, active.period_indexes[selection])
+            elif active.fault.kind is FaultKind.SLOW_LINK:
+                self._update_link_rates(ended, self._active_faults)
             self._update_devices(active.fault.kind, ended)
         self._resume_processes(restored)
+        self._log_affected_hosts(restored)
+
+    def _log_affected_hosts(self, selections: Iterable[Selection]) -> None:
+        """Call this when a fault on `selections` has begun or ended."""
+        directory = self._machines.layout.frontends_directory
+        present_tick = open_clock(directory).get_present_tick()
+        faulty_machines = {selection.machine for selection in self._select_affected(*FaultKind)}
+        last_fault_ticks: dict[str, Tick] = {}
+        for machine, _ in selections:
+            last_fault_ticks |= dict.fromkeys(machine.hosts, MAX_TICK if machine in faulty_machines else present_tick)
+        append_fault_ticks(directory, last_fault_ticks)
 
     def _resume_processes(self, selections: Collection[Selection]) -> None:
         """Continue and restart `selections`, as far as no active fault prevents it."""
@@ -230,6 +251,17 @@ class Injector:
             add_drop_rules(active.firewall_table, flows, list_hosts(self._machines), loss_percent)
         if previous_table:
             delete_drop_rules(previous_table)
+
+    def _update_link_rates(self, selections: Iterable[Selection], active_faults: Collection[ActiveFault]) -> None:
+        """A machine under several `slow-link` faults gets the lowest of their rates."""
+        assert self._machines.network
+        for selection in selections:
+            rates = [
+                active.fault.bytes_per_s
+                for active in active_faults
+                if active.fault.kind is FaultKind.SLOW_LINK and selection in active.selections
+            ]
+            self._machines.network.set_link_rate(selection.machine.host, min(filter(None, rates), default=None))
 
     def _update_devices(self, kind: FaultKind, selections: Iterable[Selection]) -> None:
         """Set the clock or the disk of each machine in `selections` to the effect of all its active faults."""

@@ -9,15 +9,24 @@ import socket
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from pyroute2 import AsyncIPRoute
+from pyroute2 import AsyncIPRoute, NetlinkError
+from pyroute2.netlink.rtnl import TC_H_ROOT
 
 from runctl.sim.addresses import HUB_HOST
+from runctl.sim.errors import SimulationError
 from runctl.sim.host.firewall import Endpoint, Flow, add_drop_rules
 from runctl.sim.host.linux import CLONE_NEWNET, call_libc, create_user_namespace
 
 _LOOPBACK_INDEX = 1
 # Every link is point-to-point, so all interfaces can have the same address.
 _MAC_ADDRESS = "02:00:00:00:00:01"
+_FRAME_BYTES = 1514
+# The kernel's token bucket filter takes its rate as a 32-bit number.
+_MAX_LINK_BYTES_PER_S = 2**32 - 1
+# A link of limited rate sends this much of its rate at once. Like a switch port, it drops what exceeds its queue.
+_LINK_BURST_S = 0.005
+_LINK_QUEUE_S = 0.05
+_MIN_LINK_QUEUE_BYTES = 16 * _FRAME_BYTES
 
 
 class PrivateNetwork:
@@ -27,6 +36,7 @@ class PrivateNetwork:
         self._hub_fd = _enter_new_namespace()
         self.namespace_fds: dict[str, int] = {}
         self._link_indexes: dict[str, int] = {}
+        self._link_rates: dict[str, float | None] = {}
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         asyncio.run(self._configure_hub())
 
@@ -38,6 +48,24 @@ class PrivateNetwork:
         for alias, host in hosts_by_alias.items():
             if alias not in self._link_indexes:
                 asyncio.run(self._add_alias(alias, host))
+
+    def set_link_rate(self, host: str, bytes_per_s: float | None) -> None:
+        """Limit each direction of the link of `host` to `bytes_per_s`, headers included. None removes the limit."""
+        if bytes_per_s == self._link_rates.get(host):
+            return
+        try:
+            asyncio.run(self._limit_both_directions(host, bytes_per_s))
+        except NetlinkError as error:
+            raise SimulationError(f"limiting the rate of {host} failed: {error}; load the module sch_tbf") from error
+        self._link_rates[host] = bytes_per_s
+
+    async def _limit_both_directions(self, host: str, bytes_per_s: float | None) -> None:
+        await _limit_send_rate(self._link_indexes[host], bytes_per_s)
+        call_libc("setns", self.namespace_fds[host], CLONE_NEWNET)
+        try:
+            await _limit_send_rate(socket.if_nametoindex("eth0"), bytes_per_s)
+        finally:
+            call_libc("setns", self._hub_fd, CLONE_NEWNET)
 
     async def _add_alias(self, alias: str, host: str) -> None:
         self._link_indexes[alias] = self._link_indexes[host]
@@ -88,6 +116,17 @@ async def _activate_link(namespace: AsyncIPRoute, index: int, peer_host: str) ->
     await namespace.link("set", index=index, state="up")
     # Dynamic entries would overflow the neighbour table: all namespaces share it, and its default limit is 1,024.
     await namespace.neigh("add", ifindex=index, dst=peer_host, lladdr=_MAC_ADDRESS, state="permanent")
+
+
+async def _limit_send_rate(interface_index: int, bytes_per_s: float | None) -> None:
+    async with AsyncIPRoute(groups=0) as namespace:
+        if bytes_per_s is None:
+            await namespace.tc("del", index=interface_index, parent=TC_H_ROOT)
+            return
+        rate = min(round(bytes_per_s), _MAX_LINK_BYTES_PER_S)
+        burst_bytes = max(round(rate * _LINK_BURST_S), 2 * _FRAME_BYTES)
+        queue_bytes = max(round(rate * _LINK_QUEUE_S), _MIN_LINK_QUEUE_BYTES)
+        await namespace.tc("replace", "tbf", interface_index, rate=rate, burst=burst_bytes, limit=queue_bytes)
 
 
 def _enter_new_namespace() -> int:

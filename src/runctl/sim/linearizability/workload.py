@@ -4,7 +4,7 @@ import contextlib
 import random
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
@@ -85,27 +85,44 @@ class RacingClients:
             ],
         )
 
-    def _run_client(self, generator: random.Random) -> None:
+    def reopen_run(self, closing_command: Command, opening_command: Command, timeout_s: float) -> None:
+        """Stop or pause the first partition's run, and return as soon as a run is running again, or after `timeout_s`.
+
+        A command that is unanswered by then is still awaited. The commands are recorded like those of the clients.
+        """
+        generator, partition = random.Random(self._seeds[0]), self._partitions[0]
+        deadline = time.monotonic() + timeout_s
+        with self._open_clients() as clients:
+
+            def send_command(command: Command) -> RunObservation | None:
+                return self._send_until_answered(clients, _build_request(command, partition, None), generator)
+
+            send_command(closing_command)
+            while time.monotonic() < deadline:
+                # The command is refused while the run is stopping, and after a racing client has sent it.
+                run = send_command(opening_command) or send_command(Command.READ)
+                if run and run.state == RunState.RUNNING:
+                    return
+
+    @contextlib.contextmanager
+    def _open_clients(self) -> Iterator[list[Client]]:
+        """Yield one client for each API server."""
         settings = self._client.settings
-        latest_numbers: dict[str, int] = {}
         with contextlib.ExitStack() as stack:
-            clients = [
+            yield [
                 stack.enter_context(Client(replace(settings, endpoints=[endpoint]), failover_timeout_s=0))
                 for endpoint in settings.endpoints
             ]
+
+    def _run_client(self, generator: random.Random) -> None:
+        latest_numbers: dict[str, int] = {}
+        with self._open_clients() as clients:
             while not self._stopped.wait(generator.expovariate(1 / self._mean_interval_s)):
                 (command,) = generator.choices(list(self._weights), list(self._weights.values()))
                 partition = generator.choice(self._partitions)
                 names_run = command in (Command.STOP, Command.NEXT, Command.PAUSE, Command.RESUME)
-                request = Operation(
-                    command=command,
-                    partition=partition,
-                    request_id=generate_request_id(),
-                    expected_run_number=generator.choice([None, latest_numbers.get(partition)]) if names_run else None,
-                    invoke_time=0,
-                    complete_time=0,
-                    result=Result.UNKNOWN,
-                )
+                run_number = generator.choice([None, latest_numbers.get(partition)]) if names_run else None
+                request = _build_request(command, partition, run_number)
                 if (run := self._send_until_answered(clients, request, generator)) and run.state != RunState.STOPPED:
                     latest_numbers[partition] = run.number
 
@@ -131,6 +148,18 @@ class RacingClients:
             if attempt.result is not Result.UNKNOWN and not is_repeated:
                 return attempt.run
         return None
+
+
+def _build_request(command: Command, partition: str, expected_run_number: int | None) -> Operation:
+    return Operation(
+        command=command,
+        partition=partition,
+        request_id=generate_request_id(),
+        expected_run_number=expected_run_number,
+        invoke_time=0,
+        complete_time=0,
+        result=Result.UNKNOWN,
+    )
 
 
 def _send_request(client: Client, attempt: Operation, timeout_s: float) -> Operation:

@@ -9,28 +9,41 @@
 //   isImmediate        There is no dialog.
 //   isDestructive      The confirming button is red.
 //   isIrrevocable      The cluster cannot refuse an attempt that is on its way.
+//   needsController    The button is disabled while no controller is active.
 //   rebuild            Returns the command for the present state, which the dialog offers after a refusal.
-//   findObsolescence   Returns why the pending command must be abandoned, or false.
+//   isForExperts       An operator gets no button.
 //   describeResult     Returns the message to show after a success.
 //   onSuccess          Is called after a success.
 
 import { Button } from "../components/basic.js";
 import { status } from "../core/cluster.js";
-import { canOperate } from "../core/session.js";
+import { canOperate, identity } from "../core/session.js";
 import { html, signal } from "../core/view.js";
 import { requests, startRequest } from "./request.js";
 
 export const openCommand = signal(null);
 
+export const isPermitted = (command) => canOperate.value && (!command.isForExperts || identity.value.role === "expert");
+
+/** Return why `command` cannot work now, or undefined. */
+function describeOutage(command) {
+  if (status.isStale) return "No API server answers";
+  if (status.value?.is_store_available === false) return "etcd is unavailable, so only alerts work";
+  if (command.needsController && status.value?.active_controller === null) return "No controller is active";
+  return undefined;
+}
+
 /** A viewer gets no button. */
 export function CommandButton({ command, isDisabled = false, needsStatus = true, ...attributes }) {
-  if (!canOperate.value) return null;
+  if (!isPermitted(command)) return null;
+  const outage = needsStatus ? describeOutage(command) : undefined;
   const isPending = requests.value.some((request) => request.isPending && request.command.title === command.title);
   const isBusy = command.isImmediate && isPending;
   return html`
     <${Button}
       data-command
-      isDisabled=${isDisabled || isBusy || (needsStatus && status.isStale)}
+      isDisabled=${isDisabled || isBusy || Boolean(outage)}
+      title=${outage}
       onClick=${() => (command.isImmediate ? startRequest(command) : (openCommand.value = command))}
       ...${attributes}
       >${command.label}<//

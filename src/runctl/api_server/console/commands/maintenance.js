@@ -1,5 +1,7 @@
 // The commands for servers and processes.
 
+import { SCAN_INTERVAL_MS } from "../core/cluster.js";
+import { getResource } from "../core/resource.js";
 import { buildReasonField } from "./fields.js";
 
 /** Without `server`, the dialog asks for it. */
@@ -21,21 +23,22 @@ export const buildUndrainCommand = (server) => ({
   description: "It returns to service. No slot moves until you rebalance.",
 });
 
-/** The PID makes the request idempotent. */
 export const buildRestartCommand = ({ name, pid }) => ({
   label: "Restart",
   title: `Restart process ${name}`,
-  buildMessage: () => ({ path: `/processes/${encodeURIComponent(name)}/restart`, body: JSON.stringify({ pid }) }),
+  path: `/processes/${encodeURIComponent(name)}/restart`,
+  body: { pid },
   isDestructive: true,
-  isIrrevocable: true,
+  needsController: true,
 });
 
-export const CANCEL_RESTART_COMMAND = {
+export const buildCancelRestartCommand = (restart) => ({
   label: "Cancel restart",
   title: "Cancel the rolling restart",
   description: "The remaining racks are not restarted. Servers that a reboot has drained return to service.",
   path: "/restart/cancel",
-};
+  body: { restart_id: restart?.id },
+});
 
 export const REBOOT_COMMAND = {
   label: "Reboot servers",
@@ -43,14 +46,24 @@ export const REBOOT_COMMAND = {
   description: "Each rack is drained, runs the configured reboot command, and returns to service. A run can go on.",
   fields: [{ name: "racks", label: "Racks (all if blank)", parse: (text) => text.split(/[\s,]+/).filter(Boolean) }],
   path: "/reboot",
+  isForExperts: true,
+  needsController: true,
   isDestructive: true,
 };
+
+export const getConfigVersions = () => getResource("/config/versions", SCAN_INTERVAL_MS);
 
 export const buildRollbackCommand = ({ generation, changes }) => ({
   label: "Roll back",
   title: `Return to the file of generation ${generation - 1}`,
   description: `This undoes generation ${generation}: ${changes.join("; ")}`,
   path: "/config/rollback",
-  body: { generation: generation - 1 },
+  body: { generation: generation - 1, expected_generation: generation },
+  isForExperts: true,
+  async rebuild() {
+    const versions = getConfigVersions();
+    await versions.refresh();
+    return buildRollbackCommand(versions.value.at(-1));
+  },
   isDestructive: true,
 });

@@ -8,6 +8,7 @@ import { requests } from "./request.js";
 
 const PHASE_LABELS = {
   sending: "Sending…",
+  waiting: "Waiting for the cluster to finish…",
   unknown: "The outcome is unknown, and Retry is safe",
   abandoning: "Abandoning…",
   abandoned: "Abandoned",
@@ -30,7 +31,7 @@ export function RequestOutcome({ request }) {
 
 export function RequestActions({ request }) {
   const { phase } = request.state.value;
-  const canAbandon = phase === "sending" || phase === "unknown";
+  const canAbandon = ["sending", "waiting", "unknown"].includes(phase);
   return html`
     <${Button} data-command isDisabled=${!canAbandon} onClick=${() => request.abandon()}>Abandon<//>
     <${Button} data-command isDisabled=${phase !== "unknown"} onClick=${() => request.send({ isRetry: true })}>Retry<//>

@@ -1,17 +1,18 @@
 // The life of one command, from its first attempt until the user has seen its outcome.
 
 import { api } from "../core/api.js";
-import { refreshResources } from "../core/resource.js";
+import { getResource, refreshResources } from "../core/resource.js";
 import { loadSessionValue, saveSessionValue } from "../core/session.js";
 import { effect, signal } from "../core/view.js";
 
 const SUCCESS_DISPLAY_MS = 6000;
+const WAIT_NOTICE_DELAY_MS = 3000;
 
 export const requests = signal([]);
 
 /**
- * `phase` is sending, unknown, abandoning, abandoned, failed or done. Every attempt has the same request ID, so the
- * command applies at most once.
+ * `phase` is sending, waiting, unknown, abandoning, abandoned, failed or done. Every attempt has the same request ID,
+ * so the command applies at most once.
  */
 class CommandRequest {
   #abortController = null;
@@ -22,20 +23,29 @@ class CommandRequest {
     this.command = command;
     this.message = message;
     requests.value = [...requests.value, this];
+    if (message.precondition) abandonWhenObsolete(this);
   }
 
   get isPending() {
-    return ["sending", "unknown", "abandoning"].includes(this.state.value.phase);
+    return ["sending", "waiting", "unknown", "abandoning"].includes(this.state.value.phase);
   }
 
   async send({ isRetry = false } = {}) {
     const { sendMessage = postWithFailover, describeResult, onSuccess } = this.command;
     const { signal: abortSignal } = (this.#abortController = new AbortController());
     this.#setPhase("sending");
+    const sendingState = this.state.peek();
+    setTimeout(() => {
+      if (this.state.peek() === sendingState) this.#setPhase("waiting");
+    }, WAIT_NOTICE_DELAY_MS);
     try {
       const result = await sendMessage(this.message, abortSignal);
       if (abortSignal.aborted) return;
-      const { warnings = [] } = result;
+      if (result.is_finished === false && !this.message.path.endsWith("wait=false")) {
+        this.#setPhase("unknown", `it is recorded for run ${result.number}, but has not been seen to finish`);
+        return;
+      }
+      const warnings = [...(result.is_finished ? result.process_failures : []), ...(result.warnings ?? [])];
       onSuccess?.();
       this.#setPhase("done", ...warnings, ...(describeResult ? [describeResult(result)] : []));
       if (!warnings.length) setTimeout(() => this.dismiss(), describeResult ? SUCCESS_DISPLAY_MS : 0);
@@ -75,11 +85,14 @@ class CommandRequest {
 
 const postWithFailover = ({ path, body }, abortSignal) => api.post(path, body, abortSignal);
 
+/** Withdraw a pending start once its partition has had another run. If that run is its own, it gets its result. */
 function abandonWhenObsolete(request) {
+  const { partition: name, last_run_number: expectedNumber } = request.message.precondition;
   effect(function () {
-    const cause = request.isPending && request.command.findObsolescence();
-    if (cause || !request.isPending) this.dispose();
-    if (cause) queueMicrotask(() => request.abandon(cause));
+    const lastNumber = getResource("/partitions", 2000).value?.find((row) => row.name === name)?.last_run_number;
+    const isObsolete = request.isPending && lastNumber > expectedNumber;
+    if (isObsolete || !request.isPending) this.dispose();
+    if (isObsolete) queueMicrotask(() => request.abandon(`run ${lastNumber} has started`));
   });
 }
 
@@ -92,7 +105,6 @@ export function startRequest(command, values = {}) {
   };
   const request = new CommandRequest(command, { requestId, ...message });
   request.send();
-  if (command.findObsolescence) abandonWhenObsolete(request);
   return request;
 }
 

@@ -1,11 +1,11 @@
 // The commands of a partition, its run and its queue.
 
 import { status } from "../core/cluster.js";
-import { formatCount, formatRunSettings } from "../core/format.js";
+import { formatAssignments, formatCount, formatRunSettings } from "../core/format.js";
 import { getResource } from "../core/resource.js";
 
 const MAX_DURATION_MINUTES = 366 * 24 * 60;
-const START_PATH = "/runs/start?wait=false";
+const START_PATH = "/runs/start";
 const RUN_TRANSITIONS = {
   pause: { label: "Pause", description: "Run data is not recorded until you resume. A dump delays the pause." },
   resume: { label: "Resume", description: "Recording continues under the same run number." },
@@ -33,6 +33,7 @@ function listRunFields(runTypes, isQueued) {
   function showDefaults({ target: { value, form } }) {
     const runType = runTypes.find(({ name }) => name === value) ?? initialType;
     form.elements.duration_s.value = formatMinutes(runType);
+    form.elements.parameter_assignments.placeholder = formatAssignments(runType.parameters);
     form.elements.is_raw.checked = runType.is_raw;
     if (!isQueued) form.elements.rolls_over.checked = runType.rolls_over;
   }
@@ -51,6 +52,15 @@ function listRunFields(runTypes, isQueued) {
       defaultValue: formatMinutes(initialType),
       parse: (minutes) => Math.round(60_000 * minutes) / 1000,
     },
+    {
+      name: "parameter_assignments",
+      label: "Parameters to override, one KEY=VALUE per line",
+      tag: "textarea",
+      rows: 2,
+      placeholder: formatAssignments(initialType.parameters),
+      // The server parses the values, because JavaScript would round large integers.
+      parse: (text) => text.split("\n").filter((line) => line.trim()),
+    },
     { name: "comment", label: "Comment", maxlength: 1000, keepsDraft: true },
     { name: "is_raw", label: "Also record the raw stream", type: "checkbox", defaultChecked: initialType.is_raw },
     {
@@ -63,32 +73,33 @@ function listRunFields(runTypes, isQueued) {
 }
 
 /** Only the settings that differ from the type's defaults are sent. */
-function buildRunForm(partition, path, { isQueued }) {
+function buildRunForm(partition, { isQueued }) {
   const runTypes = getRunTypes();
-  if (!runTypes) return { rebuildForm: () => buildRunForm(partition, path, { isQueued }) };
+  if (!runTypes) return { rebuildForm: () => buildRunForm(partition, { isQueued }) };
 
   function buildMessage(values, requestId) {
     const runType = runTypes.find(({ name }) => name === values.run_type) ?? UNDECLARED_TYPE;
     const defaults = { ...runType, rolls_over: !isQueued && runType.rolls_over };
     const body = Object.fromEntries(Object.entries(values).filter(([key, value]) => value !== defaults[key]));
     if (runType.duration_s && !values.duration_s) body.is_untimed = true;
-    return { path, body: JSON.stringify({ ...body, partition, request_id: requestId }) };
+    if (!isQueued) return buildStartMessage({ ...body, partition }, requestId);
+    return { path: "/queue", body: JSON.stringify({ ...body, partition, request_id: requestId }) };
   }
 
   return { fields: listRunFields(runTypes, isQueued), buildMessage, rebuildForm: null };
 }
 
-/** A pending start would otherwise start another run after this one has been stopped. */
-function describeStartedRun(name) {
-  const runNumber = status.value.partitions.find((partition) => partition.name === name)?.run_number;
-  return Boolean(runNumber) && `run ${runNumber} has started`;
+/** A start names the last run that the page knew of. It is refused and withdrawn once there has been a later one. */
+function buildStartMessage(body, requestId) {
+  const precondition = { partition: body.partition, last_run_number: findPartition(body.partition)?.last_run_number };
+  return { path: START_PATH, body: JSON.stringify({ ...body, ...precondition, request_id: requestId }), precondition };
 }
 
 export const buildStartCommand = (name) => ({
   label: "Start run",
+  needsController: true,
   title: `Start a run in partition ${name}`,
-  ...buildRunForm(name, START_PATH, { isQueued: false }),
-  findObsolescence: () => describeStartedRun(name),
+  ...buildRunForm(name, { isQueued: false }),
 });
 
 export const buildStartQueuedCommand = ({ name, queue, queue_digest: queueDigest }) => ({
@@ -96,10 +107,9 @@ export const buildStartQueuedCommand = ({ name, queue, queue_digest: queueDigest
   label: "Start queued run",
   description: queue.length ? `This starts ${describeQueuedRun(queue[0])}.` : "The queue is empty.",
   fields: [],
-  buildMessage: null,
+  buildMessage: (_, requestId) =>
+    buildStartMessage({ partition: name, from_queue: true, queue_digest: queueDigest }, requestId),
   rebuildForm: null,
-  path: START_PATH,
-  body: { partition: name, from_queue: true, queue_digest: queueDigest },
   rebuild: async () => buildStartQueuedCommand(await fetchPartition(name)),
 });
 
@@ -107,18 +117,21 @@ export const buildStartQueuedCommand = ({ name, queue, queue_digest: queueDigest
 export const buildTransitionCommand = ({ name, run_number: runNumber }, transition) => ({
   ...RUN_TRANSITIONS[transition],
   title: `${RUN_TRANSITIONS[transition].label.split(" ")[0]} run ${runNumber} of partition ${name}`,
-  path: `/runs/${transition}?wait=false`,
+  // A dump can defer the transition for minutes, and the page shows that.
+  path: `/runs/${transition}?wait=${transition === "resume" || !status.value.open_dumps.length}`,
   body: { partition: name, run_number: runNumber },
   isDestructive: transition !== "resume",
+  needsController: transition === "resume",
 });
 
 export function buildNextCommand({ name, queue, queue_digest: queueDigest }, run) {
   const nextRun = queue.length ? describeQueuedRun(queue[0]) : `another ${formatRunSettings(run)}`;
   return {
     label: "Next run",
+    needsController: true,
     title: `End ${run.run_type} run ${run.number} of partition ${name}`,
     description: `With no gap, this starts ${nextRun}. There is a gap if required processes must configure for it.`,
-    path: "/runs/next?wait=false",
+    path: "/runs/next",
     body: { partition: name, run_number: run.number, queue_digest: queueDigest },
     rebuild: async () => buildNextCommand(await fetchPartition(name), run),
   };
@@ -131,18 +144,20 @@ function listConfigureFields() {
 
 export const buildConfigureCommand = (name) => ({
   label: "Configure",
+  needsController: true,
   title: `Configure partition ${name}`,
   description: "Its declared processes get ready for a run.",
   fields: listConfigureFields(),
-  path: "/partitions/configure?wait=false",
+  path: "/partitions/configure",
   body: { partition: name },
 });
 
 export const buildScrapCommand = (name) => ({
   label: "Scrap",
+  needsController: true,
   title: `Scrap partition ${name}`,
   description: "Its declared processes return to the initial state.",
-  path: "/partitions/scrap?wait=false",
+  path: "/partitions/scrap",
   body: { partition: name },
 });
 
@@ -150,21 +165,23 @@ export const buildEnqueueCommand = (name) => ({
   label: "Queue run",
   title: `Queue a run in partition ${name}`,
   description: "The first queued run starts when a timed run ends, or with Next run.",
-  ...buildRunForm(name, "/queue", { isQueued: true }),
+  ...buildRunForm(name, { isQueued: true }),
 });
 
 export const buildDequeueCommand = (name, run) => ({
   label: "Remove",
-  title: `Remove entry ${run.position} from the queue of partition ${name}`,
+  title: `Remove ${run.id} from the queue of partition ${name}`,
   description: `This removes ${describeQueuedRun(run)}.`,
   path: "/queue/remove",
-  body: { partition: name, position: run.position, queue_digest: run.queueDigest },
+  body: { partition: name, id: run.id },
 });
 
-export const buildClearQueueCommand = ({ name, queue }) => ({
+export const buildClearQueueCommand = ({ name, queue, queue_digest: queueDigest }) => ({
   label: "Clear queue",
   title: `Remove ${formatCount(queue.length, "run")} from the queue of partition ${name}`,
+  description: queue.map((run) => `${run.id}: ${formatRunSettings(run)}`).join("\n"),
   path: "/queue/clear",
-  body: { partition: name },
+  body: { partition: name, queue_digest: queueDigest },
+  rebuild: async () => buildClearQueueCommand(await fetchPartition(name)),
   isDestructive: true,
 });

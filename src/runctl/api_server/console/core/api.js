@@ -1,6 +1,8 @@
 // Requests to the API, with failover between its servers.
 
 const DEFAULT_TIMEOUT_MS = 15_000;
+// A configure or a verification can take minutes. Probes detect a failed server meanwhile.
+export const LONG_OPERATION_TIMEOUT_MS = 86_400_000;
 // Longer than an election, for which a status request may wait.
 const PROBE_TIMEOUT_MS = 2500;
 // A browser opens six connections to a server. The rest stay free for the status, the alarms and commands.
@@ -45,6 +47,13 @@ function buildFailure(replies, isCommand) {
   return new ApiError(mayHaveApplied ? "outcome_unknown" : "unavailable", message);
 }
 
+/** An integer that a double would round, such as a run's seed, becomes a value that `JSON.stringify` writes exactly. */
+function parseJson(text) {
+  if (!/"parameter(s|_overrides)":\{"/.test(text)) return JSON.parse(text);
+  const isRounded = (value) => Number.isInteger(value) && !Number.isSafeInteger(value);
+  return JSON.parse(text, (_, value, context) => (context && isRounded(value) ? JSON.rawJSON(context.source) : value));
+}
+
 class Endpoint {
   #abortController = new AbortController();
   #reads = new Set();
@@ -82,7 +91,7 @@ class Endpoint {
     const response = await fetch(`${this.origin}/api/v1${path}`, options);
     const isPartial = response.headers.has(PARTIAL_HEADER);
     const isBinary = response.headers.get("Content-Type") === "application/octet-stream";
-    const body = await (isBinary ? response.arrayBuffer() : response.json());
+    const body = await (isBinary ? response.arrayBuffer() : response.text().then(parseJson));
     return { origin: this.origin, status: response.status, isPartial, body };
   }
 }
@@ -108,7 +117,7 @@ class ApiClient {
 
   /** The command must be idempotent, because it is resent to the next server after an unknown outcome. */
   post(path, body, signal) {
-    return this.#sendWithFailover(path, { body, signal });
+    return this.#sendWithFailover(path, { body, signal, timeoutMs: LONG_OPERATION_TIMEOUT_MS });
   }
 
   /** Post to every server at once. Return the first result that satisfies `isFinal`, or else all results. */

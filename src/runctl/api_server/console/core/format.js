@@ -84,3 +84,9 @@ export const formatDumpName = (dump) => `${dump.is_drill ? "drill" : "dump"} ${d
 export function formatRunSettings({ run_type: runType, duration_s: durationS, is_raw: isRaw }) {
   return `${runType} run${durationS ? ` of ${formatDuration(durationS)}` : ""}${isRaw ? " with raw data" : ""}`;
 }
+
+/** Return one line KEY=VALUE for each of a run's parameters, as `--parameter` takes them. */
+export function formatAssignments(parameters = {}) {
+  const formatEntry = ([key, value]) => `${key}=${typeof value === "string" ? value : JSON.stringify(value)}`;
+  return Object.entries(parameters).map(formatEntry).join("\n");
+}

@@ -1,21 +1,24 @@
 // The etcd members, the rolling restart, and the applied configurations.
 
 import { CommandButton } from "../commands/button.js";
-import { CANCEL_RESTART_COMMAND, REBOOT_COMMAND, buildRollbackCommand } from "../commands/maintenance.js";
+import {
+  REBOOT_COMMAND,
+  buildCancelRestartCommand,
+  buildRollbackCommand,
+  getConfigVersions,
+} from "../commands/maintenance.js";
 import { Panel, Placeholder } from "../components/basic.js";
 import { LoadedList } from "../components/lists.js";
 import { FieldList } from "../components/values.js";
 import { api } from "../core/api.js";
 import { SCAN_INTERVAL_MS } from "../core/cluster.js";
 import { getResource } from "../core/resource.js";
-import { identity } from "../core/session.js";
 import { html } from "../core/view.js";
 
 const MEMBER_COLUMNS = ["server", "state", "is_leader", "has_leader", { name: "reason", width: 4 }];
 const VERSION_COLUMNS = ["generation", "time", "operator", { name: "changes", width: 6 }];
 
-const renderExpertButton = (command) =>
-  identity.value?.role === "expert" && html`<${CommandButton} command=${command} />`;
+const renderButton = (command) => html`<${CommandButton} command=${command} />`;
 
 /** The API refuses the request if there has been no rolling restart. */
 async function fetchRestart() {
@@ -31,10 +34,10 @@ function RollingRestart() {
   const resource = getResource("restart", 5000, fetchRestart);
   const restart = resource.value;
   const button = html`<${CommandButton}
-    command=${CANCEL_RESTART_COMMAND}
+    command=${buildCancelRestartCommand(restart)}
     isDisabled=${restart?.state !== "running"}
   />`;
-  const actions = [renderExpertButton(REBOOT_COMMAND), button];
+  const actions = [renderButton(REBOOT_COMMAND), button];
   return html`
     <${Panel} id="restart" title="Rolling restart" resources=${[resource]} actions=${actions}>
       ${restart?.state && html`<${FieldList} values=${restart} />`}
@@ -44,7 +47,7 @@ function RollingRestart() {
 }
 
 export function ClusterPage() {
-  const versions = getResource("/config/versions", SCAN_INTERVAL_MS);
+  const versions = getConfigVersions();
   const current = versions.value?.at(-1);
   return html`
     <${LoadedList}
@@ -60,7 +63,7 @@ export function ClusterPage() {
       id="configurations"
       title="Configurations"
       resource=${versions}
-      actions=${current?.generation > 1 && renderExpertButton(buildRollbackCommand(current))}
+      actions=${current?.generation > 1 && renderButton(buildRollbackCommand(current))}
       rows=${versions.value?.toReversed() ?? null}
       columns=${VERSION_COLUMNS}
       getKey=${(version) => version.generation}

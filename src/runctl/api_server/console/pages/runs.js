@@ -68,13 +68,13 @@ const RUN_COLUMNS = [
 function Queue({ partition }) {
   const { name, state, queue } = partition;
   const isIdle = ["initial", "configured"].includes(state);
-  const rows = queue.map((run, index) => ({ ...run, position: index + 1, queueDigest: partition.queue_digest }));
   const renderRemoval = (run) => html`<${CommandButton} command=${buildDequeueCommand(name, run)} />`;
   const columns = [
-    "position",
+    { name: "id", width: 0.6 },
     TYPE_COLUMN,
     "duration_s",
     { name: "rolls_over", label: "Repeats" },
+    { name: "parameter_overrides", width: 2 },
     "operator",
     COMMENT_COLUMN,
     { name: "actions", render: renderRemoval },
@@ -90,9 +90,9 @@ function Queue({ partition }) {
   return html`
     <${Panel} title="Queue of partition ${name}" resources=${[getPartitions()]} actions=${actions}>
       <${Table}
-        rows=${rows}
+        rows=${queue}
         columns=${columns}
-        getKey=${(run) => `${run.queueDigest} ${run.position}`}
+        getKey=${(run) => run.id}
         emptyText="No run is queued."
       />
     <//>

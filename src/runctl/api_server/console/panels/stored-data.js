@@ -4,17 +4,19 @@ import { CommandButton } from "../commands/button.js";
 import { buildMarkCopiedCommand } from "../commands/data.js";
 import { Badge, Button, Panel, Placeholder, UserText } from "../components/basic.js";
 import { PagedList } from "../components/lists.js";
-import { FieldList, renderLink } from "../components/values.js";
-import { api, buildPath } from "../core/api.js";
+import { renderLink } from "../components/values.js";
+import { LONG_OPERATION_TIMEOUT_MS, api, buildPath } from "../core/api.js";
 import { SCAN_INTERVAL_MS } from "../core/cluster.js";
-import { formatDateTime, formatSlots, sumValues } from "../core/format.js";
+import { formatDateTime } from "../core/format.js";
 import { html, useLayoutEffect, useState } from "../core/view.js";
 import { rewordError } from "../core/wording.js";
 import { DownloadButton } from "./download.js";
 
-const SLOTS_PER_VERIFICATION = 600;
-const VERIFICATION_TIMEOUT_MS = 86_400_000;
-const SUMMED_FIELDS = ["fragment_count", "payload_bytes", "lost_ticks", "pending_ticks", "released_ticks"];
+const BADGES_BY_VERDICT = {
+  intact: { text: "stored data is intact", severity: "ok" },
+  incomplete: { text: "not all data was verified", severity: "warning" },
+  failed: { text: "verification failed", severity: "critical" },
+};
 
 function renderFile({ name, sha256, copies }) {
   const renderCopy = ({ server, path }) => html`<p>${server}: <code>${path}</code></p>`;
@@ -71,47 +73,28 @@ export const Files = (options) => html`
   />
 `;
 
-/** Return the reports of all batches of slots. */
-async function verifyData(selection, signal, onProgress) {
-  const plan = await api.get(buildPath("/export", selection), { signal });
-  const slots = [...new Set(plan.logs.map((log) => log.slot))];
-  const reports = [];
-  for (let index = 0; index < slots.length; index += SLOTS_PER_VERIFICATION) {
-    onProgress(index / slots.length);
-    const parameters = { ...selection, slots: formatSlots(slots.slice(index, index + SLOTS_PER_VERIFICATION)) };
-    reports.push(await api.get(buildPath("/verify", parameters), { signal, timeoutMs: VERIFICATION_TIMEOUT_MS }));
-  }
-  return reports;
-}
-
-function renderReports(reports) {
-  const violations = reports.flatMap((report) => report.violations);
-  const totals = SUMMED_FIELDS.map((name) => [name, sumValues(reports.map((report) => report[name]))]);
-  const [text, severity] = violations.length ? ["verification failed", "critical"] : ["stored data is intact", "ok"];
-  return html`
-    <div class="row"><${Badge} text=${text} severity=${severity} /></div>
-    <${FieldList} values=${Object.fromEntries(totals)} />
-    ${violations.map((violation) => html`<p class="error">${violation}</p>`)}
-  `;
-}
+const renderReport = ({ verdict, summary, violations }) => html`
+  <div class="row"><${Badge} ...${BADGES_BY_VERDICT[verdict]} /></div>
+  <p>${summary}</p>
+  ${violations.map((violation) => html`<p class="error">${violation}</p>`)}
+`;
 
 /** `noun` is "run" or "dump". Leaving the page ends the verification. */
 export function Verification({ noun, number }) {
-  const [{ progress, reports, error }, setState] = useState({});
+  const [{ isRunning, report, error }, setState] = useState({});
   const [abortController] = useState(() => new AbortController());
   useLayoutEffect(() => () => abortController.abort(), []);
 
   async function startVerification() {
-    const reportProgress = (fraction) => setState({ progress: fraction });
-    reportProgress(0);
+    setState({ isRunning: true });
     try {
-      setState({ reports: await verifyData({ [noun]: number }, abortController.signal, reportProgress) });
+      const options = { signal: abortController.signal, timeoutMs: LONG_OPERATION_TIMEOUT_MS };
+      setState({ report: await api.get(buildPath("/verify", { [noun]: number }), options) });
     } catch (failure) {
       setState({ error: failure });
     }
   }
 
-  const isRunning = progress !== undefined;
   const button = html`<${Button} isDisabled=${isRunning} onClick=${startVerification}>Verify<//>`;
   return html`
     <${Panel} id="verification" title="Stored data" actions=${button}>
@@ -119,9 +102,9 @@ export function Verification({ noun, number }) {
         Verify reads every stored byte. To copy the data to a computer, run${" "}
         <code>runctl export --${noun} ${number} --output DIR</code> there.
       <//>
-      ${isRunning && html`<progress value=${progress} aria-label="Progress of the verification" />`}
+      ${isRunning && html`<progress aria-label="Progress of the verification" />`}
       ${error && html`<p class="error">Not verified: ${rewordError(error.message)}</p>`}
-      ${reports && renderReports(reports)}
+      ${report && renderReport(report)}
     <//>
   `;
 }

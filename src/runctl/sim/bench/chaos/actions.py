@@ -17,6 +17,7 @@ from runctl.sim.frontend.clock import open_clock
 from runctl.sim.properties.alerts import AcknowledgedAlert
 
 KILL_TIME_FRACTION = 0.9
+STARVED_CPU_PERCENT = 1
 
 
 def perform_action(cluster: SimulatedCluster, action: Action, alerts: list[AcknowledgedAlert]) -> str:
@@ -66,6 +67,8 @@ def _stop_control_plane(cluster: SimulatedCluster, action: Action) -> None:
     if method == FaultKind.NETWORK_PARTITION:
         peers = [f"role/{kind}" for kind in kinds]
         cluster.inject_fault(method, ALL_SERVERS, peers=peers, duration_s=action.duration_s)
+    elif method == FaultKind.SLOW_CPU:
+        cluster.inject_fault(method, *targets, cpu_percent=STARVED_CPU_PERCENT, duration_s=action.duration_s)
     else:
         cluster.inject_fault(FaultKind.PAUSE, *targets, duration_s=action.duration_s)
     time.sleep(action.duration_s * KILL_TIME_FRACTION)

@@ -15,6 +15,7 @@ from runctl.sim.faults import (
     FRONTEND_KIND,
     FRONTEND_KINDS,
     HALTING_KINDS,
+    MIN_BYTES_PER_S,
     NETWORK_KINDS,
     Corruption,
     Direction,
@@ -52,6 +53,7 @@ LONG_FAULT_RING_DEPTHS = 1.2
 # Nothing replaces a front-end, so its outage must fit in the headroom of a dump's look-back.
 FRONTEND_HEADROOM_FRACTION = 0.4
 LEADER_TARGET_FRACTION = 0.3
+SLOW_RATE_FRACTIONS = (0.05, 0.25, 0.5)
 MAX_DRAW_COUNT = 10
 # A clock that jumps within the ring or beyond it, stops, drifts or races.
 FRONTEND_CLOCK_OPTIONS = (
@@ -149,6 +151,7 @@ class Scheduler:
                 targets = [
                     f"{method}/{roles}" for method in methods for roles in ("controller", "etcd", "controller,etcd")
                 ]
+                targets += [f"{FaultKind.SLOW_CPU}/controller"] * len(methods)
             case "first-rack":
                 targets = [f"rack/{spec.servers[0].rack}"]
             case "snapshot":
@@ -206,6 +209,10 @@ class Scheduler:
                 return {"loss_percent": choose([1, 10, 40])}
             case FaultKind.CLOCK_STEP:
                 return {"offset_s": choose([-3600, -5, 5, 3600])}
+            case FaultKind.SLOW_LINK:
+                return {"bytes_per_s": self._draw_slow_rate(NodeKind.READOUT)}
+            case FaultKind.SLOW_DISK if self._generator.random() < 1 / 2:
+                return {"bytes_per_s": self._draw_slow_rate(NodeKind.STORAGE)}
             case FaultKind.SLOW_DISK:
                 return {"delay_s": choose([0.05, 0.25, 1.0])}
             case FaultKind.FULL_DISK:
@@ -223,6 +230,13 @@ class Scheduler:
             case _:
                 return {}
 
+    def _draw_slow_rate(self, kind: NodeKind) -> int:
+        """Return a fraction of the copies that the mean server with a node of `kind` sends or stores in a dump."""
+        spec = self._spec
+        server_count = len({node.server.name for node in spec.list_nodes(kind)})
+        required_rate = spec.replica_count * sum(slot.dump_bytes_per_s for slot in spec.slots) / server_count
+        return max(round(self._generator.choice(SLOW_RATE_FRACTIONS) * required_rate), MIN_BYTES_PER_S)
+
 
 def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
     """A scope that is listed twice is twice as likely."""
@@ -231,6 +245,8 @@ def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
             return ("process",) * 5 + ("server", "server", "rack", "rack", "module", "declared")
         case _ if kind in (FaultKind.POWER_LOSS, FaultKind.CLOCK_STEP, *NETWORK_KINDS):
             return ("server", "rack") * 4 + ("site", "module")
+        case FaultKind.SLOW_LINK:
+            return ("server", "rack")
         case _ if kind in FRONTEND_KINDS:
             return ("module",)
         case FaultKind.ROLLBACK_DISK:

@@ -7,9 +7,9 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack
-from itertools import islice
+from itertools import cycle, islice
 
 from runctl.api.schemas.runs import GapInfo
 from runctl.model.gaps import GapReason
@@ -59,6 +59,9 @@ COMMAND_WEIGHTS = {
     Command.STOP: 0.06,
     Command.ALERT: 0.07,
 }
+# Each outage of the control plane follows one of these pairs at once, unless other faults delay it beyond the timeout.
+REOPENING_COMMANDS = ((Command.STOP, Command.START), (Command.PAUSE, Command.RESUME))
+REOPENING_TIMEOUT_S = 1.5
 # For the disk space check: the data captured per fault, dumps included, as seconds of a run.
 RUN_DURATION_PER_FAULT_S = 8.0
 MAX_THREAD_COUNT = 64
@@ -71,13 +74,16 @@ class ChaosTrial:
         self._cluster = cluster = experiment.cluster
         self._settings = settings
         kinds: list[ActionKind] = [*FaultKind, *FREQUENT_KINDS, *CompoundFault, *OperatorCommand]
-        kinds = [kind for kind in kinds if cluster.has_private_network or kind not in NETWORK_KINDS]
+        kinds = [
+            kind for kind in kinds if cluster.has_private_network or kind not in (*NETWORK_KINDS, FaultKind.SLOW_LINK)
+        ]
         self._scheduler = Scheduler(cluster.spec, settings.generator, kinds)
         self._monitor = RecoveryMonitor(cluster)
         self._sampler = ResourceSampler(cluster)
         self._executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
         self._futures: list[Future[None]] = []
         self._alerts: list[AcknowledgedAlert] = []
+        self._reopenings = cycle(REOPENING_COMMANDS)
         self._stopped = threading.Event()
         self._max_load_average = 0.0
         self._max_sync_latency_s = 0.0
@@ -85,7 +91,7 @@ class ChaosTrial:
 
     def run(self) -> Metrics:
         cluster = self._cluster
-        clients = RacingClients(
+        self._clients = clients = RacingClients(
             cluster.client,
             seed=self._settings.generator.getrandbits(32),
             client_count=RACING_CLIENT_COUNT,
@@ -214,6 +220,10 @@ class ChaosTrial:
         return action is not None
 
     def _execute_action(self, execution: Execution) -> None:
+        if execution.action.impact.stops_control:
+            reopening = self._executor.submit(self._clients.reopen_run, *next(self._reopenings), REOPENING_TIMEOUT_S)
+            self._futures.append(reopening)
+            wait([reopening], REOPENING_TIMEOUT_S)
         execution.refusal = perform_action(self._cluster, execution.action, self._alerts)
         execution.end_time = time.monotonic()
         if execution.action.kind is FaultKind.SNAPSHOT_DISK:

@@ -1,0 +1,51 @@
+"""Decides whether a dump is in progress, and when it ends, for a server's declared processes. No I/O.
+
+An agent learns of a dump from the schedule, from an alert's direct delivery, or from both. It reads no detector clock,
+and its wall clock may be wrong. So it advances the last tick that it was told by its monotonic clock.
+"""
+
+from runctl.agent.monitor_protocol import ActiveDump
+from runctl.model.schedule import Schedule, Window
+from runctl.model.ticks import Tick, to_seconds
+
+# Servers agree on the detector time more closely than this. A window that was accepted later came from a wrong clock.
+MAX_CLOCK_DIFFERENCE_S = 5.0
+
+
+class DumpTracker:
+    def __init__(self) -> None:
+        # Keyed by start tick and accepted tick, which stay the same when a drill is cancelled.
+        self._windows: dict[tuple[Tick, Tick], Window] = {}
+        # The detector time minus the monotonic time.
+        self._offset_s: float | None = None
+
+    def observe_schedule(self, schedule: Schedule, present_tick: Tick | None, now: float) -> None:
+        if present_tick is not None:
+            self._offset_s = to_seconds(present_tick) - now
+        for window in schedule.windows:
+            if window.is_dump:
+                self._windows[window.start_tick, window.accepted_tick] = window
+
+    def observe_alert(self, window: Window, now: float) -> None:
+        """An alert arrives after its acceptance, so a late one can only delay the end that processes are told."""
+        offset_s = to_seconds(window.accepted_tick) - now
+        self._offset_s = offset_s if self._offset_s is None else max(self._offset_s, offset_s)
+        self._windows.setdefault((window.start_tick, window.accepted_tick), window)
+
+    def find_active_dump(self, now: float) -> ActiveDump | None:
+        if self._offset_s is None:
+            return None
+        present_s = now + self._offset_s
+        self._windows = {
+            key: window for key, window in self._windows.items() if to_seconds(window.stop_tick) > present_s
+        }
+        windows = [
+            window
+            for window in self._windows.values()
+            if to_seconds(window.accepted_tick) <= present_s + MAX_CLOCK_DIFFERENCE_S
+        ]
+        if not windows:
+            return None
+        stop_tick = max(window.stop_tick for window in windows)
+        start_tick = min(window.start_tick for window in windows)
+        return ActiveDump(start_tick, stop_tick, end_time=to_seconds(stop_tick) - self._offset_s)

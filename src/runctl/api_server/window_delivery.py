@@ -1,0 +1,228 @@
+"""An API server's direct path to the slots' writers, through the agents of all readout servers.
+
+It carries alerts, and every schedule that etcd commits, whether for this server, another one or a controller. So a
+transition takes effect even if the controllers fail or are starved just after it. A request that opens a window waits
+for the writers' confirmation.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Set
+
+from msgspec.structs import replace
+
+from runctl.api_server.context import ApiContext
+from runctl.model.control import Alert
+from runctl.model.identifiers import Address, NodeKind, SlotId
+from runctl.model.spec import compute_quorum
+from runctl.node.signals import Broadcast
+from runctl.protocol.base import ReplyT, Request
+from runctl.protocol.membership import ScheduleUpdate
+from runctl.protocol.runs import GetUnrecordedAlerts, SetKeepalive
+from runctl.protocol.windows import DeliverWindows, DeliveryReceipt
+from runctl.runs.coverage import derive_schedule
+from runctl.runs.tables import CONTROL
+from runctl.transport.errors import TransportError, UnreachableError
+from runctl.transport.peers import PeerPool
+
+CALL_TIMEOUT_S = 1.0
+RETRY_INTERVAL_S = 0.25
+# The connections are idle between alerts, and there is one for each readout server.
+KEEPALIVE_INTERVAL_S = 10.0
+# Dialling every agent at once would block the event loop.
+DIAL_BATCH_SIZE = 50
+# The controller and the command that committed a schedule normally deliver it sooner, and should not have to compete.
+FORWARDING_DELAY_S = 0.25
+# Once most agents have answered a query for unrecorded alerts, the others get this long.
+MINORITY_TIMEOUT_S = 0.25
+
+
+class Confirmation:
+    """The latest reply of each agent to one delivery."""
+
+    def __init__(self, required_slots: Set[SlotId]) -> None:
+        self.required_slots = required_slots
+        self.replies: dict[Address, DeliveryReceipt] = {}
+        self._holders: dict[SlotId, set[Address]] = {}
+
+    def add_reply(self, address: Address, reply: DeliveryReceipt) -> None:
+        for slot in self._holders.keys() & self.replies[address].slots if address in self.replies else ():
+            self._holders[slot].discard(address)
+            if not self._holders[slot]:
+                del self._holders[slot]
+        self.replies[address] = reply
+        for slot in reply.slots:
+            if slot in self.required_slots:
+                self._holders.setdefault(slot, set()).add(address)
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self._holders) == len(self.required_slots)
+
+    @property
+    def is_capturing(self) -> bool:
+        return self.is_complete or bool(self._holders)
+
+    @property
+    def is_synced(self) -> bool:
+        return any(reply.is_synced for reply in self.replies.values())
+
+    def list_unconfirmed_slots(self) -> list[SlotId]:
+        return sorted(self.required_slots - self._holders.keys())
+
+
+class WindowDelivery:
+    """Call `run` in a task."""
+
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        self._peers = PeerPool(context.node_context.network)
+        self._redeliveries: dict[tuple[str, bool], asyncio.Task[None]] = {}
+        # The schedule version that each agent last acknowledged.
+        self._agent_versions: dict[Address, int] = {}
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._maintain_connections())
+                await self._forward_schedules(group)
+        finally:
+            for task in self._redeliveries.values():
+                task.cancel()
+            self._peers.close()
+
+    async def deliver_alert(
+        self, alert: Alert, needs_sync: bool, required_slots: Set[SlotId], timeout_s: float, remaining_s: float
+    ) -> Confirmation:
+        """Return when a writer of each of `required_slots` holds `alert`, or after `timeout_s`.
+
+        Agents that have not replied by then are retried in the background for `remaining_s`.
+        """
+        confirmation = await self._collect_confirmations(DeliverWindows(alert, needs_sync), required_slots, timeout_s)
+        unreached = [address for address in self._list_agents() if address not in confirmation.replies]
+        self._redeliveries = {key: task for key, task in self._redeliveries.items() if not task.done()}
+        if previous := self._redeliveries.get(alert.key):
+            previous.cancel()
+        request = DeliverWindows(alert, needs_confirmation=False)
+        self._redeliveries[alert.key] = asyncio.create_task(self._retry_delivery(request, unreached, remaining_s))
+        return confirmation
+
+    async def confirm_schedule(self, version: int, required_slots: Set[SlotId], timeout_s: float) -> list[SlotId]:
+        """Return those of `required_slots` for which no writer confirms the committed `version`, or a later one."""
+        if not await self._context.mirror.changed.wait_until(lambda: self._get_version() >= version, timeout_s):
+            return sorted(required_slots)
+        request = DeliverWindows(update=self._build_update())
+        return (await self._collect_confirmations(request, required_slots, timeout_s)).list_unconfirmed_slots()
+
+    async def fetch_unrecorded_alerts(self) -> set[Alert]:
+        """Ask every agent, because an alert is acknowledged even if it reached only one of them."""
+        addresses, replied = self._list_agents(), Broadcast()
+        pending_addresses = set(addresses)
+        replies: list[list[Alert]] = []
+
+        async def query_agent(address: Address) -> None:
+            if reply := await self._call_agent(address, GetUnrecordedAlerts()):
+                replies.append(reply.alerts)
+            pending_addresses.remove(address)
+            replied.notify()
+
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(query_agent(address)) for address in addresses]
+            await replied.wait_until(lambda: not pending_addresses or len(replies) >= compute_quorum(len(addresses)))
+            await replied.wait_until(lambda: not pending_addresses, MINORITY_TIMEOUT_S)
+            for task in tasks:
+                task.cancel()
+        return {alert for alerts in replies for alert in alerts}
+
+    def _list_agents(self) -> list[Address]:
+        return [agent.address for agent in self._context.spec.list_nodes(NodeKind.AGENT) if agent.server.slot_capacity]
+
+    def _get_version(self) -> int:
+        control = self._context.mirror.get_view(CONTROL).get()
+        return control.schedule_version if control else 0
+
+    def _build_update(self) -> ScheduleUpdate | None:
+        """`_send_windows` adds the present tick."""
+        control = self._context.mirror.get_view(CONTROL).get()
+        return ScheduleUpdate(derive_schedule(control), None, control) if control else None
+
+    async def _maintain_connections(self) -> None:
+        """Keep a connection to every agent, so that no delivery waits for a handshake."""
+        while True:
+            addresses = self._list_agents()
+            for index in range(0, len(addresses) + 1, DIAL_BATCH_SIZE):
+                for address in addresses[index : index + DIAL_BATCH_SIZE]:
+                    connection = self._peers.get_connection(address)
+                    if connection and connection.keepalive_interval_s != KEEPALIVE_INTERVAL_S:
+                        connection.keepalive_interval_s = KEEPALIVE_INTERVAL_S
+                        connection.send(SetKeepalive(KEEPALIVE_INTERVAL_S))
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _forward_schedules(self, group: asyncio.TaskGroup) -> None:
+        """Send the mirrored schedule to every agent until it has replied, and start again when the version changes."""
+        forwarded_version, forwarding = 0, None
+
+        def has_version_changed() -> bool:
+            return self._get_version() != forwarded_version
+
+        while True:
+            await self._context.mirror.changed.wait_until(has_version_changed)
+            await asyncio.sleep(FORWARDING_DELAY_S)
+            if forwarding:
+                forwarding.cancel()
+            forwarded_version = self._get_version()
+            outdated = [agent for agent in self._list_agents() if self._agent_versions.get(agent) != forwarded_version]
+            request = DeliverWindows(update=self._build_update(), needs_confirmation=False)
+            forwarding = group.create_task(self._retry_delivery(request, outdated, None))
+
+    async def _collect_confirmations(
+        self, request: DeliverWindows, required_slots: Set[SlotId], timeout_s: float
+    ) -> Confirmation:
+        confirmation, replied = Confirmation(required_slots), Broadcast()
+
+        def is_finished() -> bool:
+            return confirmation.is_complete and (not request.needs_sync or confirmation.is_synced)
+
+        async def poll_agent(address: Address) -> None:
+            # An agent that has replied is asked again, because a failover may move an unconfirmed slot to its server.
+            while True:
+                if reply := await self._send_windows(address, request):
+                    confirmation.add_reply(address, reply)
+                    replied.notify()
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(poll_agent(address)) for address in self._list_agents()]
+            await replied.wait_until(is_finished, timeout_s)
+            for task in tasks:
+                task.cancel()
+        return confirmation
+
+    async def _retry_delivery(self, request: DeliverWindows, addresses: list[Address], timeout_s: float | None) -> None:
+        async def retry_agent(address: Address) -> None:
+            while await self._send_windows(address, request) is None:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s), asyncio.TaskGroup() as group:
+                for address in addresses:
+                    group.create_task(retry_agent(address))
+
+    async def _send_windows(self, address: Address, request: DeliverWindows) -> DeliveryReceipt | None:
+        if request.update is None:
+            return await self._call_agent(address, request)
+        update = replace(request.update, present_tick=self._context.clock.get_present_tick())
+        receipt = await self._call_agent(address, replace(request, update=update))
+        if receipt:
+            self._agent_versions[address] = update.schedule.version
+        return receipt
+
+    async def _call_agent(self, address: Address, request: Request[ReplyT]) -> ReplyT | None:
+        connection = self._peers.get_connection(address)
+        try:
+            return await self._peers.call(address, request, CALL_TIMEOUT_S)
+        except TransportError as error:
+            # After a network partition, a new connection works sooner than TCP retransmits on the old one.
+            if connection and isinstance(error, UnreachableError):
+                connection.close(str(error))
+            return None

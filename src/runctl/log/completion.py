@@ -1,0 +1,96 @@
+"""One writer's estimate of how long each storage node takes to sync an append. Time is passed in; there is no I/O.
+
+The estimate answers three questions: which copyset finishes first, when a silent node is overdue, and how much of an
+append's duration is latency that a smaller window would not shorten.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from runctl.model.identifiers import Incarnation
+from runctl.protocol.storage import Priority
+
+# The time constant with which a node's delays are averaged.
+SMOOTHING_S = 1.0
+# A node that has had no append for this long is judged as if it had never been tried.
+SAMPLE_LIFETIME_S = 10.0
+# With each reply, the longest recent interval between replies and the largest recent append shrink by this factor.
+PEAK_DECAY = 0.8
+# Small appends do not show a node's rate, so the first large one is expected to need its size at this rate.
+ASSUMED_BYTES_PER_S = 60e6
+
+
+@dataclass(slots=True)
+class NodeStatus:
+    """One writer's view of a storage node."""
+
+    # None while the node is not connected or its disk has failed.
+    boot_id: Incarnation | None = None
+    min_priority: Priority = Priority.RUN
+    # It has made no progress for several times its usual interval, so its appends also go to a spare node.
+    is_overdue: bool = False
+    # It has made no progress on an append or a probe for the stall timeout.
+    is_stalled: bool = False
+    # The two parts of an append's duration, queues included: on the network, and inside the node.
+    transfer_s: float = 0.0
+    disk_s: float = 0.0
+    # The same two parts without queues, from probes.
+    round_trip_s: float = 0.0
+    sync_latency_s: float = 0.0
+    # When the node last answered an append, and a probe.
+    append_time: float = -math.inf
+    probe_time: float = -math.inf
+    # When it last answered an append, or said that its disk is working through a backlog.
+    progress_time: float = -math.inf
+    peak_interval_s: float = 0.0
+    peak_append_bytes: float = 0.0
+
+    def record_append(self, byte_count: int, send_time: float, disk_s: float, now: float) -> None:
+        """`disk_s` is the time that the append spent inside the node."""
+        interval_s = now - max(send_time, self.progress_time)
+        self.peak_interval_s = max(interval_s, PEAK_DECAY * self._get_recent_interval(now))
+        self.peak_append_bytes = max(byte_count, PEAK_DECAY * self.peak_append_bytes)
+        self.transfer_s = _smooth_delay(self.transfer_s, max(0.0, now - send_time - disk_s), now - self.append_time)
+        self.disk_s = _smooth_delay(self.disk_s, disk_s, now - self.append_time)
+        self.append_time = now
+        self.record_progress(now)
+
+    def record_probe(self, send_time: float, disk_s: float, sync_latency_s: float, now: float) -> None:
+        self.disk_s = _smooth_delay(self.disk_s, disk_s, now - max(self.append_time, self.probe_time))
+        self.round_trip_s, self.sync_latency_s, self.probe_time = now - send_time, sync_latency_s, now
+
+    def record_progress(self, now: float) -> None:
+        self.progress_time = now
+        self.is_overdue = self.is_stalled = False
+
+    def has_recent_append(self, now: float) -> bool:
+        return now - self.append_time < SAMPLE_LIFETIME_S
+
+    def estimate_reply_interval(self, byte_count: int, now: float) -> float:
+        """Return how long the node, if it works, is silent before it answers an append of `byte_count`."""
+        interval_s = self._get_recent_interval(now)
+        measured_bytes_per_s = self.peak_append_bytes / interval_s if interval_s else 0.0
+        return max(interval_s, byte_count / max(measured_bytes_per_s, ASSUMED_BYTES_PER_S))
+
+    def _get_recent_interval(self, now: float) -> float:
+        return self.peak_interval_s if self.has_recent_append(now) else 0.0
+
+
+def _smooth_delay(average_s: float, sample_s: float, elapsed_s: float) -> float:
+    return sample_s + (average_s - sample_s) * math.exp(-elapsed_s / SMOOTHING_S)
+
+
+def estimate_completions(nodes: Mapping[str, NodeStatus], waits_s: Mapping[str, float], now: float) -> dict[str, float]:
+    """Return, by node, how long an append sent now would take. `waits_s` has the age of each oldest open request.
+
+    Being idle is no evidence of speed. If this writer's own link is slow, the nodes in use answer late, while an idle
+    node answers its probes at once. So a node that has not been tried is credited with the best transfer time of
+    those that have.
+    """
+    best_transfer_s = min([node.transfer_s for node in nodes.values() if node.has_recent_append(now)], default=0.0)
+    completions_s = {}
+    for name, node in nodes.items():
+        transfer_s = node.transfer_s if node.has_recent_append(now) else max(best_transfer_s, node.round_trip_s)
+        completions_s[name] = max(transfer_s + node.disk_s, waits_s.get(name, 0.0))
+    return completions_s

@@ -1,0 +1,39 @@
+"""How many unsaved bytes one process may hold. Time is passed in; there is no I/O.
+
+A process claims about as much as it saves in CLAIM_S. The rest of a backlog stays in the ring, where a faster writer
+can take it. Each save enlarges the window by its size, so the window doubles with each round trip until the link or
+the disks are saturated.
+"""
+
+import math
+
+CLAIM_S = 0.3
+# While no other writer helps, claiming less gains nothing, so the window is at least this large.
+MIN_UNSHARED_WINDOW_BYTES = 2 * 2**20
+MIN_WINDOW_BYTES = 2**16
+
+
+class SaveWindow:
+    def __init__(self) -> None:
+        # What an append takes however small it is. Without it, slow syncs would shrink the window forever.
+        self.latency_s = 0.0
+        self._min_bytes: float = MIN_UNSHARED_WINDOW_BYTES
+        self._recent_bytes = self._save_time = 0.0
+
+    @property
+    def duration_s(self) -> float:
+        """The time in which a saturated process saves a full window."""
+        return CLAIM_S + self.latency_s
+
+    def set_minimum(self, flush_bytes: float, is_helped: bool) -> None:
+        """`flush_bytes` is what the process's logs produce in one flush interval."""
+        self._min_bytes = max(flush_bytes, MIN_WINDOW_BYTES if is_helped else MIN_UNSHARED_WINDOW_BYTES)
+
+    def record_save(self, byte_count: int, now: float) -> None:
+        self._recent_bytes, self._save_time = self._count_recent_bytes(now) + byte_count, now
+
+    def get_size(self, now: float) -> float:
+        return max(self._min_bytes, self._count_recent_bytes(now))
+
+    def _count_recent_bytes(self, now: float) -> float:
+        return self._recent_bytes * math.exp((self._save_time - now) / self.duration_s)

@@ -1,0 +1,66 @@
+"""The direct path, on which alerts and committed transitions reach the writers without a controller.
+
+API server --DeliverWindows--> agent --SetWindows--> readout process --CheckEpochs--> storage node
+"""
+
+from msgspec import Struct
+
+from runctl.model.control import Alert
+from runctl.model.identifiers import Epoch, Incarnation, SlotId
+from runctl.model.schedule import Window
+from runctl.protocol.base import Message, Request
+from runctl.protocol.membership import ScheduleUpdate
+
+
+class DeliveryReceipt(Message):
+    # The delivered acceptance or, instead of a provisional one, the acceptance of its ID that the agent already held.
+    alert: Alert | None
+    # The slots whose writers on this server have confirmed everything that the request delivered.
+    slots: list[SlotId] = []
+    # Whether `alert` is on the agent's disk.
+    is_synced: bool = True
+
+
+class DeliverWindows(Request[DeliveryReceipt]):
+    """From an API server to an agent: an alert, a schedule that etcd has committed, or both."""
+
+    alert: Alert | None = None
+    # Whether the reply waits for the agent's disk. The agent syncs `alert` in either case.
+    needs_sync: bool = False
+    update: ScheduleUpdate | None = None
+    # If false, the agent replies at once with no slots, and tells its writers afterwards.
+    needs_confirmation: bool = True
+
+
+class HeldSlots(Message):
+    """The slots that a readout process can save with the windows in force, under epochs that storage still admits."""
+
+    slots: list[SlotId]
+
+
+class SetWindows(Request[HeldSlots]):
+    """From an agent to its readout processes."""
+
+    # Of all the alerts that the agent holds.
+    alert_windows: list[Window]
+    # The receiver ignores it if it has a schedule with that version or a higher one.
+    update: ScheduleUpdate | None = None
+    # If false, the reply lists no slots, and storage is not asked.
+    needs_confirmation: bool = False
+
+
+class SlotEpoch(Struct, frozen=True, array_like=True, gc=False):
+    slot: SlotId
+    epoch: Epoch
+
+
+class EpochStatus(Message):
+    # None if the disk has failed.
+    boot_id: Incarnation | None
+    retired_epochs: list[SlotEpoch]
+
+
+class CheckEpochs(Request[EpochStatus]):
+    """From a writer to a storage node: which of `epochs` has a fence retired? The reply does not wait for the disk."""
+
+    epochs: list[SlotEpoch]

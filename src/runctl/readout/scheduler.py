@@ -1,0 +1,297 @@
+"""Reads the rings for all the slots of one process: one request per front-end per flush, and more for a backlog.
+
+Each pass collects what the captures could read, lets `claims` choose among it, and sends the requests.
+"""
+
+import asyncio
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from runctl.frontend.client import FrontendClient
+from runctl.log.replication import MAX_MESSAGE_BYTES, Replicator
+from runctl.log.writer import Batch
+from runctl.model.chunks import split_chunks
+from runctl.model.identifiers import Address, SlotId
+from runctl.model.leases import WriterRole
+from runctl.model.ticks import MAX_TICK, to_seconds
+from runctl.model.timing import JITTER_S, MIN_TIMER_DELAY_S
+from runctl.node.link import ControllerLink
+from runctl.node.signals import Signal
+from runctl.protocol.frontend import RingData, RingRead
+from runctl.protocol.leases import Bottleneck
+from runctl.readout.capture import MAX_READ_STEP_BYTES, MIN_READ_STEP_BYTES, SlotCapture
+from runctl.readout.claims import HELP_DELAY_S, Demand, Pace, grant_demands, select_help
+
+MAX_REPLY_BYTES = MAX_READ_STEP_BYTES
+# While every request in flight to a front-end is at least this large, a backlog gets one more connection.
+MIN_STRIPED_REPLY_BYTES = MAX_REPLY_BYTES // 4
+MAX_CONNECTION_COUNT = 6
+# A read allows this multiple of its expected size, so that an uneven rate seldom cuts it short.
+READ_SIZE_MARGIN = 1.5
+# An idle standby checks this often that its owner misses nothing, and that its front-end answers.
+STANDBY_CHECK_INTERVAL_S = 0.5
+STANDBY_PROBE_INTERVAL_S = 1.25
+# A process counts as helped for this long after another writer has saved a part of one of its slots.
+HELP_MEMORY_S = 5.0
+# A writer takes over a claim only if that is this many times as old as its own claims become.
+CLAIM_TAKEOVER_FACTOR = 2
+# For this long, the duration of the last saved claim is evidence of the process's speed.
+CLAIM_SAMPLE_LIFETIME_S = 2.0
+
+
+@dataclass(eq=False)
+class FrontendSource:
+    client: FrontendClient
+    captures: list[SlotCapture] = field(default_factory=list)
+    # The expected size of the reply on each connection that has a request in flight, by connection index.
+    reply_sizes: dict[int, float] = field(default_factory=dict)
+    # How far the ring's newest tick was behind the present in the latest reply.
+    lag_s: float = 0.0
+
+    def find_free_connection(self) -> int | None:
+        if any(size < MIN_STRIPED_REPLY_BYTES for size in self.reply_sizes.values()):
+            return None
+        return next((index for index in range(MAX_CONNECTION_COUNT) if index not in self.reply_sizes), None)
+
+
+class ReadScheduler:
+    def __init__(
+        self,
+        link: ControllerLink,
+        replicator: Replicator,
+        create_frontend: Callable[[Address], FrontendClient],
+        request_flush: Callable[[], None],
+    ) -> None:
+        self._link = link
+        self._replicator = replicator
+        self._create_frontend = create_frontend
+        self._request_flush = request_flush
+        self._loop = asyncio.get_running_loop()
+        self._group = asyncio.TaskGroup()
+        self._pass_requested = Signal()
+        self._captures: dict[SlotId, SlotCapture] = {}
+        self._sources: dict[Address, FrontendSource] = {}
+        # Until the next poll, only backlogs are read, so that the other logs keep one batch per flush.
+        self._poll_time = self._standby_check_time = 0.0
+        # The durations of the latest read and of the latest saved claim, and when that was saved.
+        self._read_s = self._claim_s = self._save_time = 0.0
+        self.slot_capacity = 0
+        self.grid_ticks = 1
+
+    @property
+    def is_reading(self) -> bool:
+        return any(capture.reads for capture in self._captures.values())
+
+    def get_frontend(self, capture: SlotCapture) -> FrontendClient:
+        return self._sources[capture.spec.frontend].client
+
+    def set_captures(self, captures: Iterable[SlotCapture]) -> None:
+        self._captures = {capture.spec.slot: capture for capture in captures}
+        for source in self._sources.values():
+            source.captures = []
+        for capture in self._captures.values():
+            address = capture.spec.frontend
+            if address not in self._sources:
+                self._sources[address] = FrontendSource(self._create_frontend(address))
+            self._sources[address].captures.append(capture)
+
+    def check_all_slots(self) -> None:
+        self._standby_check_time = 0.0
+        self.request_poll()
+
+    def request_poll(self, delay_s: float = 0.0) -> None:
+        if self._loop.time() + delay_s < self._poll_time:
+            self._poll_time = self._loop.time() + delay_s
+            self._pass_requested.notify()
+
+    def record_save(self, batch: Batch) -> None:
+        self._save_time = self._loop.time()
+        self._claim_s = self._save_time - batch.claim_time
+        self._continue_backlogs()
+
+    def find_bottleneck(self) -> Bottleneck | None:
+        """Return what limits this process, if its claims take clearly longer than their latency."""
+        now = self._loop.time()
+        claim_s = self._measure_claim_duration(now)
+        if claim_s < self._replicator.window.duration_s / 2:
+            return None
+        read_times = [time for capture in self._captures.values() for time in capture.reads.values()]
+        read_s = max(self._read_s, now - min(read_times, default=now))
+        return Bottleneck.READS if read_s > self._replicator.estimate_append_duration() else Bottleneck.APPENDS
+
+    async def run(self) -> None:
+        async with self._group:
+            while True:
+                now = self._loop.time()
+                is_poll = now + MIN_TIMER_DELAY_S >= self._poll_time
+                if not self._captures:
+                    self._poll_time = math.inf
+                elif is_poll:
+                    self._poll_time = now + self._link.get_phase_delay(self._link.timing.flush_interval_s)
+                self._run_pass(is_poll, now)
+                await self._pass_requested.wait(self._poll_time - self._loop.time() if self._captures else None)
+
+    def _continue_backlogs(self) -> None:
+        if any(capture.backlog_ticks for capture in self._captures.values()):
+            self._pass_requested.notify()
+
+    def _run_pass(self, is_poll: bool, now: float) -> None:
+        spare_slot_count = self._admit_leading_slots()
+        demands = self._collect_demands(is_poll, now)
+        own = [demand for demand in demands if not demand.is_help]
+        own_ticks = [demand.start_tick for demand in own if not self._captures[demand.slot].is_blocked]
+        helped_slots = [
+            slot
+            for slot, capture in self._captures.items()
+            if (capture.is_recently_read(now) or capture.has_claims) and capture.is_preceded
+        ]
+        others = [demand for demand in demands if demand.is_help]
+        demands = own + select_help(others, min(own_ticks, default=MAX_TICK), helped_slots, spare_slot_count)
+        for demand in demands:
+            self._captures[demand.slot].backlog_ticks[demand.stream] = demand.start_tick
+        grants = self._grant_demands(demands, now)
+        for address, source in self._sources.items():
+            if grants[address] or (is_poll and self._needs_probe(source, now)):
+                self._start_read(source, grants[address], now)
+
+    def _admit_leading_slots(self) -> int:
+        """Divide the capacity among the slots that no working writer precedes in, and return what is left for helping.
+
+        The controller has counted the owned slots. Among the others, one that is being saved is not given up.
+        """
+        leading = []
+        for capture in self._captures.values():
+            if capture.is_preceded:
+                capture.is_leading = capture.lacks_capacity = False
+            else:
+                leading.append(capture)
+        leading.sort(
+            key=lambda capture: (capture.lease.role is not WriterRole.OWNER, capture.is_blocked, not capture.is_leading)
+        )
+        for index, capture in enumerate(leading):
+            capture.is_leading = index < self.slot_capacity or capture.lease.role is WriterRole.OWNER
+            capture.lacks_capacity = not capture.is_leading
+        return max(
+            0,
+            self.slot_capacity
+            - sum([capture.lease.role is WriterRole.OWNER or not capture.is_blocked for capture in leading]),
+        )
+
+    def _collect_demands(self, is_poll: bool, now: float) -> list[Demand]:
+        checks_standbys = is_poll and now - self._standby_check_time > STANDBY_CHECK_INTERVAL_S - JITTER_S
+        if checks_standbys:
+            self._standby_check_time = now
+        pace, demands = self._measure_pace(now), []
+        for source in self._sources.values():
+            present_tick, expired_tick = source.client.get_present_tick(), source.client.get_expired_tick()
+            source_pace = Pace(pace.help_delay_s + source.lag_s, pace.claim_timeout_s)
+            for capture in source.captures:
+                backlog_streams = set(capture.backlog_ticks)
+                is_polled = checks_standbys or (is_poll and (capture.is_saving or capture.has_late_peer(HELP_DELAY_S)))
+                if is_polled or backlog_streams:
+                    demands += [
+                        demand
+                        for demand in capture.list_demands(present_tick, expired_tick, source_pace, now)
+                        if is_poll or demand.stream in backlog_streams
+                    ]
+        return demands
+
+    def _measure_pace(self, now: float) -> Pace:
+        """Both delays grow with the jitter, so that a lack of CPU time does not make writers repeat work."""
+        window = self._replicator.window
+        delay_s = HELP_DELAY_S + self._replicator.jitter.get_allowance(now) - JITTER_S
+        own_claim_s = max(self._measure_claim_duration(now), self._replicator.estimate_append_duration())
+        return Pace(
+            help_delay_s=delay_s + self._link.timing.flush_interval_s + window.latency_s,
+            claim_timeout_s=delay_s + max(window.duration_s, CLAIM_TAKEOVER_FACTOR * own_claim_s),
+        )
+
+    def _measure_claim_duration(self, now: float) -> float:
+        ages_s = [capture.measure_claim_age(now) for capture in self._captures.values() if not capture.is_blocked]
+        return max([*ages_s, self._claim_s if now - self._save_time < CLAIM_SAMPLE_LIFETIME_S else 0.0])
+
+    def _grant_demands(self, demands: list[Demand], now: float) -> defaultdict[Address, list[Demand]]:
+        """Return the reads to start, by front-end. The claims of a blocked slot wait without using the link."""
+        grants: defaultdict[Address, list[Demand]] = defaultdict(list)
+        if not demands:
+            return grants
+        captures = [capture for capture in self._captures.values() if not capture.is_blocked]
+        leading, window = [capture for capture in captures if capture.is_leading], self._replicator.window
+        window.set_minimum(
+            self._link.timing.flush_interval_s * sum([capture.estimate_rate() for capture in leading]),
+            is_helped=any(now - capture.statistics.peer_save_time < HELP_MEMORY_S for capture in leading),
+        )
+        claimed_bytes = sum([capture.count_claimed_bytes() for capture in captures])
+        claimed_bytes += self._replicator.count_superseded_bytes()
+        free = {address for address, source in self._sources.items() if source.find_free_connection() is not None}
+        readable = [demand for demand in demands if self._captures[demand.slot].spec.frontend in free]
+        for grant in grant_demands(readable, window.get_size(now), claimed_bytes, self.grid_ticks):
+            grants[self._captures[grant.slot].spec.frontend].append(grant)
+        return grants
+
+    def _needs_probe(self, source: FrontendSource, now: float) -> bool:
+        """A request without reads still shows the front-end's clock and faults."""
+        if source.reply_sizes or not source.captures:
+            return False
+        is_standby = all(capture.is_preceded for capture in source.captures)
+        return not is_standby or now - source.client.reply_time >= STANDBY_PROBE_INTERVAL_S
+
+    def _start_read(self, source: FrontendSource, grants: list[Demand], now: float) -> None:
+        """Send the first of `grants` that fit one reply. The others stay backlogs."""
+        reads: list[tuple[SlotCapture, Demand]] = []
+        reply_bytes = 0.0
+        for grant in grants:
+            if not reads or reply_bytes + grant.byte_count <= MAX_REPLY_BYTES:
+                reply_bytes += grant.byte_count
+                reads.append((self._captures[grant.slot], grant))
+                self._captures[grant.slot].start_read(grant, source.client.get_present_tick(), now)
+        connection_index = source.find_free_connection()
+        assert connection_index is not None
+        source.reply_sizes[connection_index] = reply_bytes
+        self._group.create_task(self._read_rings(source, reads, connection_index))
+        if reply_bytes >= MIN_STRIPED_REPLY_BYTES:
+            self._continue_backlogs()
+        # The flush tells the other writers which ticks this one has taken.
+        if any(capture.is_shared for capture, _ in reads):
+            self._request_flush()
+
+    async def _read_rings(
+        self, source: FrontendSource, reads: list[tuple[SlotCapture, Demand]], connection_index: int
+    ) -> None:
+        client, start_time = source.client, self._loop.time()
+        was_frontend_down, request_tick = client.is_down, client.get_present_tick()
+        # No tick before the reads may lack its reason when the front-end's return is reported.
+        if was_frontend_down:
+            self._record_overruns(source, was_frontend_down)
+        min_bytes = min(MIN_READ_STEP_BYTES, MAX_REPLY_BYTES // max(1, len(reads)))
+        requests = [
+            RingRead(*read[:4], max_bytes=max(min_bytes, math.ceil(READ_SIZE_MARGIN * read.byte_count)))
+            for _, read in reads
+        ]
+        data = await client.read_rings(requests, [capture.spec for capture in source.captures], connection_index)
+        del source.reply_sizes[connection_index]
+        for index, (capture, read) in enumerate(reads):
+            chunks = (data.results[index] if data else None) or []
+            capture.finish_read(read, split_chunks(chunks, MAX_MESSAGE_BYTES), data)
+            if data and read.end_tick > data.newest_tick:
+                self._await_window_end(read, data)
+        if data:
+            source.lag_s = to_seconds(max(data.max_latency_ticks or 0, request_tick - data.newest_tick))
+        self._record_overruns(source, was_frontend_down)
+        if reads:
+            self._read_s = self._loop.time() - start_time
+        self._request_flush()
+        if data:
+            self._continue_backlogs()
+
+    def _await_window_end(self, read: Demand, data: RingData) -> None:
+        """The end of a window is read as soon as it exists, because `run stop` waits for it."""
+        remaining_s = to_seconds(read.end_tick + (data.max_latency_ticks or 0) - data.present_tick)
+        self.request_poll(max(0.0, remaining_s) + 2 * MIN_TIMER_DELAY_S)
+
+    def _record_overruns(self, source: FrontendSource, was_frontend_down: bool) -> None:
+        expired_tick = source.client.get_expired_tick()
+        for capture in source.captures:
+            capture.record_overruns(expired_tick, was_frontend_down)

@@ -1,0 +1,52 @@
+"""A calibration source learns of each dump's start and end, with or without the control plane."""
+
+import json
+import time
+
+from tests.support.declared_processes import build_shell_process, wait_for_replicas
+from tests.support.promises import check_promises
+from tests.support.waiting import wait_until
+
+PULSER = """
+import os, time
+from runctl.sdk import RunStateHooks, follow_run_state
+class Pulser(RunStateHooks):
+    def on_dump_start(self, dump):
+        with open(os.environ["EVENTS"], "a") as file:
+            print(dump.is_active, dump.stop_tick, time.monotonic(), file=file)
+    on_dump_end = on_dump_start
+follow_run_state(Pulser())
+"""
+
+
+def test_processes_are_told_of_a_dump_without_the_control_plane_and_after_a_restart(start_cluster, tmp_path):
+    python_path, shell_path = tmp_path / "python", tmp_path / "shell"
+    pulser = {"name": "pulser", "command": ["python3", "-c", PULSER], "follows_run_state": True}
+    processes = [
+        pulser | {"environment": {"EVENTS": str(python_path)}},
+        build_shell_process("shell", 'exec cat <&4 >> "$EVENTS"', environment={"EVENTS": str(shell_path)}),
+    ]
+    cluster = start_cluster("small", {"processes": processes, "dump.duration_s": 6, "dump.pretrigger_s": 0})
+
+    def wait_for_lines(path, line_count):
+        wait_until(lambda: path.exists() and len(path.read_text().splitlines()) >= line_count)
+        return path.read_text().splitlines()
+
+    wait_for_replicas(cluster)
+    control_plane = [process for process in cluster.list_processes() if process.kind in ("controller", "etcd")]
+    cluster.inject_fault("pause", *{f"process/{process.kind}-{process.server}" for process in control_plane})
+    alert_time = time.monotonic()
+    alert = cluster.client.send_alert()
+    wait_for_lines(shell_path, 1)
+    cluster.inject_fault("kill", "process/shell-0")
+    start, end = map(str.split, wait_for_lines(python_path, 2))
+    assert [start[:2], end[:2]] == [["True", str(alert.stop_tick)], ["False", str(alert.stop_tick)]]
+    assert float(end[2]) - alert_time > 5.9
+    events = [json.loads(line)["event"] for line in wait_for_lines(shell_path, 3)]
+    assert events == ["dump_start", "dump_start", "dump_end"]
+
+    cluster.restore("all")
+    cluster.wait_until_healthy()
+    cluster.client.send_alert(alert.alert_id)
+    check_promises(cluster)
+    assert len(python_path.read_text().splitlines()) == 2

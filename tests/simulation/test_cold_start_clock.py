@@ -1,0 +1,49 @@
+"""A blackout ends while the only front-end's clock is wrong, or before the writers know the time."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from runctl.frontend.clock import ProcessClock
+from runctl.model.health import Health
+from tests.simulation.faults import lose_all_power
+from tests.simulation.health_checks import sample_health
+from tests.simulation.scenario import hold_fault, run_script, settle_runs
+
+
+@pytest.mark.parametrize("clock_lead_s", [0.4, 0.6, 0.9])
+def test_runaway_clock_that_sets_the_cluster_clock_causes_no_early_loss(clock_lead_s):
+    """The controllers adopt a lead that is too small to distrust. The front-end's ring then moves into the
+    future, so the writers can only infer from the cluster clock which ticks a correct ring would have dropped.
+    The oracle fails if a loss is committed while that ring still holds the ticks.
+    """
+
+    async def play_script(cluster, operator):
+        cluster.inject_frontend_fault("frontend-clock", offset_s=clock_lead_s, duration_s=7)
+        await hold_fault(cluster, lose_all_power, cluster.spec.ring_depth_s)
+        await asyncio.sleep(0.3)
+        cluster.inject_frontend_fault("frontend-clock", rate=2.5, duration_s=3)
+        await asyncio.sleep(8)
+
+    run_script(play_script, is_tolerated=False)
+
+
+def test_writer_without_the_time_does_not_hide_the_overrun_of_a_lookback():
+    """Such a writer reports an age of 0 and full headroom, which must not pass for an old report of a healthy slot."""
+    follow_controller = ProcessClock.follow_controller
+
+    async def follow_controller_late(*arguments):
+        await asyncio.sleep(1.8)
+        await follow_controller(*arguments)
+
+    async def play_script(cluster, operator):
+        await settle_runs(cluster, operator)
+        with patch.object(ProcessClock, "follow_controller", follow_controller_late):
+            for _ in lose_all_power(cluster):
+                # The look-back has 0.7 s of headroom, and the writers get their leases after about 1 s.
+                await operator.send_alert(trigger_age_s=0.8)
+            samples = await sample_health(cluster, operator, 2.5)
+        assert {sample.health for sample in samples} == {Health.DEGRADED}
+
+    run_script(play_script, is_tolerated=False)

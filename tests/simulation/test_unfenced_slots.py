@@ -1,0 +1,65 @@
+"""`slots_unfenced` advises `declare-lost`, which gives up data. It names only nodes whose answers are needed."""
+
+import asyncio
+from unittest.mock import patch
+
+from runctl.controller.slots.fences import FenceSender
+from runctl.model.leases import WriterRole
+from runctl.protocol.queries import GetHealth
+from tests.simulation import faults
+from tests.simulation.scenario import run_script
+from tests.simulation.virtual_cluster import use_two_replicas
+
+
+async def fetch_condition(operator):
+    conditions = (await operator.controller.call(GetHealth())).conditions
+    return next((condition for condition in conditions if condition.key == "slots_unfenced"), None)
+
+
+async def restart_owner(cluster):
+    """This retires slot 1's lease."""
+    owner = cluster.read_slot_record(1).owner.node
+    for _ in faults.kill_nodes(cluster, [owner]):
+        cluster.report_exit(owner)
+        await asyncio.sleep(0.2)
+
+
+async def assert_no_condition_while_unfenced(cluster, operator):
+    for _ in range(60):
+        await asyncio.sleep(0.1)
+        assert await fetch_condition(operator) is None
+    assert cluster.read_slot_record(1).find_lease(WriterRole.RETIRED)
+
+
+def test_controller_that_is_late_with_its_fences_blames_no_node():
+    async def play_script(cluster, operator):
+        with patch.object(FenceSender, "send_fences"):
+            await restart_owner(cluster)
+            await assert_no_condition_while_unfenced(cluster, operator)
+
+    run_script(play_script)
+
+
+def test_dead_node_whose_answer_is_not_needed_is_not_named():
+    async def play_script(cluster, operator):
+        _, node, *_ = faults.list_slot_nodes(cluster)
+        with patch.object(FenceSender, "send_fences"):
+            for _ in faults.kill_nodes(cluster, [node]):
+                await restart_owner(cluster)
+                await assert_no_condition_while_unfenced(cluster, operator)
+
+    run_script(play_script)
+
+
+def test_dead_copyset_is_named_until_it_returns():
+    async def play_script(cluster, operator):
+        nodes = faults.list_slot_nodes(cluster)[1:3]
+        for _ in faults.kill_nodes(cluster, nodes):
+            await restart_owner(cluster)
+            await asyncio.sleep(5)
+            condition = await fetch_condition(operator)
+            assert all(cluster.nodes[node].server.name in condition.cause for node in nodes)
+        await asyncio.sleep(3)
+        assert await fetch_condition(operator) is None
+
+    run_script(play_script, edit_spec=use_two_replicas)

@@ -1,0 +1,99 @@
+"""The order, the time budget and the fault isolation of the controller's work queue."""
+
+import asyncio
+
+from runctl.controller.work_queue import FAILURE_RETRY_DELAY_S, WorkPriority, WorkQueue
+from tests.simulation.virtual_loop import VirtualLoop
+
+ITEM_COST_S = 0.0011
+
+
+class Worker:
+    """Records the keys that it handles. Each takes ITEM_COST_S of the queue's budget."""
+
+    def __init__(self):
+        self.keys = []
+        self.queue = WorkQueue(lambda: ITEM_COST_S * len(self.keys))
+
+    def handle_key(self, key):
+        self.keys.append(key)
+
+
+def run_with_worker(play_script):
+    async def run_queue():
+        worker = Worker()
+        task = asyncio.create_task(worker.queue.run())
+        await play_script(worker, worker.queue)
+        task.cancel()
+        await asyncio.wait([task])
+
+    VirtualLoop().run_until_complete(run_queue())
+
+
+def test_each_key_runs_once_at_its_most_urgent_priority():
+    async def play_script(worker, queue):
+        for key, priority in [("a", "REPAIR"), ("b", "REPAIR"), ("c", "FENCES"), ("b", "REPORTS"), ("c", "ARCHIVE")]:
+            queue.add_item(worker.handle_key, key, WorkPriority[priority])
+        await asyncio.sleep(1)
+        assert worker.keys == ["b", "c", "a"]
+
+    run_with_worker(play_script)
+
+
+def test_other_tasks_run_when_the_budget_is_spent():
+    async def play_script(worker, queue):
+        for key in range(100):
+            queue.add_item(worker.handle_key, key, WorkPriority.REPORTS)
+        while (previous_count := len(worker.keys)) < 100:
+            await asyncio.sleep(0)
+            assert len(worker.keys) - previous_count == 5
+
+    run_with_worker(play_script)
+
+
+def test_continuous_urgent_work_starves_no_priority():
+    async def play_script(worker, queue):
+        def handle_report(index):
+            worker.handle_key(index)
+            if index < 1000:
+                queue.add_item(handle_report, index + 1, WorkPriority.REPORTS)
+
+        queue.add_item(handle_report, 0, WorkPriority.REPORTS)
+        for priority in WorkPriority:
+            queue.add_item(worker.handle_key, priority.name, priority)
+        await asyncio.sleep(1)
+        assert {priority.name for priority in WorkPriority} <= set(worker.keys[: 5 * len(WorkPriority)])
+
+    run_with_worker(play_script)
+
+
+def test_earliest_delay_applies():
+    async def play_script(worker, queue):
+        for delay_s in (5, 2, 7):
+            queue.add_delayed_item(worker.handle_key, "a", WorkPriority.REPAIR, delay_s)
+        for sleep_s, expected_keys in [(1.9, []), (0.2, ["a"]), (10, ["a"])]:
+            await asyncio.sleep(sleep_s)
+            assert worker.keys == expected_keys
+
+    run_with_worker(play_script)
+
+
+def test_failing_item_is_reported_and_retried_while_other_keys_run():
+    async def play_script(worker, queue):
+        errors, divisors = [], {7: 0, 8: 1}
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context["exception"]))
+
+        def divide_key(key):
+            worker.handle_key(key // divisors[key])
+
+        for key in divisors:
+            queue.add_item(divide_key, key, WorkPriority.FENCES)
+        await asyncio.sleep(1)
+        [condition] = queue.list_conditions()
+        assert "divide_key(7) with ZeroDivisionError" in condition.cause
+        assert (worker.keys, len(errors)) == ([8], 1)
+        divisors[7] = 1
+        await asyncio.sleep(FAILURE_RETRY_DELAY_S)
+        assert (worker.keys, list(queue.list_conditions())) == ([8, 7], [])
+
+    run_with_worker(play_script)
