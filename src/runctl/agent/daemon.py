@@ -10,6 +10,7 @@ import time
 from msgspec.structs import replace
 
 from runctl.agent.cache import AgentCache
+from runctl.agent.credentials import CredentialsChecker
 from runctl.agent.dumps import DumpTracker
 from runctl.agent.environment import build_client_config, build_environment
 from runctl.agent.failure_log import FailureLog
@@ -29,6 +30,7 @@ from runctl.model.spec import DATA_KINDS, ClusterSpec, NodeSpec, iterate_server_
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
+from runctl.protocol.credentials import CheckCredentials
 from runctl.protocol.membership import NodeExit, ScheduleUpdate
 from runctl.protocol.processes import (
     FailuresRecorded,
@@ -79,6 +81,7 @@ class Agent:
         self._sent_report: ProcessReport | None = None
         self._dumps = DumpTracker()
         self._failure_log = FailureLog()
+        self._credentials = CredentialsChecker(context, lambda: self._supervisor.processes.values())
         self._ports = PortAllocator(context.node.server.host)
         self._reboot_command = RebootCommand(context.node.server, get_output_path(settings.server_directory, "reboot"))
         self._spec_changed = Signal()
@@ -109,6 +112,7 @@ class Agent:
         self._replicas = [status.identity for status in adopted if status.identity.replica]
         router = Router()
         router.add(ReadOutput, self._read_output)
+        router.add(CheckCredentials, self._credentials.check_credentials)
         self._relay.add_handlers(router)
         self._handle_signals()
         supervision = SupervisionContext(

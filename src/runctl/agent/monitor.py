@@ -34,6 +34,7 @@ from runctl.agent.reaper import run_under_reaper
 from runctl.agent.transition_driver import TransitionDriver, TransitionError
 from runctl.model.spec import LimitsSpec
 from runctl.node import process_tree
+from runctl.node.credentials import compute_credentials_id
 from runctl.node.main import set_process_title
 
 READ_BYTES = 65536
@@ -141,6 +142,7 @@ class Monitor:
                 self._driver = TransitionDriver(identity.replica.process.transition_timeout_s)
         self._limits = identity.replica.process.limits if identity.replica else LimitsSpec()
         self._sampler = None if self._limits == LimitsSpec() else LimitSampler(self._limits, time.monotonic())
+        credentials_id = compute_credentials_id(settings.credentials_directory)
         monitor_pid = os.getpid()
         pid = process_tree.fork_child(lambda: self._run_child(settings, launch, monitor_pid))
         self._status = MonitorStatus(
@@ -149,6 +151,7 @@ class Monitor:
             restart_count=launch.restart_count,
             last_error=launch.last_error,
             software_version=__version__,
+            credentials_id=credentials_id,
             ports=launch.ports,
             dump=launch.dump,
         )

@@ -80,6 +80,8 @@ class MonitorStatus(Struct, kw_only=True):
     restart_count: int
     last_error: str
     software_version: str
+    # Of the credentials that were installed when the process started.
+    credentials_id: str = ""
     is_terminating: bool = False
     has_exited: bool = False
     has_failed: bool = False

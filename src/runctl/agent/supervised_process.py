@@ -92,6 +92,10 @@ class SupervisedProcess:
             ports=status.ports if status else {},
         )
 
+    def get_credentials_id(self) -> str | None:
+        """Return None if the process is not running. It then loads the installed credentials when it starts."""
+        return self._status.credentials_id if self._status and not self._status.has_exited else None
+
     def is_working(self) -> bool:
         """Return whether the process is ready and, if it follows run state, is in the current run."""
         status = self.get_status()

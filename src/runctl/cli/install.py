@@ -36,6 +36,7 @@ def initialize_cluster(
     rotate_credentials: Annotated[
         bool, typer.Option("--rotate-credentials", help="Apply the next of the three phases of a rotation.")
     ] = False,
+    force: Annotated[bool, typer.Option("--force", help="Rotate even if the cluster is not ready.")] = False,
 ) -> None:
     """Write the credentials, client.yaml, and a bundle with a systemd unit for each server."""
     from runctl.install.bundles import CLIENT_FILE, SERVERS_DIRECTORY, write_installation
@@ -47,7 +48,9 @@ def initialize_cluster(
         "data_directory": data_directory,
     }
     overrides = {name: value for name, value in options.items() if value is not None}
-    spec, phase = write_installation(config_path, output_directory, overrides, rotate_credentials=rotate_credentials)
+    spec, phase = write_installation(
+        config_path, output_directory, overrides, rotate_credentials=rotate_credentials, force=force
+    )
     client_path, bundles_directory = output_directory / CLIENT_FILE, output_directory / SERVERS_DIRECTORY
     lines = [
         f"Wrote {client_path} and the bundles of {len(spec.servers)} servers.",

@@ -1,5 +1,6 @@
 """Client methods for API tokens."""
 
+from runctl.api.schemas.credentials import CredentialsStatus
 from runctl.api.schemas.tokens import CreatedToken, CreateTokenRequest, Principal, RevokeTokenRequest, Role, TokenInfo
 from runctl.client.base import ClientBase, build_command
 
@@ -18,3 +19,6 @@ class TokenMethods(ClientBase):
     def revoke_token(self, name: str, *, request_id: str | None = None) -> TokenInfo:
         body = build_command(RevokeTokenRequest, request_id, name=name)
         return self.post("/tokens/revoke", TokenInfo, body)
+
+    def get_credentials_status(self) -> CredentialsStatus:
+        return self.get("/credentials", CredentialsStatus)

@@ -9,6 +9,7 @@ import msgspec
 from runctl.api.errors import BadInputError, CommandRefusedError
 from runctl.client.settings import ClientSettings, write_client_settings
 from runctl.config import load_config, load_config_file, read_config_text
+from runctl.install.rotation import check_rotation_readiness
 from runctl.model.formats import decode_versioned
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.node import credentials
@@ -92,7 +93,12 @@ class Bundle:
 
 
 def write_installation(
-    config_path: Path, output_directory: Path, overrides: dict[str, str], *, rotate_credentials: bool
+    config_path: Path,
+    output_directory: Path,
+    overrides: dict[str, str],
+    *,
+    rotate_credentials: bool,
+    force: bool = False,
 ) -> tuple[ClusterSpec, credentials.RotationPhase | None]:
     """Create or update `output_directory`. Existing credentials are kept, or are taken through one rotation phase."""
     config_text = read_config_text(config_path)
@@ -101,19 +107,16 @@ def write_installation(
     credentials_directory = output_directory / CREDENTIALS_DIRECTORY
     if rotate_credentials and not credentials_directory.is_dir():
         raise BadInputError(f"{output_directory} has no credentials to rotate; pass the --output of the first `init`")
+    phase = credentials.get_next_rotation_phase(credentials_directory) if rotate_credentials else None
+    if phase and not force:
+        check_rotation_readiness(credentials_directory, _build_client_settings(credentials_directory, spec), phase)
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     write_file_atomically(output_directory / OPTIONS_FILE, msgspec.json.encode(options))
-    phase = credentials.get_next_rotation_phase(credentials_directory) if rotate_credentials else None
     if phase:
         credentials.rotate_credentials(credentials_directory, spec, phase)
     else:
         credentials.generate_credentials(credentials_directory, spec)
-    client_settings = ClientSettings(
-        endpoints=spec.list_api_endpoints(),
-        token=credentials.read_expert_token(credentials_directory),
-        ca_certificate=(credentials_directory / credentials.CA_BUNDLE_FILE).read_text(),
-    )
-    write_client_settings(output_directory / CLIENT_FILE, client_settings)
+    write_client_settings(output_directory / CLIENT_FILE, _build_client_settings(credentials_directory, spec))
     for manifest_path in (output_directory / SERVERS_DIRECTORY).glob(f"*/{MANIFEST_FILE}"):
         if manifest_path.parent.name not in spec.servers_by_name:
             shutil.rmtree(manifest_path.parent)
@@ -138,6 +141,14 @@ def load_bundle(bundle_directory: Path, data_directory: Path | None = None) -> B
         spec,
         data_directory or Path(manifest.data_directory),
         bundle_directory / CREDENTIALS_DIRECTORY,
+    )
+
+
+def _build_client_settings(credentials_directory: Path, spec: ClusterSpec) -> ClientSettings:
+    return ClientSettings(
+        endpoints=spec.list_api_endpoints(),
+        token=credentials.read_expert_token(credentials_directory),
+        ca_certificate=(credentials_directory / credentials.CA_BUNDLE_FILE).read_text(),
     )
 
 
@@ -174,6 +185,9 @@ def _write_bundle(output_directory: Path, server: str, config_text: str, options
         ignore=shutil.ignore_patterns(*credentials.INSTALLER_FILES),
         dirs_exist_ok=True,
     )
+    for name in credentials.INSTALLER_FILES:
+        # Releases before 0.3.0 put the expert token into every bundle.
+        (bundle_directory / CREDENTIALS_DIRECTORY / name).unlink(missing_ok=True)
     files = {
         MANIFEST_FILE: msgspec.json.encode(Manifest(server, options.data_directory)),
         CONFIG_FILE: config_text.encode(),

@@ -4,6 +4,7 @@ A rotation has three phases. Directories that are one phase apart accept each ot
 one at a time. The next phase may start only when every daemon has restarted with the previous one.
 """
 
+import hashlib
 import secrets
 from enum import StrEnum
 from pathlib import Path
@@ -24,10 +25,13 @@ NEXT_CA_IDENTITY_FILE = "ca-next.pem"
 ETCD_IDENTITY_FILE = "etcd.pem"
 API_IDENTITY_FILE = "api.pem"
 EXPERT_TOKEN_FILE = "expert.token"
+NEXT_EXPERT_TOKEN_FILE = "expert-next.token"
+# The digests of the installer's tokens that the API accepts, one per line. Servers get these instead of the tokens.
+EXPERT_DIGEST_FILE = "expert.digest"
 
 KEY_FILES = (CLUSTER_KEY_FILE, FRONTEND_KEY_FILE)
-# No daemon reads these, so they need not be copied to the servers.
-INSTALLER_FILES = (CA_IDENTITY_FILE, NEXT_CA_IDENTITY_FILE)
+# No daemon reads these, so they are not copied to the servers.
+INSTALLER_FILES = (CA_IDENTITY_FILE, NEXT_CA_IDENTITY_FILE, EXPERT_TOKEN_FILE, NEXT_EXPERT_TOKEN_FILE)
 
 
 class CredentialsError(ValueError):
@@ -53,13 +57,15 @@ def generate_credentials(directory: Path, spec: ClusterSpec) -> None:
     directory.chmod(0o700)
     if not (directory / CA_BUNDLE_FILE).exists():
         contents = {name: secrets.token_bytes(KEY_SIZE) for name in KEY_FILES}
-        contents[EXPERT_TOKEN_FILE] = f"{secrets.token_hex(KEY_SIZE)}\n".encode()
+        contents[EXPERT_TOKEN_FILE] = _generate_token()
         contents[CA_IDENTITY_FILE] = create_authority()
         for name, content in contents.items():
             if not (directory / name).exists():
                 write_file_atomically(directory / name, content)
         _write_bundle(directory, CA_IDENTITY_FILE)
     _issue_identities(directory, _read_authority(directory), spec)
+    if not (directory / EXPERT_DIGEST_FILE).exists():
+        _write_digests(directory, EXPERT_TOKEN_FILE)
 
 
 def read_keys(path: Path) -> list[bytes]:
@@ -69,8 +75,24 @@ def read_keys(path: Path) -> list[bytes]:
     return [content[offset : offset + KEY_SIZE] for offset in range(0, len(content), KEY_SIZE)]
 
 
-def read_expert_token(directory: Path) -> str:
-    return (directory / EXPERT_TOKEN_FILE).read_text().strip()
+def read_expert_token(directory: Path, filename: str = EXPERT_TOKEN_FILE) -> str:
+    return (directory / filename).read_text().strip()
+
+
+def compute_token_digest(token: str) -> str:
+    return hashlib.sha256(token.encode()).hexdigest()
+
+
+def read_expert_digests(directory: Path) -> list[str]:
+    if (directory / EXPERT_DIGEST_FILE).exists():
+        return (directory / EXPERT_DIGEST_FILE).read_text().split()
+    # A bundle of a release before 0.3.0 has the token itself.
+    return [compute_token_digest(read_expert_token(directory))]
+
+
+def compute_credentials_id(directory: Path) -> str:
+    """Return a value that changes with each phase of a rotation, and reveals no key."""
+    return hashlib.sha256(b"credentials ID " + (directory / CLUSTER_KEY_FILE).read_bytes()).hexdigest()[:16]
 
 
 def get_next_rotation_phase(directory: Path) -> RotationPhase:
@@ -87,13 +109,28 @@ def rotate_credentials(directory: Path, spec: ClusterSpec, phase: RotationPhase)
     for name in KEY_FILES:
         _rotate_key_file(directory / name, phase)
     if phase is RotationPhase.PREPARE:
+        write_file_atomically(directory / NEXT_EXPERT_TOKEN_FILE, _generate_token())
+        _write_digests(directory, EXPERT_TOKEN_FILE, NEXT_EXPERT_TOKEN_FILE)
         write_file_atomically(directory / NEXT_CA_IDENTITY_FILE, create_authority())
         _write_bundle(directory, CA_IDENTITY_FILE, NEXT_CA_IDENTITY_FILE)
     elif phase is RotationPhase.ACTIVATE:
+        # It is missing if this phase was interrupted, or if a release before 0.3.0 applied `prepare`.
+        if (directory / NEXT_EXPERT_TOKEN_FILE).exists():
+            (directory / NEXT_EXPERT_TOKEN_FILE).replace(directory / EXPERT_TOKEN_FILE)
         _issue_identities(directory, (directory / NEXT_CA_IDENTITY_FILE).read_bytes(), spec)
         (directory / NEXT_CA_IDENTITY_FILE).replace(directory / CA_IDENTITY_FILE)
     else:
+        _write_digests(directory, EXPERT_TOKEN_FILE)
         _write_bundle(directory, CA_IDENTITY_FILE)
+
+
+def _generate_token() -> bytes:
+    return f"{secrets.token_hex(KEY_SIZE)}\n".encode()
+
+
+def _write_digests(directory: Path, *token_files: str) -> None:
+    lines = (f"{compute_token_digest(read_expert_token(directory, name))}\n" for name in token_files)
+    write_file_atomically(directory / EXPERT_DIGEST_FILE, "".join(lines).encode())
 
 
 def _rotate_key_file(path: Path, phase: RotationPhase) -> None:

@@ -13,8 +13,11 @@ import h5py
 import psutil
 import pytest
 import yaml
+from msgspec.structs import replace
 
+from runctl.api.errors import UnauthenticatedError
 from runctl.client.client import Client
+from runctl.client.settings import load_client_settings
 from runctl.etcd.binary import list_known_faults, read_etcd_version, resolve_etcd_binary
 from runctl.sim.processes import CLUSTER_ID_VARIABLE, find_cluster_pids, is_process_alive, kill_processes
 from tests.support.cli import run_cli, run_cli_json
@@ -72,8 +75,9 @@ class Deployment:
         self.copy_bundle(server)
         self.agents[server] = self.start_command("agent", *self.list_server_options(server))
 
-    def start_frontend(self):
-        options = ["--credentials", self.installation / "credentials", "--directory", self.directory / "frontends"]
+    def start_frontend(self, bundle_directory=None):
+        credentials_directory = (bundle_directory or self.installation) / "credentials"
+        options = ["--credentials", credentials_directory, "--directory", self.directory / "frontends"]
         process = self.start_command(
             "sim", "frontend", "-f", self.config_path, "--address", self.frontend_address, *options
         )
@@ -88,6 +92,10 @@ class Deployment:
         # The disk check rightly fails on a machine whose temporary directory is a tmpfs.
         del results["disk"]
         return results
+
+    def read_rotation_refusal(self):
+        options = ["-f", self.config_path, "--output", self.installation, "--rotate-credentials"]
+        return run_cli(None, "init", *options, expected_code=1).stderr
 
     def get_health(self):
         with Client.from_file(self.client_config_path) as client:
@@ -161,19 +169,31 @@ def test_an_installed_cluster_survives_a_lost_server_and_delivers_hdf5(deploymen
 
 def test_rotating_the_credentials_locks_out_the_old_ones(deployment):
     shutil.copytree(deployment.directory / "s1" / "etc", deployment.directory / "old" / "etc")
+    old_token = (deployment.installation / "credentials" / "expert.token").read_text().strip()
     run = run_cli_json(deployment, "run", "start")
     for phase in ("prepare", "activate", "retire"):
         assert deployment.write_installation("--rotate-credentials")["rotation_phase"] == phase
         for server in deployment.agents:
             deployment.copy_bundle(server)
+        if phase != "retire":
+            assert "still on earlier credentials: agent-s1, agent-s2" in deployment.read_rotation_refusal()
+        assert run_cli_json(deployment, "restart", "cluster", timeout_s=180)["skipped_servers"] == []
         if phase == "prepare":
+            assert f"reject the new key: {deployment.frontend_address}" in deployment.read_rotation_refusal()
             kill_processes([deployment.frontend.pid])
-            deployment.start_frontend()
+            deployment.frontend = deployment.start_frontend()
             wait_until(lambda: deployment.get_health() == "healthy")
             run = run_cli_json(deployment, "run", "next")
-        assert run_cli_json(deployment, "restart", "cluster", timeout_s=180)["skipped_servers"] == []
     assert run_cli_json(deployment, "run", "stop")["lost_ticks"] == "0"
     assert run_cli_json(deployment, "verify", "--run", run["number"])["ok"]
     assert all(agent.poll() is None for agent in deployment.agents.values())
     assert deployment.run_doctor("s1")["reachability"] == "ok"
     assert deployment.run_doctor("old")["reachability"] == "failed"
+    old_settings = replace(load_client_settings(deployment.client_config_path), token=old_token)
+    with Client(old_settings) as client, pytest.raises(UnauthenticatedError):
+        client.get_status()
+
+    kill_processes([deployment.frontend.pid])
+    deployment.start_frontend(deployment.directory / "old" / "etc")
+    expected_text = f"is rejected by {deployment.frontend_address}"
+    wait_until(lambda: expected_text in run_cli(deployment, "status", expected_code=None).stdout)

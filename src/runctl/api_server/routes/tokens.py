@@ -10,8 +10,9 @@ from runctl.api.schemas.tokens import CreatedToken, CreateTokenRequest, Principa
 from runctl.api_server.auth import AnyRole, Expert
 from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
-from runctl.api_server.token_registry import TokenRegistry, compute_token_digest
+from runctl.api_server.token_registry import TokenRegistry
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
+from runctl.node.credentials import compute_token_digest
 
 router = APIRouter()
 SERVICES = [TokenRegistry]
@@ -75,7 +76,12 @@ async def revoke_token(context: Context, principal: Expert, request: RevokeToken
         if request.name not in digests_by_name:
             raise NotFoundError.from_name("token", request.name, digests_by_name)
         digest = digests_by_name[request.name]
-        records[digest] = replace(records[digest], revoked_by=principal.name, revoked_time=time.time())
+        # During a rotation, the installer's old and new tokens have the same name.
+        records |= {
+            key: replace(record, revoked_by=principal.name, revoked_time=time.time())
+            for key, record in records.items()
+            if record.name == request.name and not record.revoked_by
+        }
         if not any(record.role == Role.EXPERT and not record.revoked_by for record in records.values()):
             raise CommandRefusedError(f"{request.name!r} is the last expert token; create another one first")
         puts = {TOKENS.build_key(): TOKENS.encode(records)}
