@@ -7,7 +7,7 @@ from msgspec.structs import asdict
 
 from runctl.api.schemas.dumps import DumpInfo, DumpState
 from runctl.api.schemas.runs import ExclusionInfo, PartitionInfo, RunInfo, SlotLoss
-from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.schedule import Exclusion
@@ -64,6 +64,12 @@ def build_dump_info(spec: ClusterSpec, dump: DumpRecord, missing: Sequence[LogGa
         "progress": finished_ticks / requested_ticks if requested_ticks else 1.0,
     }
     return DumpInfo.model_validate({**asdict(dump), **counts, **fields})
+
+
+def list_overlapping_numbers(record: CaptureRecord, others: Iterable[CaptureRecord]) -> list[int]:
+    return [
+        other.number for other in others if other.start_tick < record.stop_tick and record.start_tick < other.stop_tick
+    ]
 
 
 def count_missing_ticks(missing: Iterable[LogGap]) -> dict[str, int]:

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
+from runctl.model.formatting import format_bytes
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import ClusterSpec, ServerSpec
@@ -27,6 +28,8 @@ class Sizing(Struct, frozen=True, kw_only=True):
     disk_count: int
     disk_bytes_per_s: float
     link_count: int
+    # What all links together must send. `link_count` is at least one per server, however little that is.
+    network_bytes_per_s: float
     link_bytes_per_s: float = LINK_BYTES_PER_S
     storage_bytes: int
 
@@ -39,14 +42,16 @@ def compute_sizing(spec: ClusterSpec) -> Sizing:
     stored_bytes_per_s = bytes_per_s * spec.replica_count * storage_factor / UTILIZATION
     readout_cores = read_bytes_per_s * (1 + spec.replica_count) * READOUT_CPU_S_PER_BYTE
     data_servers = [server for server in spec.servers if server.slot_capacity or NodeKind.STORAGE in server.roles]
-    link_count = math.ceil((read_bytes_per_s * spec.replica_count + stored_bytes_per_s) / LINK_BYTES_PER_S)
+    network_bytes_per_s = read_bytes_per_s * spec.replica_count + stored_bytes_per_s
+    link_count = max(len(data_servers), math.ceil(network_bytes_per_s / LINK_BYTES_PER_S))
     return Sizing(
         dump_bytes_per_s=bytes_per_s,
         core_count=max(len(data_servers), math.ceil(readout_cores + stored_bytes_per_s * STORAGE_CPU_S_PER_BYTE)),
         disk_count=max(spec.replica_count + 1, math.ceil(stored_bytes_per_s / DISK_BYTES_PER_S)),
         # A slot is not split over disks, and after a rack loss a disk takes over a second one.
         disk_bytes_per_s=max(DISK_BYTES_PER_S, *(2 * slot.dump_bytes_per_s / UTILIZATION for slot in spec.slots)),
-        link_count=max(len(data_servers), link_count),
+        link_count=link_count,
+        network_bytes_per_s=network_bytes_per_s,
         # A node reserves at most half of its disk.
         storage_bytes=round(2 * spec.dump_reserve_bytes * storage_racks.total()),
     )
@@ -62,7 +67,7 @@ def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
     if len(nodes) < sizing.disk_count:
         yield f"the file has {len(nodes)} storage disks, and needs {sizing.disk_count}"
     if (capacity_bytes := sum(node.disk_capacity_bytes or math.inf for node in nodes)) < sizing.storage_bytes:
-        yield f"the storage disks may use {capacity_bytes:.0f} bytes, and need {sizing.storage_bytes}"
+        yield f"the storage disks may use {format_bytes(capacity_bytes)}, and need {format_bytes(sizing.storage_bytes)}"
     servers = [server for server in spec.servers if server.slot_capacity or NodeKind.STORAGE in server.roles]
     if (core_count := sum(server.cpus or math.inf for server in servers)) < sizing.core_count:
         yield f"the readout and storage servers have {core_count:g} cpus, and need {sizing.core_count}"

@@ -8,8 +8,9 @@ import typer
 from runctl.api.errors import BadInputError, CommandRefusedError
 from runctl.cli.data import DumpOption, RunOption
 from runctl.cli.options import SearchOption, create_client
-from runctl.cli.output import format_bytes, format_count, print_result, print_table
+from runctl.cli.output import print_result, print_table
 from runctl.cli.progress import show_transfer_progress
+from runctl.model.formatting import format_bytes, format_count
 
 NamesArgument = Annotated[list[str] | None, typer.Argument(metavar="[FILE]...", help="Names from `get files`.")]
 RunsOption = Annotated[list[int] | None, typer.Option(metavar="N", help="Every file of this run. Repeatable.")]

@@ -10,9 +10,10 @@ from msgspec.structs import asdict
 from runctl.api.schemas.config import ApplyResult
 from runctl.capacity.sizing import compute_sizing, iterate_sizing_warnings
 from runctl.cli.options import GLOBAL_OPTIONS, ConfigFileOption, RequestIdOption, create_client
-from runctl.cli.output import escape_controls, format_bytes, print_json, print_result, print_table
+from runctl.cli.output import escape_controls, print_json, print_result, print_table
 from runctl.config import build_json_schema, load_config_file, read_config_text
 from runctl.config.document import RoundTripLoader
+from runctl.model.formatting import format_bytes, format_count, format_rate
 
 DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Show the changes without making them.")]
 ExpectedGenerationOption = Annotated[
@@ -86,14 +87,16 @@ def check_config(path: ConfigFileOption) -> None:
     result = {"name": spec.name, "server_count": len(spec.servers), "slot_count": len(spec.slots)}
     sizing = compute_sizing(spec)
     warnings = list(iterate_sizing_warnings(spec, sizing))
-    lines = [f"{path} is valid: {len(spec.servers)} servers and {len(spec.slots)} slots."]
+    lines = [
+        f"{path} is valid: {format_count(len(spec.servers), 'server')} and {format_count(len(spec.slots), 'slot')}."
+    ]
     if sizing.dump_bytes_per_s:
         lines += [
-            f"To save a dump of {format_bytes(sizing.dump_bytes_per_s)}/s after a rack loss, readout and storage need:",
-            f"  {sizing.core_count} cores",
-            f"  {sizing.disk_count} disks of {format_bytes(sizing.disk_bytes_per_s)}/s",
+            f"To save a dump of {format_rate(sizing.dump_bytes_per_s)} after a rack loss, readout and storage need:",
+            f"  {format_count(sizing.core_count, 'core')}",
+            f"  {format_count(sizing.disk_count, 'disk')} of {format_rate(sizing.disk_bytes_per_s)}",
             f"  {format_bytes(sizing.storage_bytes)} of disk space",
-            f"  {sizing.link_count} links of {8 * sizing.link_bytes_per_s / 1e9:g} Gbit/s",
+            f"  {format_count(sizing.link_count, 'link')} that together send {format_rate(sizing.network_bytes_per_s)}",
         ]
     else:
         lines.append("Declare the front-ends' raw_bytes_per_s to see how many cores, disks and links it needs.")

@@ -11,7 +11,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from runctl.cli.console import format_console_instructions
-from runctl.cli.output import format_bytes, format_fields, print_notice, print_result
+from runctl.cli.output import format_fields, print_notice, print_result
+from runctl.model.formatting import format_bytes
 
 if TYPE_CHECKING:
     from runctl.sim.demo import DemoReport

@@ -20,8 +20,17 @@ from runctl.cli.options import (
     parse_optional_time,
     parse_tick,
 )
-from runctl.cli.output import Column, format_fields, format_table, print_notice, print_result, print_table
+from runctl.cli.output import (
+    Column,
+    build_tick_formatter,
+    format_fields,
+    format_table,
+    print_notice,
+    print_result,
+    print_table,
+)
 from runctl.cli.runs import format_missing_data
+from runctl.model.formatting import format_slot_time
 from runctl.model.health import format_slots
 from runctl.model.ticks import to_seconds
 
@@ -91,11 +100,21 @@ def describe_dump(
     """Show the completeness report of a dump."""
     client = create_client()
     while (dump := client.get_dump(number)).state is DumpState.CAPTURING and wait:
-        print_notice(f"Dump {number}: {dump.progress:.1%} captured, {dump.lost_ticks} ticks lost")
+        print_notice(f"Dump {number}: {dump.progress:.1%} captured, {format_slot_time(dump.lost_ticks)} lost")
         time.sleep(_PROGRESS_INTERVAL_S)
     fields = dump.model_dump(exclude={"alerts", "exclusions", "losses"})
     fields["run_types"] = [f"{module}={run_type or 'no run'}" for module, run_type in dump.run_types.items()]
-    alerts = format_table(dump.alerts, ["id", "source", "trigger_tick", "accepted_tick", "is_clamped"])
+    format_dump_tick = build_tick_formatter(dump.start_tick, dump.start_time)
+    alerts = format_table(
+        dump.alerts,
+        [
+            "id",
+            "source",
+            ("trigger", lambda alert: format_dump_tick(alert.trigger_tick)),
+            ("accepted", lambda alert: format_dump_tick(alert.accepted_tick)),
+            "is_clamped",
+        ],
+    )
     missing_data = format_missing_data(dump.exclusions, dump.losses)
     print_result(dump, f"{format_fields(fields)}\n\nAlerts:\n{alerts}{missing_data}")
 

@@ -11,6 +11,7 @@ import typer
 from runctl.api.errors import NotFoundError
 from runctl.cli.options import GLOBAL_OPTIONS, ConfigFileOption
 from runctl.cli.output import format_table, print_result
+from runctl.model.formatting import format_count
 
 DEFAULT_BUNDLE_DIRECTORY = Path("/etc/runctl")
 
@@ -53,7 +54,7 @@ def initialize_cluster(
     )
     client_path, bundles_directory = output_directory / CLIENT_FILE, output_directory / SERVERS_DIRECTORY
     lines = [
-        f"Wrote {client_path} and the bundles of {len(spec.servers)} servers.",
+        f"Wrote {client_path} and the bundles of {format_count(len(spec.servers), 'server')}.",
         f"Next, copy {bundles_directory}/NAME to each server.",
     ]
     if phase:

@@ -4,10 +4,12 @@ import json
 import re
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Any, TypeVar
 
 from runctl.cli.options import GLOBAL_OPTIONS
+from runctl.model.formatting import format_tick, format_time
+from runctl.model.ticks import to_seconds
 
 RowT = TypeVar("RowT")
 # An attribute's name, or a heading and a function that computes the cell.
@@ -15,6 +17,10 @@ Column = str | tuple[str, Callable[[RowT], object]]
 
 # C0 and C1 controls except tab and newline, line separators, bidirectional overrides and surrogates.
 _CONTROL_CHARACTERS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]")
+
+
+def remove_color_codes(text: str) -> str:
+    return re.sub(r"\x1b\[[0-9;:]*[mK]", "", text)
 
 
 def escape_controls(text: str) -> str:
@@ -31,7 +37,7 @@ def format_value(value: object) -> str:
         case float():
             return f"{value:.2f}"
         case datetime():
-            return value.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+            return format_time(value)
         case list() | tuple():
             return ",".join(map(format_value, value))
         case dict():
@@ -40,14 +46,10 @@ def format_value(value: object) -> str:
             return escape_controls(str(value)).replace("\n", "\\n").replace("\t", "\\t")
 
 
-def format_count(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"
-
-
-def format_bytes(byte_count: float) -> str:
-    from rich.filesize import decimal
-
-    return decimal(round(byte_count))
+def build_tick_formatter(start_tick: int, start_time: datetime) -> Callable[[int | None], str | None]:
+    """Return a function that writes the ticks of a run or dump as times. The record's start gives the UTC offset."""
+    utc_offset_s = round(to_seconds(start_tick) - start_time.timestamp())
+    return lambda tick: None if tick is None else format_tick(tick, utc_offset_s)
 
 
 def format_table(rows: Iterable[RowT], columns: Sequence[Column[RowT]]) -> str:

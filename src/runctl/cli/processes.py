@@ -10,7 +10,7 @@ import typer
 from runctl.api.errors import BadInputError, UnavailableError
 from runctl.api.schemas.processes import DEFAULT_LINE_COUNT, ProcessOutput, RollingRestartInfo
 from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
-from runctl.cli.output import escape_controls, print_json, print_notice, print_result, print_table
+from runctl.cli.output import escape_controls, print_json, print_notice, print_result, print_table, remove_color_codes
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 
@@ -60,9 +60,9 @@ def print_logs(
 
 
 def _write_output(page: ProcessOutput) -> None:
-    """A pipe or a file gets the process's exact bytes. A terminal gets text, with control characters escaped."""
+    """A pipe or a file gets the process's exact bytes. A terminal gets no colors, and other controls as escapes."""
     if sys.stdout.isatty():
-        sys.stdout.write(escape_controls(page.text.replace("\r\n", "\n")))
+        sys.stdout.write(escape_controls(remove_color_codes(page.text).replace("\r\n", "\n")))
     else:
         sys.stdout.buffer.write(page.to_bytes())
     sys.stdout.flush()

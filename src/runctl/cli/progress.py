@@ -5,7 +5,8 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from runctl.cli.output import format_bytes, print_notice
+from runctl.cli.output import print_notice
+from runctl.model.formatting import format_bytes
 
 _LINE_INTERVAL_S = 5.0
 _BAR_INTERVAL_S = 0.1

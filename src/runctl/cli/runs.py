@@ -4,11 +4,21 @@ from typing import Annotated
 
 import typer
 
-from runctl.api.schemas.runs import ExclusionInfo, GapInfo, RunInfo, SlotLoss, TagChoice, UptimeInfo
+from runctl.api.schemas.runs import ExclusionInfo, GapInfo, ProcessAbsenceInfo, RunInfo, SlotLoss, TagChoice, UptimeInfo
 from runctl.api.targets import parse_slots_argument
 from runctl.cli.exclusions import EXCLUSION_COLUMNS
 from runctl.cli.options import BeforeNumberOption, RequestIdOption, SearchOption, create_client, parse_optional_tick
-from runctl.cli.output import Column, format_fields, format_table, format_value, print_notice, print_result, print_table
+from runctl.cli.output import (
+    Column,
+    build_tick_formatter,
+    format_fields,
+    format_table,
+    format_value,
+    print_notice,
+    print_result,
+    print_table,
+)
+from runctl.model.formatting import format_duration
 from runctl.model.ticks import convert_tick_to_time, to_seconds
 
 RUN_COLUMNS: list[Column[RunInfo]] = [
@@ -72,18 +82,32 @@ def tag_run(
 
 def describe_run(number: int) -> None:
     """Show a run's registry entry, with its exclusions and lost ticks per slot."""
-    run = create_client().get_run(number)
+    client = create_client()
+    run = client.get_run(number)
+    format_run_tick = build_tick_formatter(run.start_tick, run.start_time)
     fields = run.model_dump(exclude={"exclusions", "losses", "process_absences"})
-    fields["pauses"] = [f"{start}-{stop or ''}" for start, stop in run.pauses]
+    fields["pauses"] = [f"{format_run_tick(start)} to {format_run_tick(stop) or 'now'}" for start, stop in run.pauses]
     fields["config_changes"] = [
-        f"generation {change.generation} at tick {change.tick}" for change in run.config_changes
+        f"generation {change.generation} at {format_run_tick(change.tick)}" for change in run.config_changes
     ]
     fields["configuration"] = f"runctl get config --generation {run.config_generation}"
     print_result(run, format_fields(fields) + _format_absences(run) + format_missing_data(run.exclusions, run.losses))
 
 
 def _format_absences(run: RunInfo) -> str:
-    table = format_table(run.process_absences, ["process", "start_tick", "end_tick", "cause"])
+    format_run_tick = build_tick_formatter(run.start_tick, run.start_time)
+    columns: list[Column[ProcessAbsenceInfo]] = [
+        "process",
+        ("start", lambda absence: format_run_tick(absence.start_tick)),
+        (
+            "length",
+            lambda absence: (
+                format_duration(to_seconds(absence.end_tick - absence.start_tick)) if absence.end_tick else "continuing"
+            ),
+        ),
+        "cause",
+    ]
+    table = format_table(run.process_absences, columns)
     return f"\n\nAbsences of required processes:\n{table}" if run.process_absences else ""
 
 

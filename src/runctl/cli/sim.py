@@ -9,6 +9,7 @@ import typer
 from runctl.api.errors import BadInputError
 from runctl.cli.options import parse_duration
 from runctl.cli.output import print_notice, print_result, print_table
+from runctl.model.formatting import format_count
 from runctl.sim.faults import Corruption, Direction, FaultKind
 
 if TYPE_CHECKING:
@@ -71,7 +72,8 @@ def start_cluster(
     }
     print_result(
         result,
-        f"The cluster is up, with {len(cluster.spec.servers)} servers and {len(cluster.spec.slots)} slots. Next:\n"
+        f"The cluster is up, with {format_count(len(cluster.spec.servers), 'server')} "
+        f"and {format_count(len(cluster.spec.slots), 'slot')}. Next:\n"
         f"  export RUNCTL_CONFIG={shlex.quote(str(cluster.client_config_path))}\n"
         "  runctl status\n"
         f"  runctl sim down --directory {shlex.quote(str(cluster.directory))}\n\n"

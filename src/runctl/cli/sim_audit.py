@@ -8,8 +8,9 @@ import typer
 
 from runctl.api.errors import BadInputError, NotFoundError
 from runctl.cli.options import ConfigFileOption, check_output_file
-from runctl.cli.output import format_bytes, format_fields, print_notice, print_result
+from runctl.cli.output import format_fields, print_notice, print_result
 from runctl.cli.sim import DirectoryOption
+from runctl.model.formatting import format_bytes, format_count
 from runctl.model.identifiers import NodeKind
 
 if TYPE_CHECKING:
@@ -35,7 +36,10 @@ def start_frontend(
     if address not in plans:
         raise NotFoundError.from_name("front-end address", address, plans)
     [frontend_directory] = write_plans([plans[address]], directory).values()
-    print_notice(f"Starting {len(plans[address].streams)} streams at {address}; the ledger is in {frontend_directory}.")
+    print_notice(
+        f"Starting {format_count(len(plans[address].streams), 'stream')} at {address}; "
+        f"the ledger is in {frontend_directory}."
+    )
     run_frontend(frontend_directory, credentials_directory)
 
 

@@ -11,7 +11,8 @@ import typer
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.status import ClusterStatus
 from runctl.cli.options import GLOBAL_OPTIONS, create_client
-from runctl.cli.output import format_bytes, format_fields, format_table, format_value, print_json, print_notice
+from runctl.cli.output import format_fields, format_table, format_value, print_json, print_notice
+from runctl.model.formatting import format_bytes
 from runctl.model.health import Health, format_slots
 
 _WATCH_INTERVAL_S = 1.0

@@ -8,7 +8,8 @@ import typer
 from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.schemas.storage import CapacityInfo, DiskInfo, DrainInfo
 from runctl.cli.options import RequestIdOption, create_client
-from runctl.cli.output import Column, format_bytes, print_notice, print_result, print_table
+from runctl.cli.output import Column, print_notice, print_result, print_table
+from runctl.model.formatting import format_bytes
 from runctl.model.health import format_names, format_slots
 
 if TYPE_CHECKING:

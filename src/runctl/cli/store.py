@@ -9,6 +9,7 @@ import typer
 from runctl.api.schemas.store import StoreMember
 from runctl.cli.options import create_client
 from runctl.cli.output import print_result, print_table
+from runctl.model.formatting import format_count
 
 
 def _print_members(members: list[StoreMember]) -> None:
@@ -32,7 +33,7 @@ def back_up_store(
 ) -> None:
     """Write every key of the store to a file. It holds the configuration, and so any secrets in it."""
     info = create_client().back_up_store(file or Path(f"runctl-store-{datetime.now(UTC):%Y%m%dT%H%M%SZ}.json.gz"))
-    print_result(info, f"Wrote {info.key_count} keys of revision {info.revision} to {info.file}.")
+    print_result(info, f"Wrote {format_count(info.key_count, 'key')} of revision {info.revision} to {info.file}.")
 
 
 def restore_store(
@@ -42,4 +43,6 @@ def restore_store(
     """Add the records of a backup that the store lacks. Newer records are kept, and capture goes on."""
     result = create_client().restore_store(file, dry_run=dry_run)
     verb = "Would restore" if dry_run else "Restored"
-    print_result(result, f"{verb} {result.restored_key_count} keys. Records that the store already has are kept.")
+    print_result(
+        result, f"{verb} {format_count(result.restored_key_count, 'key')}. Records that the store already has are kept."
+    )

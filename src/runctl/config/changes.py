@@ -5,8 +5,9 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import TypeVar
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from runctl.model.formatting import format_count
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
 from runctl.model.leases import SlotRecord
@@ -22,7 +23,10 @@ _CONFIDENTIAL_FIELDS = ("command", "environment", "readiness", "liveness", "alar
 def describe_changes(old: ClusterSpec | None, new: ClusterSpec) -> list[str]:
     """Return one line per difference. The order of a file's entries is not a difference."""
     if old is None:
-        return [f"cluster {new.name} created with {len(new.servers)} servers and {len(new.slots)} slots"]
+        return [
+            f"cluster {new.name} created with {format_count(len(new.servers), 'server')} "
+            f"and {format_count(len(new.slots), 'slot')}"
+        ]
     changes = list(_compare_fields(old, new))
     fields = {"server": "servers", "partition": "partitions", "process": "processes", "run type": "run_types"}
     for noun, field in fields.items():
@@ -70,8 +74,15 @@ def _compare_fields(old: Struct, new: Struct) -> Iterator[str]:
 
 
 def _format_value(value: object) -> str:
-    if isinstance(value, tuple) and not isinstance(value, Address):
-        return f"[{', '.join(map(str, value))}]"
+    """Write `value` as the file would, without the keys that are not set."""
+    if isinstance(value, Struct):
+        value = {key: field for key, field in asdict(value).items() if field not in (None, ())}
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key}: {_format_value(field)}" for key, field in value.items()) + "}"
+    if isinstance(value, tuple | list) and not isinstance(value, Address):
+        return f"[{', '.join(map(_format_value, value))}]"
+    if isinstance(value, bool):
+        return "true" if value else "false"
     return "null" if value is None else str(value)
 
 

@@ -137,7 +137,8 @@ class RunReconciler:
                 health=Health.AT_RISK,
                 cause=f"partition {name} has no run, because it cannot configure for the queued one: "
                 f"{partition.configure_failure}",
-                remedy="repair the process, or use `runctl queue clear` and start another run",
+                remedy=f"repair the process, or use `runctl queue clear --partition {name}`, "
+                "and `runctl run start` once the process is running again",
                 modules=transitions.get_partition_spec(self._membership.spec, name).modules,
             )
             for name, partition in (self._view.get() or ControlRecord()).partitions.items()

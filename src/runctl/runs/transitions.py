@@ -221,12 +221,15 @@ def remove_queued_run(change: ControlChange, name: str, run_id: str) -> None:
         raise RefusedError(
             f"the queue of partition {name} has no run {run_id}: it has started or was removed; see `runctl queue`"
         )
+    if len(queue) == 1:
+        _withdraw_pending_start(change, name)
     change.update_partition(name, queue=tuple(run for run in queue if run is not removed))
     change.add_event("run_dequeued", f"removed the {removed.run_type} run {run_id} from the queue of {name}")
 
 
 def clear_queue(change: ControlChange, name: str) -> None:
     if change.control.get_partition(name).queue:
+        _withdraw_pending_start(change, name)
         change.update_partition(name, queue=())
         change.add_event("queue_cleared", f"cleared the run queue of partition {name}")
 
@@ -338,6 +341,15 @@ def _has_required_follower(spec: ClusterSpec, name: str) -> bool:
 def _cancel_pending_start(change: ControlChange, name: str) -> None:
     if change.control.get_partition(name).is_start_pending:
         change.update_partition(name, is_start_pending=False)
+
+
+def _withdraw_pending_start(change: ControlChange, name: str) -> None:
+    """Also end its configure, which would otherwise fail again and keep the operator from starting another run."""
+    partition = change.control.get_partition(name)
+    if partition.is_start_pending:
+        change.update_partition(name, is_start_pending=False, configure_failure="")
+        if partition.state is PartitionState.CONFIGURING:
+            change.update_partition(name, ProcessTarget(), state=PartitionState.INITIAL)
 
 
 def _advance_pending_start(change: ControlChange, name: str, conditions: Sequence[Condition]) -> None:

@@ -103,3 +103,23 @@ def test_a_scan_waits_with_an_alarm_while_its_process_cannot_configure(cluster, 
     assert cluster.client.list_runs()[-1].number == first_number
     interlock_path.unlink()
     assert wait_for_stopped_run(cluster, first_number + 1).parameters == LOW
+
+
+def test_a_blocked_queue_is_cleared_and_a_run_with_other_parameters_starts(cluster, interlock_path):
+    client = cluster.client
+    client.start_run(run_type="low", is_untimed=True)
+    interlock_path.touch()
+    run_cli(cluster, "queue", "add", "--type", "low", "--parameter", "amplitude_mv=99")
+    run_cli(cluster, "run", "next", expected_code=3)
+    wait_until(lambda: client.list_partitions()[0].configure_failure)
+
+    partition = client.clear_queue()
+
+    assert (partition.state, partition.is_start_pending, partition.configure_failure) == ("initial", False, "")
+    interlock_path.unlink()
+    wait_until(
+        lambda: client.get_process("pulser-0").run_state == "initial" and client.get_status().health == "healthy"
+    )
+    run = run_cli_json(cluster, "run", "start", "--type", "low", "--parameter", f"amplitude_mv={2**53 + 1}")
+    assert read_configurations(cluster)[-1] == ["low", LOW | {"amplitude_mv": 2**53 + 1}]
+    wait_for_stopped_run(cluster, run["number"])

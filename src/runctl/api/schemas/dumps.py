@@ -112,6 +112,8 @@ class DumpInfo(ResponseModel):
 
 
 class DumpDescription(DumpInfo):
+    # The runs that overlap the dump.
+    run_numbers: list[int] = []
     exclusions: list[ExclusionInfo]
     losses: list[SlotLoss]
     # Only for a drill: the lowest margin of `get capacity`, its resource, and the lowest headroom of any slot.

@@ -227,6 +227,8 @@ class SlotLoss(ResponseModel):
 
 
 class RunDescription(RunInfo):
+    # The dumps and drills that overlap the run.
+    dump_numbers: list[int] = []
     modules: list[str]
     pauses: list[tuple[JsonTick, JsonTick | None]]
     exclusions: list[ExclusionInfo]

@@ -15,7 +15,12 @@ from runctl.api_server.auth import Operator, Viewer
 from runctl.api_server.context import Context
 from runctl.api_server.control_commands import commit_control_command
 from runctl.api_server.run_registry import RunRegistry, read_numbered_record, read_snapshot
-from runctl.api_server.run_views import build_dump_info, build_exclusion_info, list_slot_losses
+from runctl.api_server.run_views import (
+    build_dump_info,
+    build_exclusion_info,
+    list_overlapping_numbers,
+    list_slot_losses,
+)
 from runctl.api_server.search import RecordQuery
 from runctl.capacity.tables import DRILLS
 from runctl.model.health import Condition
@@ -61,6 +66,7 @@ async def describe_dump(context: Context, _: Viewer, number: RecordNumber) -> Du
     return DumpDescription(
         **dict(build_dump_info(context.spec, dump, missing, snapshot.present_tick)),
         exclusions=list(map(build_exclusion_info, dump.exclusions)),
+        run_numbers=list_overlapping_numbers(dump, await context.get_service(RunRegistry).list_runs()),
         losses=list_slot_losses(missing),
         margin=bottleneck.margin if bottleneck else None,
         bottleneck=bottleneck.description if bottleneck else None,

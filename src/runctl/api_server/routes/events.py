@@ -72,7 +72,9 @@ async def add_note(context: Context, principal: Operator, request: AddNoteReques
 
 
 def _format_event(event: Event) -> str:
-    return " ".join([event.kind, event.actor, event.message, *event.servers])
+    # The console shows a cleared alarm as "Recovered: KEY has cleared".
+    kind = "alarm_cleared Recovered: has" if event.kind == "alarm_cleared" else event.kind
+    return " ".join([kind, event.actor, event.message, *event.servers])
 
 
 def _format_note(note: LogbookRecord) -> str:

@@ -32,6 +32,7 @@ from runctl.api_server.run_views import (
     build_exclusion_info,
     build_partition_info,
     build_run_info,
+    list_overlapping_numbers,
     list_slot_losses,
     omit_max_tick,
 )
@@ -131,6 +132,7 @@ async def describe_run(context: Context, _: Viewer, number: RecordNumber) -> Run
         modules=list(list_record_modules(run)),
         pauses=[(start, omit_max_tick(stop)) for start, stop in run.pauses],
         exclusions=list(map(build_exclusion_info, run.exclusions)),
+        dump_numbers=list_overlapping_numbers(run, await context.get_service(RunRegistry).list_dumps()),
         losses=list_slot_losses(missing),
     )
 

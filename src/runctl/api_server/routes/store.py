@@ -19,6 +19,7 @@ from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
 from runctl.etcd.migration import migrate_backup
 from runctl.etcd.store import LIST_TIMEOUT_S, Outcome, compute_prefix_end
 from runctl.model.formats import UnsupportedFormatError, check_format_version
+from runctl.model.formatting import format_count
 from runctl.model.health import format_names
 from runctl.model.spec import compute_quorum
 from runctl.model.ticks import floor_to_grid
@@ -96,7 +97,7 @@ async def restore_keys(context: Context, principal: Expert, request: RestoreRequ
             return result
         if (await context.mirror.commit(transaction)).outcome is Outcome.APPLIED:
             await context.record_event(
-                principal.name, "store_restored", f"restored {len(transaction.puts)} keys from a backup"
+                principal.name, "store_restored", f"restored {format_count(len(transaction.puts), 'key')} from a backup"
             )
             return result
     raise OutcomeUnknownError(f"etcd did not confirm the restored keys in {MAX_ATTEMPT_COUNT} attempts")

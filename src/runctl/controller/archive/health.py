@@ -10,6 +10,7 @@ from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.shift_tables import ALARMS
+from runctl.model.formatting import format_count
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds
@@ -80,8 +81,8 @@ class ArchiveHealth:
                 key="archive_backlog",
                 health=Health.HEALTHY,
                 cause=f"about {self._backlog_bytes / 1e6:,.0f} MB of data, up to {self._backlog_age_s:.0f} s old, "
-                f"is not archived on {replica_count} servers, so its underground space is not freed",
-                remedy=f"declare at least {replica_count} archivers"
+                f"is not archived on {format_count(replica_count, 'server')}, so its underground space is not freed",
+                remedy=f"declare at least {format_count(replica_count, 'archiver')}"
                 if archiver_count < replica_count
                 else self._suggest_backlog_remedy(),
             )

@@ -6,6 +6,7 @@ from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.storage.replication import count_writable_domains
 from runctl.model.directives import Directives
+from runctl.model.formatting import format_count
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.protocol.maintenance import DiskState, DiskStatus
@@ -88,7 +89,8 @@ def list_disk_conditions(membership: Membership, directives: Directives) -> Iter
         yield Condition(
             key="storage_insufficient",
             health=Health.DEGRADED,
-            cause=f"storage takes run data in {domain_count} racks, and replica_count is {spec.replica_count}",
+            cause=f"storage takes run data in {format_count(domain_count, 'rack')}, "
+            f"and replica_count is {spec.replica_count}",
             remedy=f"restore or undrain storage servers; if they are full, {SPACE_REMEDY}",
         )
     states = {member.node.disk_name: classify_disk(membership, directives, member) for member in members}

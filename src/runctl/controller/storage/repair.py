@@ -16,6 +16,7 @@ from runctl.controller.storage.replication import Replication, StorageSnapshot
 from runctl.controller.term_store import TermStore
 from runctl.model.blocks import LogId
 from runctl.model.extents import StorageReplica, merge_extents
+from runctl.model.formatting import format_count
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import list_server_nodes
@@ -75,7 +76,7 @@ class RepairReconciler:
         if slots := self._list_leased_slots(lambda replica: replica.node in nodes):
             yield f"it is in the nodesets of slots {format_slots(slots)}"
         if extent_count := sum(map(self._tracker.count_required_extents, nodes)):
-            yield f"it holds {extent_count} extents"
+            yield f"it holds {format_count(extent_count, 'extent')}"
 
     def _list_leased_slots(self, is_selected: Callable[[StorageReplica], bool]) -> list[SlotId]:
         return [

@@ -15,6 +15,7 @@ const buildServerCommand = (label, server) => ({
 
 export const buildDrainCommand = (server) => ({
   ...buildServerCommand("Drain", server),
+  needsController: true,
   description: "Its work moves to other servers, with no gap. A dump delays the drain.",
 });
 

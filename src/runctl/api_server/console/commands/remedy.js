@@ -4,9 +4,10 @@ import { capitalizeText, formatSlots } from "../core/format.js";
 import { buildDetailsAddress, buildPageAddress } from "../core/router.js";
 import { html } from "../core/view.js";
 import { ALERT_COMMAND } from "./alerts.js";
-import { CommandButton } from "./button.js";
+import { CommandButton, isPermitted } from "./button.js";
 import { buildTakeoverCommand, findLock } from "./locks.js";
-import { buildDrainCommand, buildUndrainCommand } from "./maintenance.js";
+import { buildDrainCommand, buildRollbackCommand, buildUndrainCommand, getConfigVersions } from "./maintenance.js";
+import { buildClearQueueCommand, findPartition } from "./runs.js";
 import { REBALANCE_COMMAND, buildExcludeCommand, buildIncludeCommand, buildMoveCommand } from "./slots.js";
 
 const buildLink = (label, page = label.toLowerCase(), search = "") => ({
@@ -14,6 +15,14 @@ const buildLink = (label, page = label.toLowerCase(), search = "") => ({
   address: buildPageAddress(page, { search }),
 });
 const buildDetailsLink = (label, page, name) => ({ label, address: buildDetailsAddress(page, name) });
+
+// These two have no action until their resource has loaded.
+function findRollbackCommand() {
+  const current = getConfigVersions().value?.at(-1);
+  return current && buildRollbackCommand(current);
+}
+
+const findClearQueueCommand = (name) => findPartition(name) && buildClearQueueCommand(findPartition(name));
 
 // Each pattern matches what follows "runctl ". Its function gets the match, and the slots that the remedy is about.
 const ACTIONS_BY_COMMAND = [
@@ -25,6 +34,8 @@ const ACTIONS_BY_COMMAND = [
   [/^drain\b ?([^A-Z ]\S*)?/, ([, server]) => buildDrainCommand(server)],
   [/^undrain\b ?([^A-Z ]\S*)?/, ([, server]) => buildUndrainCommand(server)],
   [/^lock take --partition (\S+)/, ([, partition]) => buildTakeoverCommand(findLock(partition))],
+  [/^config rollback$/, findRollbackCommand],
+  [/^queue clear --partition (\S+)/, ([, partition]) => findClearQueueCommand(partition)],
   [/^get gaps --(run|dump) ([0-9]+)/, ([, noun, number]) => buildDetailsLink("Gaps", `${noun}s`, number)],
   [/^logs ([^A-Z ]\S*)/, ([, name]) => buildDetailsLink("Output", "processes", name)],
   [/^(get processes|logs|restart process)/, () => buildLink("Processes")],
@@ -58,12 +69,13 @@ function Action({ action }) {
   return html`<a class="button" href=${action.address}>${action.label}</a>`;
 }
 
-/** `children` precede `text`. A command that only an expert may use stays a command. */
+/** `children` precede `text`. A command that the console does not offer stays a command. */
 export function Remedy({ text, slots = [], alarmKey = "", children }) {
   const actions = [];
   const parts = text.split("`").map((part, index) => {
     if (index % 2 === 0) return part;
     const action = findAction(ACTIONS_BY_COMMAND, part.replace(/^runctl /, ""), formatSlots(slots));
+    if (action?.isForExperts && !isPermitted(action)) return html`<b>${action.label}</b> (ask an expert)`;
     actions.push(action);
     return action ? html`<b>${action.label}</b>` : html`<code>${part}</code>`;
   });

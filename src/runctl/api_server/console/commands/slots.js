@@ -41,6 +41,7 @@ export const buildMoveCommand = (slots = "") => ({
   description: "The handover leaves no gap.",
   fields: [buildSlotsField(slots), { name: "target_server", label: "Target server (optional)" }],
   path: "/slots/move",
+  needsController: true,
   isIrrevocable: true,
   describeResult: describeMoves,
 });
@@ -50,6 +51,7 @@ export const REBALANCE_COMMAND = {
   title: "Rebalance the slots",
   description: "Slots are spread evenly over the usable servers, with no gap.",
   path: "/slots/rebalance",
+  needsController: true,
   isIrrevocable: true,
   describeResult: describeMoves,
 };

@@ -30,24 +30,26 @@ export function SearchInput({ title, value, onSearch }) {
   return html`<input ...${attributes} value=${text} onInput=${handleInput} />`;
 }
 
-/** A word must occur in one of the fields `names`. One such as "rack:r1" must equal that field. */
-function matchesWord(row, names, word) {
+/** Return the text that `node`, which a column has rendered, puts on the screen. */
+function extractText(node) {
+  if (Array.isArray(node)) return node.map(extractText).join("");
+  if (node?.props) return extractText([node.props.text, node.props.children]);
+  return ["string", "number"].includes(typeof node) ? String(node) : "";
+}
+
+/** A word must occur in one of `columns`, as it is shown or as the API has it. "rack:r1" must equal that field. */
+function matchesWord(row, columns, word) {
   const [name, expected] = word.split(":");
   if (expected && name in row) return [row[name]].flat().some((value) => String(value).toLowerCase() === expected);
-  const isMeasurement = (candidate) => /_(s|bytes|tick)$/.test(candidate);
-  return names.some(
-    (other) =>
-      !isMeasurement(other) &&
-      String(row[other] ?? "")
-        .toLowerCase()
-        .includes(word),
-  );
+  const getText = (column) => `${extractText(row[column.name])} ${extractText(column.render(row))}`;
+  return columns.some((column) => getText(column).toLowerCase().includes(word));
 }
 
 function selectRows(rows, columns, search, sort) {
-  const names = columns.map((column) => normalizeColumn(column).name);
+  // A measurement changes with each poll, so its digits would make rows come and go.
+  const searched = columns.map(normalizeColumn).filter(({ name }) => !/_(s|bytes)$|^saved_tick$/.test(name));
   const words = search.toLowerCase().split(/\s+/).filter(Boolean);
-  const selected = rows.filter((row) => words.every((word) => matchesWord(row, names, word)));
+  const selected = rows.filter((row) => words.every((word) => matchesWord(row, searched, word)));
   if (!sort) return selected;
   const [name, sign] = sort.startsWith("-") ? [sort.slice(1), -1] : [sort, 1];
   const compareValues = (left, right) =>

@@ -7,9 +7,6 @@ import { Button, Loading, Placeholder } from "./basic.js";
 import { useStableRows } from "./stable-rows.js";
 import { formatLabel, renderValue } from "./values.js";
 
-// The width of a column with `width: 1`, below which the table scrolls sideways.
-const MIN_COLUMN_WIDTH_PX = 88;
-
 export function normalizeColumn(column) {
   const { name } = (column = typeof column === "string" ? { name: column } : column);
   const width = /(^|_)(time|tick)$/.test(name) ? 1.7 : 1;
@@ -38,12 +35,12 @@ export function Table({ rows, columns, getKey, view, emptyText, sort, onSort }) 
     html`<${ColumnHeader} column=${column} share=${column.width / totalWidth} sort=${sort} onSort=${onSort} />`;
   const renderRow = ({ key, row, isRemoved }) => html`
     <tr key=${key} class=${isRemoved ? "removed" : ""}>
-      ${normalized.map((column) => html`<td>${column.render(row)}</td>`)}
+      ${normalized.map((column) => html`<td data-label=${column.label}>${column.render(row)}</td>`)}
     </tr>
   `;
   return html`
     <div class="table">
-      <table style=${{ minWidth: `${totalWidth * MIN_COLUMN_WIDTH_PX}px` }}>
+      <table>
         <thead>
           <tr>
             ${normalized.map(renderHeader)}

@@ -8,6 +8,7 @@ import {
   formatDateTime,
   formatDuration,
   formatIdentifier,
+  formatNumber,
   formatRate,
   formatSlotTime,
   formatSlots,
@@ -50,8 +51,15 @@ function joinParts(parts) {
   return parts.length ? parts.map((part, index) => [index > 0 && ", ", part]) : MISSING_VALUE;
 }
 
+/** Values are JSON, as in the record, so that nesting is kept and the text "10" differs from the number. */
+function renderParameters(parameters) {
+  const renderEntry = ([key, value]) => html`<p class="user-text"><bdi>${key}</bdi>: ${JSON.stringify(value)}</p>`;
+  return Object.keys(parameters).length ? Object.entries(parameters).map(renderEntry) : MISSING_VALUE;
+}
+
 export function renderValue(name, value) {
   if ((value ?? "") === "") return MISSING_VALUE;
+  if (/^parameter(s|_overrides)$/.test(name)) return renderParameters(value);
   if (typeof value === "boolean") return value ? "yes" : "no";
   const [, render] = RENDERERS.find(([pattern]) => pattern.test(name)) ?? [];
   if (Array.isArray(value)) {
@@ -62,6 +70,7 @@ export function renderValue(name, value) {
     const renderEntry = ([key, element]) => html`<p>${formatIdentifier(key)}: ${renderValue(name, element)}</p>`;
     return Object.keys(value).length ? Object.entries(value).map(renderEntry) : MISSING_VALUE;
   }
+  if (!render && typeof value === "number" && !Number.isInteger(value)) return formatNumber(value);
   return render ? render(value) : html`<${UserText}>${value}<//>`;
 }
 

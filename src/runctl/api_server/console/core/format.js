@@ -21,6 +21,8 @@ export const convertTimeToTick = (timeMs) => convertMsToTicks(timeMs + utcOffset
 export const formatTime = (time) => new Date(time).toISOString().slice(11, 19);
 export const formatDateTime = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
+export const formatNumber = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
+export const removeColorCodes = (text) => text.replace(/\x1b\[[0-9;:]*[mK]/g, "");
 export const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 export const formatSeconds = (seconds) => (seconds == null ? MISSING_VALUE : `${seconds.toFixed(1)} s`);
 export const formatRate = (bytesPerS) => (bytesPerS == null ? MISSING_VALUE : `${formatBytes(bytesPerS)}/s`);
@@ -43,7 +45,7 @@ export function formatDuration(durationS) {
 /** Format a tick count summed over slots. A nonzero count is never rounded to zero. */
 export function formatSlotTime(tickCount) {
   const seconds = convertTicksToMs(tickCount) / 1000;
-  return seconds ? `${seconds.toLocaleString("en", { maximumSignificantDigits: 3 })} slot-s` : "none";
+  return seconds ? `${formatNumber(seconds)} slot-s` : "none";
 }
 
 /** Return `slots` in range notation, for example "0-3,7". */

@@ -8,6 +8,7 @@ import { LoadedList, SearchInput } from "../components/lists.js";
 import { renderLink } from "../components/values.js";
 import { api, buildPath } from "../core/api.js";
 import { getScaledResource, getServers } from "../core/cluster.js";
+import { removeColorCodes } from "../core/format.js";
 import { getResource } from "../core/resource.js";
 import { getParameter, setParameters } from "../core/router.js";
 import { html } from "../core/view.js";
@@ -48,7 +49,8 @@ export const ProcessesPage = () => html`<${ProcessList} />`;
 async function fetchOutput(name, lineCount, previous) {
   const parameters = previous ? { cursor: previous.cursor } : { line_count: lineCount };
   const page = await api.get(buildPath(`/processes/${encodeURIComponent(name)}/logs`, parameters));
-  const pages = [...(previous?.pages ?? []), page].filter(({ text }) => text);
+  const newPage = { ...page, text: removeColorCodes(page.text) };
+  const pages = [...(previous?.pages ?? []), newPage].filter(({ text }) => text);
   let length = pages.reduce((sum, { text }) => sum + text.length, 0);
   while (length > MAX_OUTPUT_LENGTH) length -= pages.shift().text.length;
   return { cursor: page.cursor, pages };

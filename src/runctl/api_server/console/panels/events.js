@@ -15,7 +15,7 @@ function describeEvent({ kind, message }) {
   return message
     .replace(/at tick ([0-9]{1,19})$/, (_, tick) => `at ${formatTick(tick)}`)
     .replace(/trigger_tick=([0-9]{1,19})\b/, (_, tick) => `trigger time ${formatTick(tick)}`)
-    .replace(/pending ticks(; `runctl .*)?/, "pending data");
+    .replace(/pending (ticks|data)(; `runctl .*)?/, "pending data");
 }
 
 /** A message names only the first few servers, so the whole lists can be expanded. */
