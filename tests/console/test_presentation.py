@@ -60,6 +60,8 @@ def test_search_finds_the_words_on_the_screen(api, page):
     with page.expect_response("**/events?*search=Recovered*") as response:
         events.get_by_role("searchbox").fill("Recovered: rack_down/r1 has cleared")
     assert [event["kind"] for event in response.value.json()] == ["alarm_cleared"]
+    api.client.send_alert()
+    assert [len(api.client.list_dumps(search=state)) for state in ("capturing", "complete")] == [1, 0]
 
 
 def test_remedies_of_a_halted_rollout_and_a_blocked_queue_have_buttons(api, page):

@@ -8,7 +8,6 @@ signature. The signature alone is trusted only while etcd is unavailable.
 import asyncio
 import base64
 import contextlib
-import hashlib
 import hmac
 import logging
 from pathlib import Path
@@ -23,7 +22,7 @@ from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.formats import decode_versioned
-from runctl.node.credentials import CLUSTER_KEY_FILE, read_expert_token, read_keys
+from runctl.node.credentials import CLUSTER_KEY_FILE, compute_token_digest, read_expert_digests, read_keys
 from runctl.node.files import write_file_atomically
 from runctl.node.replica_tokens import TOKEN_PREFIX, ReplicaClaims, verify_replica_token
 from runctl.node.signals import Signal
@@ -45,10 +44,6 @@ def read_cached_tokens(path: Path) -> dict[str, TokenRecord]:
     return decode_versioned(path.read_bytes(), _CacheFile, FORMAT_VERSION, path).tokens
 
 
-def compute_token_digest(token: str) -> str:
-    return hashlib.sha256(token.encode()).hexdigest()
-
-
 def _compute_signature(key: bytes, claims: str) -> str:
     return hmac.new(key, f"runctl API token {claims}".encode(), "sha256").hexdigest()
 
@@ -59,7 +54,7 @@ class TokenRegistry:
         credentials_directory = context.node_context.credentials_directory
         self._keys = read_keys(credentials_directory / CLUSTER_KEY_FILE)
         initial_record = TokenRecord(name=INITIAL_TOKEN_NAME, role=Role.EXPERT, created_by="installer")
-        self._initial_records = {compute_token_digest(read_expert_token(credentials_directory)): initial_record}
+        self._initial_records = dict.fromkeys(read_expert_digests(credentials_directory), initial_record)
         self._records = self._initial_records
         self._min_replica_epochs: dict[str, int] = {}
         self._changed = Signal()
@@ -77,7 +72,13 @@ class TokenRegistry:
     def merge_records(self, stored: dict[str, TokenRecord] | None) -> dict[str, TokenRecord]:
         """Add the initial token, and the revocations seen earlier: restoring an etcd backup must not undo them."""
         revoked = {digest: record for digest, record in self._records.items() if record.revoked_by}
-        return self._initial_records | (stored or {}) | revoked
+        records = self._initial_records | (stored or {}) | revoked
+        # Only the installer's tokens lack `created_time`. etcd still lists one after a rotation has retired it.
+        return {
+            digest: record
+            for digest, record in records.items()
+            if record.created_time is not None or record.revoked_by or digest in self._initial_records
+        }
 
     def _set_records(self, stored: dict[str, TokenRecord] | None) -> None:
         self._records = self.merge_records(stored)

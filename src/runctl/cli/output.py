@@ -8,6 +8,7 @@ from datetime import datetime
 from typing import Any, TypeVar
 
 from runctl.cli.options import GLOBAL_OPTIONS
+from runctl.model.formatting import format_bytes as format_bytes
 from runctl.model.formatting import format_tick, format_time
 from runctl.model.ticks import to_seconds
 

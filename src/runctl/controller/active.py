@@ -24,6 +24,7 @@ from runctl.controller.processes.transitions import TransitionReconciler
 from runctl.controller.publisher import DesiredStatePublisher
 from runctl.controller.queries import HealthQueries, ServerQueries, SlotQueries
 from runctl.controller.record_closer import RecordCloser
+from runctl.controller.rejected_keys import RejectedKeyMonitor
 from runctl.controller.runs import RunReconciler
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.drain import DrainReconciler
@@ -251,7 +252,9 @@ class ActiveTerm:
         self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, rollouts)]
         self._drain_blocker_sources.append(replicas.list_drain_blockers)
         self.publisher.senders += [agents.send_spec_version, replicas.send_desired_state, transitions.forget_agent]
-        return [replicas, transitions, restart, failures, self._followers]
+        rejected_keys = RejectedKeyMonitor(membership, agents, self._progress, self._clock, self._network)
+        self._condition_sources.append(rejected_keys.list_conditions)
+        return [rejected_keys, replicas, transitions, restart, failures, self._followers]
 
     def _create_archive_reconciler(self) -> ArchiveReconciler:
         archive = ArchiveReconciler(

@@ -1,6 +1,7 @@
 import json
 
-from runctl.cli.output import format_count, format_value
+from runctl.cli.output import format_value
+from runctl.model.formatting import format_count
 
 
 def test_a_mapping_is_formatted_as_one_line_of_json():

@@ -181,7 +181,7 @@ async def _verify_selection(context: ApiContext, selection: DataSelection) -> Ve
             group.create_task(verify_logs(ordered_logs[index : index + batch_size]))
             for index in range(0, len(ordered_logs), batch_size)
         ]
-    report = VerificationReport(pending_ticks=plan.count_pending_ticks())
+    report = VerificationReport(pending_ticks=plan.count_pending_ticks(), is_final=plan.is_final)
     for task in tasks:
         for result in task.result():
             report.add_report(VerificationReport.model_validate(result))

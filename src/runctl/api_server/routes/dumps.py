@@ -23,6 +23,7 @@ from runctl.api_server.run_views import (
 )
 from runctl.api_server.search import RecordQuery
 from runctl.capacity.tables import DRILLS
+from runctl.model.control import DumpRecord
 from runctl.model.health import Condition
 from runctl.model.identifiers import DumpNumber
 from runctl.runs import dumps
@@ -47,7 +48,13 @@ async def cancel_drill(context: Context, principal: Operator, request: CancelDri
 @router.get("/dumps")
 async def list_dumps(context: Context, _: Viewer, selection: RecordQuery) -> list[DumpInfo]:
     """List all dumps, or the latest `limit`, with their progress, oldest first."""
-    records = selection.select_records(await context.get_service(RunRegistry).list_dumps())
+    records = await context.get_service(RunRegistry).list_dumps()
+    # A search also covers the state, which follows from a dump's losses and is not in its record.
+    states = {dump.number: dump.state for dump in await _build_dump_rows(context, records)} if selection.search else {}
+    return await _build_dump_rows(context, selection.select_records(records, states))
+
+
+async def _build_dump_rows(context: Context, records: Sequence[DumpRecord]) -> list[DumpInfo]:
     snapshot = await read_snapshot(context, records)
     return [
         build_dump_info(context.spec, dump, list(snapshot.iterate_missing(dump)), snapshot.present_tick)

@@ -52,7 +52,7 @@ const FILE_COLUMNS = [
   { name: "name", width: 3.4, render: renderFile },
   ...["stream", "slots", "start_tick", "stop_tick", "size_bytes"],
   { name: "run_numbers", label: "Runs", width: 0.7 },
-  { name: "dump_numbers", label: "Dumps", width: 0.7 },
+  { name: "dump_numbers", label: "Dumps", width: 0.9 },
   { name: "copies", width: 1.4, render: renderCopies },
   { name: "offsite_copy", label: "Copied to", width: 1.2, render: renderOffsiteCopy },
   { name: "actions", width: 2.8, render: renderActions },
