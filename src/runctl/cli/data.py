@@ -58,9 +58,9 @@ def _build_selection(
 
 def _warn_of_missing_ticks(lost_ticks: int, pending_ticks: int) -> None:
     if lost_ticks:
-        print_notice(f"Lost: {format_slot_time(lost_ticks)}; `runctl get gaps` lists the ranges.")
+        print_notice(f"Data was lost: {format_slot_time(lost_ticks)}; `runctl get gaps` lists the ranges.")
     if pending_ticks:
-        print_notice(f"Still pending: {format_slot_time(pending_ticks)}; repeat the command later.")
+        print_notice(f"Data is still pending: {format_slot_time(pending_ticks)}; repeat the command later.")
 
 
 def verify_data(

@@ -76,7 +76,7 @@ def _compare_fields(old: Struct, new: Struct) -> Iterator[str]:
 def _format_value(value: object) -> str:
     """Write `value` as the file would, without the keys that are not set."""
     if isinstance(value, Struct):
-        value = {key: field for key, field in asdict(value).items() if field not in (None, ())}
+        value = {key: field for key, field in asdict(value).items() if field not in (None, (), {})}
     if isinstance(value, dict):
         return "{" + ", ".join(f"{key}: {_format_value(field)}" for key, field in value.items()) + "}"
     if isinstance(value, tuple | list) and not isinstance(value, Address):

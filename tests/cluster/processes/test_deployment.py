@@ -179,6 +179,7 @@ def test_rotating_the_credentials_locks_out_the_old_ones(deployment):
             assert "still on earlier credentials: agent-s1, agent-s2" in deployment.read_rotation_refusal()
         assert run_cli_json(deployment, "restart", "cluster", timeout_s=180)["skipped_servers"] == []
         if phase == "prepare":
+            assert run_cli_json(deployment, "describe", "run", run["number"])["lost_ticks"] == "0"
             assert f"reject the new key: {deployment.frontend_address}" in deployment.read_rotation_refusal()
             kill_processes([deployment.frontend.pid])
             deployment.frontend = deployment.start_frontend()

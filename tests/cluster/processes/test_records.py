@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from runctl.model.formatting import format_duration, format_tick
 from runctl.model.ticks import to_seconds
 from runctl.sim.processes import is_process_alive
 from tests.support.cli import run_cli, run_cli_json
@@ -72,7 +73,9 @@ def test_the_record_has_each_absence_and_each_generation(cluster, tmp_path):
     assert [change.generation - run.config_generation for change in run.config_changes] == [1, 2, 3, 4, 5, 6]
     assert all(restart.start_tick < change.tick <= run.stop_tick for change in run.config_changes)
     description = run_cli(cluster, "describe", "run", number).stdout
-    assert str(crash.end_tick) in description and f"generation {run.config_generation + 6} at tick" in description
+    start, length = format_tick(crash.start_tick, 0), format_duration(to_seconds(crash.end_tick - crash.start_tick))
+    assert f"{start}  {length}" in description
+    assert f"generation {run.config_generation + 6} at {format_tick(run.config_changes[5].tick, 0)}" in description
 
 
 def test_a_failure_while_no_controller_runs_is_recorded_afterwards(cluster, tmp_path):

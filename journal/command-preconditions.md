@@ -1,0 +1,35 @@
+# Commands say what they expect
+
+**Problem.** A rollback, a cleared queue or a removal by position hit more than the operator had seen, or something else. The console
+also judged outcomes itself: it called a verification intact if it had no violation, and did not wait for a configure.
+
+**Decisions.**
+
+- Queued runs have IDs such as `q7`. Plain integers were rejected, because an old script's position would then name another run.
+  The queue's digest is now the list of IDs, so that people can type it.
+- Preconditions are optional on the command line, which has no earlier view to compare with. The console always sends them.
+- A start names the partition's last run. The page's own withdrawal of a pending start had not survived a reload.
+- The console sends one verification request and shows the server's verdict. The cost is that it no longer shows a percentage.
+- The server parses `KEY=VALUE`. Only it knows that `label=1.10` is text, and JavaScript would round 2^53 + 1.
+
+**Tests, and how they failed on commit 52dfffc.**
+
+| Row | Test | Failure |
+|---|---|---|
+| 69 | `test_position_is_refused_once_the_queue_has_moved` | `queue remove 2` exited with 0. |
+| 69 | `test_rollback_asks_again_…`, `test_clearing_the_queue_asks_again_…` | Neither dialog asked again. |
+| 70 | `test_verification_is_intact_only_…`, `test_restart_of_a_process_that_has_exited_…`, `test_slow_configure_…` | No warning, refusal or wait was shown. |
+| 95 | `test_only_commands_that_can_work_…`, `test_remedies_of_a_halted_rollout_…` | A button was enabled, and one was missing. |
+| 96 | `test_second_partition_…`, `test_phone_shows_the_text_…` | Out of view; text ended at 940 px of 390. |
+| 97 | `test_start_that_was_sent_offline_…`, `test_search_finds_…` | The late start was accepted; nothing was found. |
+| 98 | `test_messages.py`, `test_run_and_dump_link_to_each_other` | Other texts, and no link. |
+
+The tests of new options fail there only because the option is missing. The removal of colour codes and the rounding of a drill's
+margin have no test. Messages in the controller's health files still format their own numbers.
+
+## Replaced tests
+
+- `test_lists.py` expects the same time in an event in ISO 8601, because the server now writes it.
+- `console/test_run_types.py` allows the new field `last_run_number` in a start.
+- `console/test_operation.py` reads the payload size from the server's summary, and also requires its `OK`.
+- `test_records.py` expects an absence's start time and length, and a generation's time, instead of ticks.
