@@ -5,6 +5,7 @@ A real trigger decodes the payloads. This one uses only their size, which the si
 
 import math
 
+from runctl.api.errors import OutcomeUnknownError
 from runctl.client.client import Client
 from runctl.model.gaps import Gap
 from runctl.model.ticks import TICKS_PER_SECOND, to_seconds, to_ticks
@@ -41,9 +42,22 @@ def find_hit_ticks(averages, fragments):
     return hit_ticks
 
 
+def send_alert(client, burst_tick):
+    """Retry until the alert is accepted. Another replica, or a replay, sends the same ID or extends the same dump."""
+    while True:
+        try:
+            result = client.send_alert(f"burst-{burst_tick // TICKS_PER_SECOND}", trigger_tick=burst_tick)
+        except OutcomeUnknownError as error:
+            print(f"retrying the alert for tick {burst_tick}: {error}")
+        else:
+            print(f"burst at tick {burst_tick}: alert {result.disposition}, dump {result.number}")
+            return
+
+
 def main():
-    client, follower = Client.from_file(), follow_slots()
-    # Everything that must survive a restart is in `state`. JSON keys are strings.
+    # The rings hold enough data to learn the baselines again, so a restart need not wait for etcd.
+    client, follower = Client.from_file(), follow_slots(live=True, require_checkpoint=False)
+    # Everything that must survive a restart is in `state`.
     state = follower.state
     if not state:
         state.update(fragment_count=0, payload_bytes=0, averages={}, hit_ticks={}, burst_tick=0)
@@ -54,18 +68,17 @@ def main():
             fragments = [record for record in records if not isinstance(record, Gap)]
             state["fragment_count"] += len(fragments)
             state["payload_bytes"] += sum(len(fragment.payload) for fragment in fragments)
-            averages = state["averages"].setdefault(str(slot), [0, 0, 0])
-            hits += [(tick, str(slot)) for tick in find_hit_ticks(averages, fragments)]
+            averages = state["averages"].setdefault(slot, [0, 0, 0])
+            hits += [(tick, slot) for tick in find_hit_ticks(averages, fragments)]
         slot_count = len(follower.slots)
         required_count = min(slot_count, max(MIN_COINCIDENCE_COUNT, COINCIDENCE_FRACTION * slot_count))
         for tick, slot in sorted(hits):
             state["hit_ticks"][slot] = tick
             coincident = [other for other in state["hit_ticks"].values() if abs(other - tick) <= COINCIDENCE_TICKS]
             if len(coincident) >= required_count and abs(tick - state["burst_tick"]) > TICKS_PER_SECOND:
-                state["burst_tick"] = burst_tick = min(coincident)
-                # Another replica, or a replay after a restart, sends the same ID or else extends the same dump.
-                result = client.send_alert(f"burst-{burst_tick // TICKS_PER_SECOND}", trigger_tick=burst_tick)
-                print(f"burst at tick {burst_tick}: alert {result.disposition}, dump {result.number}")
+                # An average takes up to its window to cross the threshold, and the look-back counts from the onset.
+                state["burst_tick"] = min(coincident) - to_ticks(RATE_WINDOW_S)
+                send_alert(client, state["burst_tick"])
 
 
 if __name__ == "__main__":

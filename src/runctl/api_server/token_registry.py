@@ -8,8 +8,10 @@ signature. The signature alone is trusted only while etcd is unavailable.
 import asyncio
 import base64
 import contextlib
+import hashlib
 import hmac
 import logging
+import time
 from pathlib import Path
 
 import msgspec
@@ -32,6 +34,8 @@ logger = logging.getLogger(__name__)
 INITIAL_TOKEN_NAME = "admin"
 CACHE_FILE = "tokens.json"
 _LOOKUP_TIMEOUT_S = 0.3
+# While etcd is down, each batch and each alert of a trigger would otherwise wait for the lookup's timeout.
+_EPOCH_LOOKUP_BACKOFF_S = 2.0
 _CACHE_RETRY_INTERVAL_S = 1.0
 
 
@@ -57,6 +61,7 @@ class TokenRegistry:
         self._initial_records = dict.fromkeys(read_expert_digests(credentials_directory), initial_record)
         self._records = self._initial_records
         self._min_replica_epochs: dict[str, int] = {}
+        self._next_epoch_lookup_time = 0.0
         self._changed = Signal()
         self._cache_path = context.node_context.directory / CACHE_FILE
         try:
@@ -104,10 +109,14 @@ class TokenRegistry:
     async def _check_replica_epoch(self, claims: ReplicaClaims) -> None:
         """Without etcd, only an epoch that this server already knows to be stale is refused."""
         min_epoch = self._min_replica_epochs.get(claims.name, 0)
-        with contextlib.suppress(StoreUnavailableError):
-            replica, _ = await self._context.read_record(REPLICAS, claims.name, timeout_s=_LOOKUP_TIMEOUT_S)
-            min_epoch = max(min_epoch, replica.epoch if replica else claims.epoch + 1)
-            self._min_replica_epochs[claims.name] = min_epoch
+        if time.monotonic() >= self._next_epoch_lookup_time:
+            try:
+                replica, _ = await self._context.read_record(REPLICAS, claims.name, timeout_s=_LOOKUP_TIMEOUT_S)
+            except StoreUnavailableError:
+                self._next_epoch_lookup_time = time.monotonic() + _EPOCH_LOOKUP_BACKOFF_S
+            else:
+                min_epoch = max(min_epoch, replica.epoch if replica else claims.epoch + 1)
+                self._min_replica_epochs[claims.name] = min_epoch
         if claims.epoch < min_epoch:
             raise UnauthenticatedError(
                 f"epoch={claims.epoch} of process {claims.name} is stale: the replica was replaced or removed"

@@ -1,7 +1,7 @@
-"""Lets any number of followers wait for newly saved data at the cost of one periodic query to the controller."""
+"""Lets any number of followers wait for newly saved data at the cost of one periodic query to its writers."""
 
 import asyncio
-import contextlib
+import heapq
 import logging
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
@@ -15,11 +15,9 @@ from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
 
-# A batch waits this long for a storage node before it tries another replica.
-REPLICA_TIMEOUT_S = 0.5
 _POLL_INTERVAL_S = 0.2
 # No read of a batch starts once it has this size.
-_BATCH_BYTES = 8 * 2**20
+BATCH_BYTES = 8 * 2**20
 _BATCH_CONCURRENCY = 32
 
 Logs = Mapping[LogId, SavedLog]
@@ -66,10 +64,15 @@ class SavedTickWatcher:
             while not self._waiters:
                 await self._waiter_added.wait()
             waiters = dict(self._waiters)
-            with contextlib.suppress(TransportError):
+            try:
                 logs = await self.source.open_logs(
                     [log_range for ranges, _ in waiters.values() for log_range in ranges]
                 )
+            except TransportError as error:
+                # This server may be the one that is cut off. The error sends its followers to another API server.
+                for future in waiters.keys() & self._waiters.keys():
+                    future.set_exception(error)
+            else:
                 for future, (_, is_ready) in waiters.items():
                     if not future.done() and is_ready(logs):
                         future.set_result(logs)
@@ -95,17 +98,20 @@ def iterate_readable_ranges(logs: Logs, unread: Iterable[LogRange]) -> Iterator[
 
 async def read_batch(logs: Logs, ranges: Iterable[LogRange]) -> list[Block]:
     """Return a prefix of each of the oldest `ranges`. One that cannot be read is left out, and delays no other."""
-    remaining = sorted(ranges, key=lambda log_range: log_range.start_tick, reverse=True)
+    remaining = [(log_range.start_tick, log_range) for log_range in ranges]
+    heapq.heapify(remaining)
     batch: list[Block] = []
     byte_count = 0
 
     async def read_remaining_ranges() -> None:
         nonlocal byte_count
-        while remaining and byte_count < _BATCH_BYTES:
-            log_range = remaining.pop()
+        while remaining and byte_count < BATCH_BYTES:
+            _, log_range = heapq.heappop(remaining)
             blocks = await _read_prefix(logs[log_range.slot, log_range.stream], log_range)
             batch.extend(blocks)
             byte_count += sum(block.size_bytes for block in blocks)
+            if blocks and (next_tick := blocks[-1].end_tick) < log_range.end_tick:
+                heapq.heappush(remaining, (next_tick, log_range._replace(start_tick=next_tick)))
 
     async with asyncio.TaskGroup() as group:
         for _ in range(min(_BATCH_CONCURRENCY, len(remaining))):

@@ -14,7 +14,7 @@ from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, Unre
 from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, compute_blocks_checksum, mark_overruns
 from runctl.model.gaps import Gap, GapReason, clip_gaps
-from runctl.model.ticks import Tick
+from runctl.model.ticks import Tick, TickRange
 from runctl.protocol.archive import FileLocation, LocateArchivedTick, ReadArchivedBlocks
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
@@ -131,6 +131,11 @@ class SavedLog:
         self._request = replace(request, slots=[layout.slot], stream=layout.stream)
         self._layouts = layouts
         self.layout = layout
+        # These two come from the log's writers, so only a follower's log has them. The first are ticks that are saved
+        # or final, but that `layout` lists as pending because only the controller can describe them.
+        self.unlocated_ranges: list[TickRange] = []
+        # Ticks that no window requests, and that are neither saved nor final.
+        self.unrequested_ranges: list[TickRange] = []
 
     def is_trimmed(self, start_tick: Tick, end_tick: Tick) -> bool:
         """Return whether the layout was requested for the range, and shows it as held by the archive alone."""

@@ -7,12 +7,16 @@ from runctl.model.blocks import Block, decode_blocks
 
 class ReplicaMethods(ClientBase):
     def read_unread_ranges(self, request: FollowRequest) -> list[Block]:
-        """Return saved parts of `request.unread`, by slot and tick. The list is empty if none is within `wait_s`."""
+        """Return parts of `request.unread`, by slot and tick. The list is empty if none is within `wait_s`."""
         content = request.model_dump_json().encode()
         return list(decode_blocks(self._send_with_failover("POST", "/follow", content, DEFAULT_TIMEOUT_S, True)))
 
     def save_checkpoint(self, request: CheckpointRequest) -> CheckpointInfo:
         return self.post("/replica/checkpoint", CheckpointInfo, request, is_idempotent=True)
+
+    def get_slot_share(self, slots: str | None = None) -> CheckpointInfo:
+        """Return what `save_checkpoint` would on a first start. This needs no etcd."""
+        return self.get("/replica/share", CheckpointInfo, {"slots": slots})
 
     def get_checkpoint(self, name: str) -> CheckpointInfo:
         return self.get(f"/processes/{quote_segment(name)}/checkpoint", CheckpointInfo)

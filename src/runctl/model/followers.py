@@ -13,6 +13,8 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 
 # For each slot, the ticks that have not been processed, in order. The last range ends at MAX_TICK.
 UnreadRanges = dict[SlotId, list[TickRange]]
+# The state of a follower that has stored none.
+EMPTY_STATE = "{}"
 
 
 class Checkpoint(Struct, frozen=True):

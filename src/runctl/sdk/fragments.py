@@ -1,4 +1,4 @@
-"""Saved fragments for declared processes."""
+"""Saved and live fragments for declared processes."""
 
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
@@ -23,8 +23,14 @@ def follow_slot(
     return Client.from_file().follow_slot(slot, Stream(stream), start_tick, pending_timeout_s)
 
 
-def follow_slots(slots: str | None = None, stream: "StreamName" = "reduced") -> "SlotFollower":
-    """Follow this replica's share of `slots`, such as "0-149". The default is the process's partition, or all."""
+def follow_slots(
+    slots: str | None = None, stream: "StreamName" = "reduced", *, live: bool = False, require_checkpoint: bool = True
+) -> "SlotFollower":
+    """Follow this replica's share of `slots`, such as "0-149". The default is the process's partition, or all.
+
+    With `live`, fragments come from the rings, whether or not a run saves them. Without `require_checkpoint`, a start
+    does not wait for etcd: it begins with an empty `state`, and returns to the checkpoint once that can be read.
+    """
     from msgspec.structs import replace
 
     from runctl.client.replicas import ReplicaMethods
@@ -35,4 +41,4 @@ def follow_slots(slots: str | None = None, stream: "StreamName" = "reduced") -> 
     # Each replica prefers another API server, which spreads the data over them.
     first = replica_index % len(settings.endpoints)
     settings = replace(settings, endpoints=settings.endpoints[first:] + settings.endpoints[:first])
-    return SlotFollower(ReplicaMethods(settings), slots, stream)
+    return SlotFollower(ReplicaMethods(settings), slots, stream, live=live, require_checkpoint=require_checkpoint)

@@ -1,25 +1,29 @@
 """Follows one replica's share of a set of slots, from its checkpoint."""
 
-import json
 import logging
+import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
 from typing import Any
 
 from runctl.api.errors import OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, FollowRequest
 from runctl.client.replicas import ReplicaMethods
 from runctl.model.blocks import Block, SavedFragment, iterate_records
+from runctl.model.followers import EMPTY_STATE, UnreadRanges
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, StreamName
 from runctl.model.ticks import subtract_ranges
+from runctl.sdk.follower_state import decode_state, encode_state
 
 logger = logging.getLogger(__name__)
 
 CHECKPOINT_INTERVAL_S = 1.0
-# After a batch of this size, more data is probably saved already.
+# A follower that does not require its checkpoint starts without it after this long.
+CHECKPOINT_WAIT_S = 0.5
+# After a batch of this size, more data is probably readable already.
 _BACKLOG_BATCH_BYTES = 2**20
 
 Batch = dict[SlotId, list[SavedFragment | Gap]]
@@ -28,17 +32,33 @@ Batch = dict[SlotId, list[SavedFragment | Gap]]
 class SlotFollower:
     """An endless iterable of batches. A batch counts as processed when the next one is requested.
 
-    `state` is stored as JSON together with the position, so after a restart it reflects each record exactly once.
+    `state` is stored together with the position, so after a restart it reflects each record exactly once.
     """
 
-    def __init__(self, client: ReplicaMethods, slots: str | None = None, stream: StreamName = "reduced") -> None:
+    def __init__(
+        self,
+        client: ReplicaMethods,
+        slots: str | None = None,
+        stream: StreamName = "reduced",
+        *,
+        live: bool = False,
+        require_checkpoint: bool = True,
+    ) -> None:
         self._client = client
-        self._selection = slots
-        self._stream = stream
-        while (checkpoint := self._save_checkpoint(CheckpointRequest(slots=slots, stream=stream))) is None:
-            pass
+        self._request = CheckpointRequest(slots=slots, stream=stream, live=live)
+        # The checkpoint request in progress.
+        self._save: Future[CheckpointInfo] | None = None
+        # Where a follower that started without its checkpoint began. It is None once the checkpoint has been read.
+        self._provisional_start: UnreadRanges | None = None
+        first_save = self._start_save(self._request)
+        if wait([first_save], None if require_checkpoint else CHECKPOINT_WAIT_S).done:
+            checkpoint = first_save.result()
+        else:
+            logger.warning("the checkpoint was not read within %g s; starting without it", CHECKPOINT_WAIT_S)
+            checkpoint = _retry_until_available(lambda: client.get_slot_share(slots))
+            self._save, self._provisional_start = first_save, dict(checkpoint.unread)
         self._unread = checkpoint.unread
-        self.state: dict[str, Any] = json.loads(checkpoint.state)
+        self.state: dict[Any, Any] = decode_state(checkpoint.state)
 
     @property
     def slots(self) -> list[SlotId]:
@@ -46,23 +66,20 @@ class SlotFollower:
         return list(self._unread)
 
     def __iter__(self) -> Iterator[Batch]:
-        save: Future[CheckpointInfo | None] | None = None
         save_time = time.monotonic()
         blocks: list[Block] = []
-        # Checkpoints are saved in the background, so that a slow etcd delays no data.
-        with ThreadPoolExecutor(1, "checkpoint") as executor:
-            while True:
-                if save and save.done():
-                    if checkpoint := save.result():
-                        self._unread = {
-                            slot: self._unread.get(slot, ranges) for slot, ranges in checkpoint.unread.items()
-                        }
-                    save = None
-                if save is None and time.monotonic() - save_time >= CHECKPOINT_INTERVAL_S:
-                    save, save_time = executor.submit(self._save_checkpoint, self._build_checkpoint()), time.monotonic()
-                has_backlog = sum(block.size_bytes for block in blocks) >= _BACKLOG_BATCH_BYTES
-                if blocks := self._read_blocks(0.0 if has_backlog else CHECKPOINT_INTERVAL_S):
-                    yield self._consume_blocks(blocks)
+        while True:
+            if self._save and self._save.done():
+                self._adopt_checkpoint(self._save.result())
+                self._save = None
+            # This runs after every batch, so that a state that cannot be stored fails at the batch that caused it.
+            encoded_state = encode_state(self.state)
+            if self._save is None and time.monotonic() - save_time >= CHECKPOINT_INTERVAL_S:
+                request = self._request.model_copy(update={"unread": dict(self._unread), "state": encoded_state})
+                self._save, save_time = self._start_save(request), time.monotonic()
+            has_backlog = sum(block.size_bytes for block in blocks) >= _BACKLOG_BATCH_BYTES
+            if blocks := self._read_blocks(0.0 if has_backlog else CHECKPOINT_INTERVAL_S):
+                yield self._consume_blocks(blocks)
 
     def _consume_blocks(self, blocks: list[Block]) -> Batch:
         batch: Batch = defaultdict(list)
@@ -71,21 +88,50 @@ class SlotFollower:
             self._unread[block.slot] = subtract_ranges(self._unread[block.slot], [(block.start_tick, block.end_tick)])
         return dict(batch)
 
-    def _build_checkpoint(self) -> CheckpointRequest:
-        state = json.dumps(self.state, separators=(",", ":"))
-        return CheckpointRequest(slots=self._selection, stream=self._stream, unread=dict(self._unread), state=state)
+    def _start_save(self, request: CheckpointRequest) -> Future[CheckpointInfo]:
+        """Save in a daemon thread, so that a slow etcd delays neither the data nor the program's exit."""
+        future: Future[CheckpointInfo] = Future()
 
-    def _save_checkpoint(self, request: CheckpointRequest) -> CheckpointInfo | None:
-        try:
-            return self._client.save_checkpoint(request)
-        except (UnavailableError, OutcomeUnknownError) as error:
-            logger.warning("the checkpoint is unavailable; retrying: %s", error)
-            return None
+        def save_checkpoint() -> None:
+            try:
+                future.set_result(_retry_until_available(lambda: self._client.save_checkpoint(request)))
+            except Exception as error:
+                future.set_exception(error)
+
+        threading.Thread(target=save_checkpoint, name="checkpoint", daemon=True).start()
+        return future
+
+    def _adopt_checkpoint(self, checkpoint: CheckpointInfo) -> None:
+        """Take the share of the slots that `checkpoint` lists, such that `state` still reflects each record once."""
+        start, self._provisional_start = self._provisional_start, None
+        if start is None:
+            self._unread = {slot: self._unread.get(slot, ranges) for slot, ranges in checkpoint.unread.items()}
+        elif checkpoint.state == EMPTY_STATE:
+            # The stored state reflects no record, so the present one stays, and what it reflects is not read again.
+            processed = {slot: subtract_ranges(ranges, self._unread[slot]) for slot, ranges in start.items()}
+            self._unread = {
+                slot: subtract_ranges(ranges, processed.get(slot, [])) for slot, ranges in checkpoint.unread.items()
+            }
+        else:
+            logger.warning("resuming from the stored checkpoint; the records since this program's start will repeat")
+            self._unread = checkpoint.unread
+            self.state.clear()
+            self.state.update(decode_state(checkpoint.state))
 
     def _read_blocks(self, wait_s: float) -> list[Block]:
-        request = FollowRequest(stream=self._stream, unread=self._unread, wait_s=wait_s)
+        stream, live = self._request.stream, self._request.live
         try:
-            return self._client.read_unread_ranges(request)
+            return self._client.read_unread_ranges(
+                FollowRequest(stream=stream, live=live, unread=self._unread, wait_s=wait_s)
+            )
         except (UnavailableError, OutcomeUnknownError) as error:
             logger.warning("cannot read the followed slots; retrying: %s", error)
             return []
+
+
+def _retry_until_available(send_request: Callable[[], CheckpointInfo]) -> CheckpointInfo:
+    while True:
+        try:
+            return send_request()
+        except (UnavailableError, OutcomeUnknownError) as error:
+            logger.warning("the checkpoint is unavailable; retrying: %s", error)

@@ -23,6 +23,8 @@ JsonUnreadRanges = dict[SlotId, Annotated[list[tuple[JsonTick, JsonTick]], After
 
 class FollowRequest(RequestModel):
     stream: StreamName = "reduced"
+    # Read the rings too. Their fragments have epoch 0, and may never be saved.
+    live: bool = False
     unread: JsonUnreadRanges
     wait_s: float = Field(default=0.0, ge=0, le=30)
 

@@ -24,9 +24,9 @@ from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import Viewer
 from runctl.api_server.blocks_response import BlocksResponse
 from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_plans import build_read_plan
 from runctl.api_server.read_queues import ReadQueues
-from runctl.archive.following import SavedTickWatcher
 from runctl.archive.read_cache import ReadCache
 from runctl.archive.source import (
     MAX_LOGS_PER_READ,
@@ -43,7 +43,7 @@ from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, Stream, StreamName
 from runctl.model.names import MAX_SLOT_ID
-from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, floor_to_grid
+from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, floor_to_grid, subtract_ranges
 
 router = APIRouter()
 
@@ -54,13 +54,10 @@ SelectionQuery = Annotated[DataSelection, Query()]
 _TICK_QUERY = Query(ge=0, le=MAX_TICK)
 
 
-class DataService(SavedTickWatcher):
+class DataService:
     def __init__(self, context: ApiContext) -> None:
-        super().__init__(DataSource(context.controller, context.peers))
+        self.source = DataSource(context.controller, context.peers)
         self.read_cache = ReadCache()
-
-
-SERVICES = [DataService]
 
 
 @router.get("/export")
@@ -114,7 +111,7 @@ async def read_log(
     _check_end_tick(context, end_tick)
     log_range = LogRange(slot, Stream(stream), start_tick, end_tick)
     if wait_s and slot in context.spec.slots_by_id:
-        log = await context.get_service(DataService).wait_for_data(log_range, wait_s, include_pending)
+        log = await context.get_service(FollowerReads).watcher.wait_for_data(log_range, wait_s, include_pending)
     else:
         log = await _open_log(context, log_range)
     blocks = []
@@ -122,8 +119,9 @@ async def read_log(
         async with context.get_service(ReadQueues).log_reads.admit_read():
             blocks = await _read_page({(slot, log_range.stream): log}, [log_range], {})
     if log and include_pending and not blocks:
-        pending = clip_ranges(log.layout.pending, start_tick, end_tick)[:1]
-        blocks = [build_gap_block(slot, log_range.stream, Gap(*ticks, GapReason.PENDING)) for ticks in pending]
+        pending = subtract_ranges(clip_ranges(log.layout.pending, start_tick, end_tick), log.unlocated_ranges)
+        if pending and pending[0][0] == start_tick:
+            blocks = [build_gap_block(slot, log_range.stream, Gap(*pending[0], GapReason.PENDING))]
     return BlocksResponse(blocks)
 
 
@@ -194,7 +192,10 @@ async def _open_log(context: ApiContext, log_range: LogRange) -> SavedLog:
 
 async def _open_logs(context: ApiContext, ranges: Sequence[LogRange]) -> dict[LogId, SavedLog]:
     is_valid = all(0 <= log_range.slot <= MAX_SLOT_ID for log_range in ranges)
-    logs = await context.get_service(DataService).source.open_logs(ranges) if is_valid else {}
+    # Only a follower reads without an end.
+    is_followed = all(log_range.end_tick == MAX_TICK for log_range in ranges)
+    source = context.get_service(FollowerReads).saved if is_followed else context.get_service(DataService).source
+    logs = await source.open_logs(ranges) if is_valid else {}
     for slot, stream, _, _ in ranges:
         if (slot, stream) not in logs:
             raise NotFoundError(f"slot {slot} has no {stream} log; `runctl get slots` lists the slots")

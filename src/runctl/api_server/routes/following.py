@@ -1,50 +1,71 @@
 """Following many slots with one stateless request per batch."""
 
+import asyncio
+import time
+
 from fastapi import APIRouter, Response
 
 from runctl.api.errors import UnavailableError
+from runctl.api.schemas.data import BINARY_MEDIA_TYPE
 from runctl.api.schemas.replicas import FollowRequest
 from runctl.api_server.auth import Viewer
+from runctl.api_server.blocks_response import BlocksResponse
 from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_queues import ReadQueues
-from runctl.archive.following import REPLICA_TIMEOUT_S, SavedTickWatcher, iterate_readable_ranges, read_batch
-from runctl.archive.source import DataSource
-from runctl.model.blocks import LogRange, encode_blocks
+from runctl.archive.following import iterate_readable_ranges, read_batch
+from runctl.model.blocks import Block, LogRange
 from runctl.model.identifiers import Stream
+from runctl.model.ticks import MIN_TICK, to_seconds
 from runctl.transport.errors import TransportError
 
 router = APIRouter()
+SERVICES = [FollowerReads]
 
-_MEDIA_TYPE = "application/octet-stream"
-
-
-class BatchWatcher(SavedTickWatcher):
-    def __init__(self, context: ApiContext) -> None:
-        super().__init__(DataSource(context.controller, context.peers))
-        self.source.log_reader.failover_timeout_s = REPLICA_TIMEOUT_S
+# A live follower that keeps up gets a batch this often.
+LIVE_INTERVAL_S = 0.1
 
 
-SERVICES = [BatchWatcher]
-
-
-@router.post("/follow", response_class=Response, responses={200: {"content": {_MEDIA_TYPE: {}}}})
+@router.post("/follow", response_class=Response, responses={200: {"content": {BINARY_MEDIA_TYPE: {}}}})
 async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest) -> Response:
-    """Return saved parts of many slots' `unread` ranges as blocks. The body is empty if none is within `wait_s`."""
-    watcher, slots = context.get_service(BatchWatcher), context.spec.slots_by_id
+    """Return parts of many slots' `unread` ranges as blocks: saved ones, or with `live` those in the rings too.
+
+    The body is empty if there is none within `wait_s`.
+    """
+    slots = context.spec.slots_by_id
     unread = [
         LogRange(slot, slots[slot].resolve_stream(Stream(request.stream)), *tick_range)
         for slot in request.unread.keys() & slots.keys()
         for tick_range in request.unread[slot]
     ]
-    if request.wait_s or not unread:
-        logs = await watcher.wait_for_logs(
-            unread, lambda logs: any(iterate_readable_ranges(logs, unread)), request.wait_s
+    read_blocks = _read_live_blocks if request.live else _read_saved_blocks
+    try:
+        return BlocksResponse(await read_blocks(context, unread, request.wait_s))
+    except TransportError as error:
+        raise UnavailableError(str(error)) from error
+
+
+async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> list[Block]:
+    reads = context.get_service(FollowerReads)
+    if wait_s or not unread:
+        logs = await reads.watcher.wait_for_logs(
+            unread, lambda logs: any(iterate_readable_ranges(logs, unread)), wait_s
         )
     else:
-        try:
-            logs = await watcher.source.open_logs(unread)
-        except TransportError as error:
-            raise UnavailableError(str(error)) from error
+        logs = await reads.saved.open_logs(unread)
     async with context.get_service(ReadQueues).log_reads.admit_read():
-        blocks = await read_batch(logs, iterate_readable_ranges(logs, unread))
-    return Response(b"".join(encode_blocks(blocks)), media_type=_MEDIA_TYPE)
+        return await read_batch(logs, iterate_readable_ranges(logs, unread))
+
+
+async def _read_live_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> list[Block]:
+    deadline = time.monotonic() + wait_s
+    newest_tick = max((log_range.start_tick for log_range in unread), default=MIN_TICK)
+    lag_s = max(0.0, to_seconds((context.clock.get_present_tick() or newest_tick) - newest_tick))
+    delay_s = LIVE_INTERVAL_S - lag_s
+    while True:
+        await asyncio.sleep(max(0.0, min(delay_s, deadline - time.monotonic())))
+        async with context.get_service(ReadQueues).live_reads.admit_read():
+            blocks = await context.get_service(FollowerReads).live.read_batch(unread)
+        if blocks or time.monotonic() >= deadline:
+            return blocks
+        delay_s = LIVE_INTERVAL_S

@@ -16,13 +16,13 @@ from runctl.api_server.control_commands import fetch_present_tick
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import ABSENT_REVISION, Outcome, Transaction, compute_prefix_end
-from runctl.model.followers import Checkpoint, UnreadRanges, assign_slots, redistribute_slots
+from runctl.model.followers import EMPTY_STATE, Checkpoint, UnreadRanges, assign_slots, redistribute_slots
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.processes import ReplicaRecord
 from runctl.model.replica_alarms import ReplicaAlarm
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MIN_TICK, floor_to_grid, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, to_ticks
 
 router = APIRouter()
 
@@ -32,14 +32,14 @@ _MAX_ATTEMPT_COUNT = 5
 @router.post("/replica/checkpoint")
 async def save_checkpoint(context: Context, principal: AnyRole, request: CheckpointRequest) -> CheckpointInfo:
     """Store the calling replica's position and state, and return its share of the slots with their positions."""
-    reply = CheckpointInfo(unread={}, state="{}")
+    reply = CheckpointInfo(unread={}, state=EMPTY_STATE)
 
     async def build_transaction(replica: ReplicaRecord) -> Transaction:
-        assignment = _assign_selected_slots(context.spec, replica, request.slots)
+        assignment = _assign_selected_slots(context.spec, replica.process.name, request.slots)
         share = {slot for slot, index in assignment.items() if index == replica.index}
         key = CHECKPOINTS.build_key(replica.process.name, replica.index)
         old, revision = await context.read_record(CHECKPOINTS, replica.process.name, replica.index)
-        state = request.state or (old.state if old else "{}")
+        state = request.state or (old.state if old else EMPTY_STATE)
         is_starting = request.state is None and not request.unread
         new = Checkpoint(
             stream=Stream(request.stream),
@@ -58,6 +58,16 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
 
     await _commit_as_replica(context, principal, build_transaction)
     return reply
+
+
+@router.get("/replica/share")
+async def get_slot_share(context: Context, principal: AnyRole, slots: str | None = None) -> CheckpointInfo:
+    """Return the calling replica's share of the slots as on a first start. This needs no etcd, and stores nothing."""
+    process_name, _, index = _require_replica(principal).replica.rpartition("-")
+    assignment = _assign_selected_slots(context.spec, process_name, slots)
+    initial_tick = await _fetch_initial_tick(context)
+    unread = {slot: [(initial_tick, MAX_TICK)] for slot in assignment if assignment[slot] == int(index)}
+    return CheckpointInfo(unread=unread, state=EMPTY_STATE)
 
 
 @router.get("/processes/{name}/checkpoint")
@@ -85,13 +95,24 @@ async def set_replica_alarm(context: Context, principal: AnyRole, request: Repli
     await _commit_as_replica(context, principal, build_transaction)
 
 
-async def _commit_as_replica(
-    context: ApiContext, principal: Principal, build_transaction: Callable[[ReplicaRecord], Awaitable[Transaction]]
-) -> None:
+def _require_replica(principal: Principal) -> ReplicaPrincipal:
     if not isinstance(principal, ReplicaPrincipal):
         raise CommandRefusedError(
             f"token {principal.name!r} is not that of a declared process; declare the program under `processes`"
         )
+    return principal
+
+
+async def _fetch_initial_tick(context: ApiContext) -> Tick:
+    if (present_tick := await fetch_present_tick(context)) is None:
+        raise UnavailableError("no front-end has given the present tick, at which a new follower starts")
+    return floor_to_grid(present_tick - to_ticks(context.spec.ring_depth_s), context.spec.grid_ticks)
+
+
+async def _commit_as_replica(
+    context: ApiContext, principal: Principal, build_transaction: Callable[[ReplicaRecord], Awaitable[Transaction]]
+) -> None:
+    principal = _require_replica(principal)
     for _ in range(_MAX_ATTEMPT_COUNT):
         replica, revision = await context.read_record(REPLICAS, principal.replica)
         if replica is None or replica.epoch != principal.epoch:
@@ -106,10 +127,10 @@ async def _commit_as_replica(
     raise UnavailableError(f"etcd did not confirm the write of process {principal.replica}; it is safe to repeat it")
 
 
-def _assign_selected_slots(spec: ClusterSpec, replica: ReplicaRecord, selection: str | None) -> dict[SlotId, int]:
-    process = next((process for process in spec.processes if process.name == replica.process.name), None)
+def _assign_selected_slots(spec: ClusterSpec, process_name: str, selection: str | None) -> dict[SlotId, int]:
+    process = next((process for process in spec.processes if process.name == process_name), None)
     if process is None or not process.replicas:
-        raise UnavailableError(f"generation {spec.generation} declares no replica of process {replica.process.name}")
+        raise UnavailableError(f"generation {spec.generation} declares no replica of process {process_name}")
     if selection is None:
         modules = {
             name for partition in spec.partitions if partition.name == process.partition for name in partition.modules
@@ -124,10 +145,7 @@ async def _plan_handover(
     context: ApiContext, replica: ReplicaRecord, assignment: dict[SlotId, int], reported: Checkpoint
 ) -> tuple[Checkpoint, Transaction]:
     """Return the replica's new checkpoint, and the transaction that also updates those of its process's others."""
-    spec, name = context.spec, replica.process.name
-    if (present_tick := await fetch_present_tick(context)) is None:
-        raise UnavailableError("no front-end has given the present tick, at which a new follower starts")
-    initial_tick = floor_to_grid(present_tick - to_ticks(spec.ring_depth_s), spec.grid_ticks)
+    name, initial_tick = replica.process.name, await _fetch_initial_tick(context)
     prefix = CHECKPOINTS.build_key(name, "")
     entries = (await context.store.get_range(prefix, compute_prefix_end(prefix))).entries
     old = {parse_replica_key(CHECKPOINTS, key)[1]: CHECKPOINTS.decode(value) for key, value, _ in entries if value}

@@ -1,0 +1,142 @@
+"""Locates saved data for followers.
+
+The writers say where recent data is, so a follower that keeps up costs the controller nothing and does not need one.
+A writer's answer never proves that a tick has no data, because another writer may have saved it. So gap records, and
+data older than the writers remember, come from the controller. While it is down, those ranges alone wait.
+"""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+
+from runctl.archive.source import ControllerCaller, DataSource, SavedLog
+from runctl.archive.writer_directory import WriterDirectory
+from runctl.model.blocks import LogId, LogRange
+from runctl.model.extents import accumulate_epochs, list_extent_ranges, select_extents
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, intersect_ranges, merge_ranges, subtract_ranges
+from runctl.protocol.base import ReplyT, Request
+from runctl.protocol.following import LogTail
+from runctl.protocol.membership import GetLeadership
+from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
+from runctl.transport.errors import TransportError, UnreachableError
+from runctl.transport.network import Network
+from runctl.transport.peers import PeerPool
+
+# A read waits this long for a storage node before it tries another replica.
+REPLICA_TIMEOUT_S = 0.5
+PROBE_TIMEOUT_S = 0.25
+_RECOVERY_TIMEOUT_S = 2.0
+
+
+class ControllerCircuitBreaker:
+    """Fails calls at once while no controller answers, so that an outage delays one batch and not every batch."""
+
+    def __init__(self, controller: ControllerCaller) -> None:
+        self._controller = controller
+        self._is_down = False
+        self._probe: asyncio.Task[None] | None = None
+
+    async def call(self, request: Request[ReplyT], timeout_s: float) -> ReplyT:
+        if self._is_down:
+            self._start_probe()
+            raise UnreachableError("no active controller answers")
+        call = asyncio.create_task(self._controller.call(request, timeout_s))
+        try:
+            # A large query can take long, so the controller is judged by probes that cost it nothing.
+            while not (await asyncio.wait([call], timeout=PROBE_TIMEOUT_S))[0]:
+                tasks = [call, self._start_probe()]
+                done, _ = await asyncio.wait(tasks, timeout=PROBE_TIMEOUT_S, return_when=asyncio.FIRST_COMPLETED)
+                if not done:
+                    self._is_down = True
+                    raise UnreachableError(f"no active controller answered a probe within {PROBE_TIMEOUT_S} s")
+            return call.result()
+        finally:
+            call.cancel()
+
+    def _start_probe(self) -> asyncio.Task[None]:
+        if self._probe is None or self._probe.done():
+            self._probe = asyncio.create_task(self._probe_controller())
+        return self._probe
+
+    async def _probe_controller(self) -> None:
+        with contextlib.suppress(TransportError):
+            await self._controller.call(GetLeadership(), _RECOVERY_TIMEOUT_S)
+            self._is_down = False
+
+
+class FollowerSource(DataSource):
+    def __init__(
+        self, get_spec: Callable[[], ClusterSpec], controller: ControllerCaller, network: Network, peers: PeerPool
+    ) -> None:
+        super().__init__(ControllerCircuitBreaker(controller), peers)
+        self.log_reader.failover_timeout_s = REPLICA_TIMEOUT_S
+        self._get_spec = get_spec
+        self._writers = WriterDirectory(get_spec, network, peers)
+        # When each storage node was first seen without a connection.
+        self._disconnection_times: dict[str, float] = {}
+
+    async def open_logs(self, ranges: Sequence[LogRange]) -> dict[LogId, SavedLog]:
+        """Locate the logs of `ranges`. Raise TransportError if neither a writer nor a controller answers for any."""
+        followed: defaultdict[LogId, list[TickRange]] = defaultdict(list)
+        for slot, stream, start_tick, end_tick in ranges:
+            followed[slot, stream].append((start_tick, end_tick))
+        start_ticks = {log_id: min(tick_ranges)[0] for log_id, tick_ranges in followed.items()}
+        tails = await self._writers.fetch_tails(start_ticks)
+        nodes = self._locate_nodes([tail for answers in tails.values() for tail in answers])
+        logs = {log_id: self._build_log(answers, start_ticks[log_id], nodes) for log_id, answers in tails.items()}
+        unlocated = [
+            LogRange(*log_id, start_ticks[log_id], MAX_TICK)
+            for log_id, tick_ranges in followed.items()
+            if log_id not in logs or intersect_ranges(tick_ranges, logs[log_id].unlocated_ranges)
+        ]
+        try:
+            controller_logs = await super().open_logs(unlocated) if unlocated else {}
+        except TransportError:
+            if not logs:
+                raise
+            return logs
+        for log_id in controller_logs.keys() & logs.keys():
+            controller_logs[log_id].unrequested_ranges = logs[log_id].unrequested_ranges
+        return logs | controller_logs
+
+    def _locate_nodes(self, tails: list[LogTail]) -> LogLayoutList:
+        """Return the addresses of the storage nodes that `tails` name, except those that accept no connection."""
+        now, nodes_by_name = asyncio.get_running_loop().time(), self._get_spec().nodes_by_name
+        names = {replica.node for tail in tails for extent in tail.extents for replica in extent.replicas}
+        addresses = {}
+        for name in names & nodes_by_name.keys():
+            address = nodes_by_name[name].address
+            if self.peers.get_connection(address):
+                self._disconnection_times.pop(name, None)
+            elif now - self._disconnection_times.setdefault(name, now) > REPLICA_TIMEOUT_S:
+                continue
+            addresses[name] = address
+        return LogLayoutList([], addresses, [])
+
+    def _build_log(self, tails: list[LogTail], start_tick: Tick, nodes: LogLayoutList) -> SavedLog:
+        """Combine the answers of one log's writers. Every tick without a readable extent counts as pending."""
+        slot, stream = tails[0].slot, tails[0].stream
+        reported = {extent for tail in tails for extent in tail.extents}
+        readable = [
+            extent for extent in reported if any(replica.node in nodes.storage_addresses for replica in extent.replicas)
+        ]
+        extents = accumulate_epochs(select_extents(readable, []), max(tail.previous_epoch for tail in tails))
+        located = list_extent_ranges(extents)
+        settled = merge_ranges([*list_extent_ranges(reported), *(part for tail in tails for part in tail.settled_ranges)])
+        requested = [part for tail in tails for part in tail.requested_ranges]
+        saved_tick = max((end_tick for _, end_tick in settled), default=MIN_TICK)
+        layout = LogLayout(
+            slot=slot,
+            stream=stream,
+            trimmed_tick=MIN_TICK,
+            saved_tick=saved_tick,
+            extents=extents,
+            losses=[],
+            pending=subtract_ranges([(MIN_TICK, saved_tick)], located),
+        )
+        log = SavedLog(self, GetLogLayouts(start_tick=start_tick), nodes, layout)
+        log.unlocated_ranges = subtract_ranges(settled, located)
+        log.unrequested_ranges = subtract_ranges([(start_tick, MAX_TICK)], [*settled, *requested])
+        return log

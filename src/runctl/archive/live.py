@@ -1,0 +1,107 @@
+"""Builds the batches of live followers: from the rings, and for ticks that have left them from storage or as gaps."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable
+
+from runctl.archive.follower_source import FollowerSource
+from runctl.archive.following import BATCH_BYTES, iterate_readable_ranges, read_batch
+from runctl.archive.ring_reader import RingBatch, RingReader
+from runctl.frontend.clock import ProcessClock
+from runctl.frontend.replies import RingGeometry
+from runctl.frontend.routes import build_routes
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import Address
+from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, floor_to_grid, intersect_ranges, subtract_ranges, to_ticks
+from runctl.node.context import NodeContext
+from runctl.protocol.frontend import MAX_LATENCY_TICKS
+from runctl.transport.errors import TransportError, UnreachableError
+from runctl.transport.peers import PeerPool
+
+
+class LiveSource:
+    def __init__(
+        self, context: NodeContext, get_spec: Callable[[], ClusterSpec], clock: ProcessClock, saved: FollowerSource
+    ) -> None:
+        self._server_name = context.node.server.name
+        self._get_spec = get_spec
+        self._clock = clock
+        self._saved = saved
+        self._frontend_peers = PeerPool(context.frontend_network)
+        # The readers are rebuilt when the spec changes, because it gives their routes.
+        self._readers: dict[Address, RingReader] = {}
+        self._readers_spec: ClusterSpec | None = None
+
+    def close(self) -> None:
+        self._frontend_peers.close()
+
+    async def read_batch(self, unread: list[LogRange]) -> list[Block]:
+        """Return parts of `unread`, by slot and tick. Raise UnreachableError if this server can read no ring."""
+        if self._clock.get_present_tick() is None:
+            raise UnreachableError(f"no front-end has answered the API server on {self._server_name} yet")
+        spec = self._get_spec()
+        geometry = RingGeometry(to_ticks(spec.ring_depth_s), spec.grid_ticks)
+        groups: defaultdict[RingReader, list[LogRange]] = defaultdict(list)
+        readers = self._get_readers(spec)
+        for log_range in unread:
+            if slot := spec.slots_by_id.get(log_range.slot):
+                groups[readers[slot.frontend]].append(log_range)
+        reads = [reader.read_ranges(ranges, geometry, BATCH_BYTES // len(groups)) for reader, ranges in groups.items()]
+        ring_batches = await asyncio.gather(*reads)
+        blocks: list[Block] = []
+        expired: list[LogRange] = []
+        for ranges, ring_batch in zip(groups.values(), ring_batches, strict=True):
+            ring_batch = ring_batch or RingBatch([], self._estimate_oldest_tick(geometry))
+            blocks += ring_batch.blocks
+            expired += _list_expired_ranges(ranges, ring_batch)
+        if groups and not any(ring_batches):
+            # The fault may be this server's link. The error sends the client to another API server.
+            raise UnreachableError(f"the API server on {self._server_name} cannot read the ring of any followed slot")
+        if expired:
+            with contextlib.suppress(TransportError):
+                blocks += await self._read_expired_ranges(expired)
+        return sorted(blocks, key=lambda block: (block.slot, block.start_tick))
+
+    def _get_readers(self, spec: ClusterSpec) -> dict[Address, RingReader]:
+        if spec is not self._readers_spec:
+            self._readers_spec = spec
+            self._readers = {
+                frontend: RingReader(frontend, list(routes), self._clock, self._frontend_peers, self._saved.peers)
+                for frontend, routes in build_routes(spec, self._server_name).items()
+            }
+        return self._readers
+
+    def _estimate_oldest_tick(self, geometry: RingGeometry) -> Tick:
+        """Return a tick before which a front-end that does not answer certainly holds nothing."""
+        passed_tick = self._clock.get_passed_tick() or MIN_TICK
+        return floor_to_grid(passed_tick - geometry.depth_ticks - MAX_LATENCY_TICKS, geometry.grid_ticks)
+
+    async def _read_expired_ranges(self, expired: list[LogRange]) -> list[Block]:
+        """A requested tick that is not saved yet stays unread, because a writer may still hold it in memory."""
+        logs = await self._saved.open_logs(expired)
+        readable = list(iterate_readable_ranges(logs, expired))
+        blocks = []
+        for slot, stream, start_tick, end_tick in expired:
+            if log := logs.get((slot, stream)):
+                undecided = clip_ranges([*log.layout.pending, (log.layout.saved_tick, MAX_TICK)], start_tick, end_tick)
+                unrequested = intersect_ranges(undecided, log.unrequested_ranges)
+                blocks += [build_gap_block(slot, stream, Gap(*part, GapReason.NOT_REQUESTED)) for part in unrequested]
+        return blocks + await read_batch(logs, readable)
+
+
+def _list_expired_ranges(ranges: list[LogRange], ring_batch: RingBatch) -> list[LogRange]:
+    """Return the parts of `ranges` that left the ring before they were read."""
+    old_ranges = [log_range for log_range in ranges if log_range.start_tick < ring_batch.oldest_tick]
+    if not old_ranges:
+        return []
+    read_ranges: defaultdict[LogId, list[TickRange]] = defaultdict(list)
+    for block in ring_batch.blocks:
+        read_ranges[block.slot, block.stream].append((block.start_tick, block.end_tick))
+    return [
+        LogRange(slot, stream, *part)
+        for slot, stream, start_tick, end_tick in old_ranges
+        for part in subtract_ranges([(start_tick, min(end_tick, ring_batch.oldest_tick))], read_ranges[slot, stream])
+    ]

@@ -1,0 +1,50 @@
+"""What an API server asks readout processes on behalf of followers."""
+
+from msgspec import Struct
+
+from runctl.model.extents import Extent
+from runctl.model.identifiers import Address, Epoch, SlotId, Stream
+from runctl.model.ticks import Tick, TickRange
+from runctl.protocol.base import Message, Request
+from runctl.protocol.frontend import RingData, RingRead
+
+
+class LogTail(Struct, array_like=True, gc=False):
+    """What one writer knows of the recent part of one log."""
+
+    slot: SlotId
+    stream: Stream
+    # The node names of the slot's other writers.
+    peers: list[str]
+    # The extents that end after the requested tick. They may overlap.
+    extents: list[Extent]
+    # The highest epoch of the earlier extents.
+    previous_epoch: Epoch
+    # The ticks that are saved or final. Only the controller can describe those that `extents` omit.
+    settled_ranges: list[TickRange]
+    requested_ranges: list[TickRange]
+
+
+class LogTailList(Message):
+    # One for each requested log of which the process is a writer.
+    tails: list[LogTail]
+
+
+class GetLogTails(Request[LogTailList]):
+    # Each log with the first tick of interest.
+    logs: list[tuple[SlotId, Stream, Tick]]
+
+
+class RelayRingReads(Request[RingData]):
+    """From an API server that cannot reach `frontend` itself. A process that is behind with its saves refuses it."""
+
+    frontend: Address
+    reads: list[RingRead]
+
+
+class LeasedSlots(Message):
+    slots: list[SlotId]
+
+
+class GetLeasedSlots(Request[LeasedSlots]):
+    """Asks for the slots of which the process is a writer, in any role."""

@@ -1,0 +1,100 @@
+"""Serves followers: it tells API servers where recent data is stored, and relays their reads of the rings."""
+
+from collections.abc import Callable, Mapping
+
+from runctl.frontend.clock import ProcessClock
+from runctl.model.blocks import LogId
+from runctl.model.extents import Extent, clip_extents, merge_extents
+from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.schedule import Schedule, compute_requested_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, to_ticks
+from runctl.protocol.following import GetLeasedSlots, GetLogTails, LeasedSlots, LogTail, LogTailList, RelayRingReads
+from runctl.protocol.frontend import ReadRings, RingData
+from runctl.readout.capture import SlotCapture
+from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError, TransportError
+from runctl.transport.network import Network
+from runctl.transport.peers import PeerPool
+
+# Extents are remembered for this long below the final tick. Older data is normally in the archive.
+RETAINED_TICKS = to_ticks(120)
+# A process that holds unsaved data of this age needs its link and its CPU time for that data.
+BACKLOG_AGE_TICKS = to_ticks(0.5)
+RELAY_TIMEOUT_S = 1.0
+
+
+class FollowerService:
+    def __init__(
+        self, frontend_network: Network, clock: ProcessClock, get_captures: Callable[[], Mapping[SlotId, SlotCapture]]
+    ) -> None:
+        # Relayed reads have their own connections, so that no read for a save queues behind one.
+        self._frontend_peers = PeerPool(frontend_network)
+        self._clock = clock
+        self._get_captures = get_captures
+        self._schedule = Schedule()
+        self._retained_extents: dict[LogId, list[Extent]] = {}
+
+    def add_handlers(self, router: Router) -> None:
+        router.add(GetLeasedSlots, lambda *_: LeasedSlots(list(self._get_captures())))
+        router.add(GetLogTails, self._list_tails)
+        router.add(RelayRingReads, self._relay_reads)
+
+    def close(self) -> None:
+        self._frontend_peers.close()
+
+    def prepare_assignment(self, schedule: Schedule) -> None:
+        """Call this before the captures get an assignment, which makes them forget the extents below the final tick.
+
+        If the controller fails just after a commit, a follower that is a moment behind still needs those extents.
+        """
+        self._schedule = schedule
+        self._retained_extents = {
+            (slot, stream): clip_extents(
+                merge_extents(self._list_extents(capture, stream)), Tick(writer.first_tick - RETAINED_TICKS), MAX_TICK
+            )
+            for slot, capture in self._get_captures().items()
+            for stream, writer in capture.writers.items()
+        }
+
+    def _list_extents(self, capture: SlotCapture, stream: Stream) -> list[Extent]:
+        capture.merge_peer_reports()
+        return [*self._retained_extents.get((capture.spec.slot, stream), ()), *capture.writers[stream].extents]
+
+    def _list_tails(self, _: Connection, request: GetLogTails) -> LogTailList:
+        captures = self._get_captures()
+        return LogTailList(
+            [
+                self._build_tail(captures[slot], stream, start_tick)
+                for slot, stream, start_tick in request.logs
+                if slot in captures and stream in captures[slot].writers
+            ]
+        )
+
+    def _build_tail(self, capture: SlotCapture, stream: Stream, start_tick: Tick) -> LogTail:
+        extents = self._list_extents(capture, stream)
+        return LogTail(
+            slot=capture.spec.slot,
+            stream=stream,
+            peers=list(capture.peers),
+            extents=[extent for extent in extents if extent.end_tick > start_tick],
+            previous_epoch=max((extent.epoch for extent in extents if extent.end_tick <= start_tick), default=Epoch(0)),
+            settled_ranges=list(capture.writers[stream].saved_ranges),
+            requested_ranges=compute_requested_ranges(self._schedule, capture.spec, stream),
+        )
+
+    async def _relay_reads(self, _: Connection, request: RelayRingReads) -> RingData:
+        if self._has_backlog():
+            raise RefusedError("this process relays no live read while it is behind with its saves")
+        try:
+            return await self._frontend_peers.call(request.frontend, ReadRings(request.reads), RELAY_TIMEOUT_S)
+        except TransportError as error:
+            raise RefusedError(f"front-end {request.frontend} did not answer: {error}") from error
+
+    def _has_backlog(self) -> bool:
+        backlog_tick = (self._clock.get_present_tick() or MIN_TICK) - BACKLOG_AGE_TICKS
+        return any(
+            batch.tick_range[1] < backlog_tick
+            for capture in self._get_captures().values()
+            for writer in capture.writers.values()
+            for batch in writer.queue
+        )
