@@ -124,7 +124,9 @@ class FollowerSource(DataSource):
         ]
         extents = accumulate_epochs(select_extents(readable, []), max(tail.previous_epoch for tail in tails))
         located = list_extent_ranges(extents)
-        settled = merge_ranges([*list_extent_ranges(reported), *(part for tail in tails for part in tail.settled_ranges)])
+        settled = merge_ranges(
+            [*list_extent_ranges(reported), *(part for tail in tails for part in tail.settled_ranges)]
+        )
         requested = [part for tail in tails for part in tail.requested_ranges]
         saved_tick = max((end_tick for _, end_tick in settled), default=MIN_TICK)
         layout = LogLayout(

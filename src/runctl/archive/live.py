@@ -15,7 +15,17 @@ from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Address
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, floor_to_grid, intersect_ranges, subtract_ranges, to_ticks
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    Tick,
+    TickRange,
+    clip_ranges,
+    floor_to_grid,
+    intersect_ranges,
+    subtract_ranges,
+    to_ticks,
+)
 from runctl.node.context import NodeContext
 from runctl.protocol.frontend import MAX_LATENCY_TICKS
 from runctl.transport.errors import TransportError, UnreachableError

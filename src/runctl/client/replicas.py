@@ -1,15 +1,25 @@
 """Client methods for replicas of declared processes."""
 
+import time
+
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, FollowRequest, ReplicaAlarmRequest
 from runctl.client.base import DEFAULT_TIMEOUT_S, ClientBase, quote_segment
 from runctl.model.blocks import Block, decode_blocks
+
+# A server with a slow CPU or a lossy link still answers probes. After so slow a batch, the next server gets a turn.
+_SLOW_LIVE_BATCH_S = 0.5
 
 
 class ReplicaMethods(ClientBase):
     def read_unread_ranges(self, request: FollowRequest) -> list[Block]:
         """Return parts of `request.unread`, by slot and tick. The list is empty if none is within `wait_s`."""
         content = request.model_dump_json().encode()
-        return list(decode_blocks(self._send_with_failover("POST", "/follow", content, DEFAULT_TIMEOUT_S, True)))
+        first_index, start_time = self._preferred_index, time.monotonic()
+        body = self._send_with_failover("POST", "/follow", content, DEFAULT_TIMEOUT_S, True)
+        is_slow = body and time.monotonic() - start_time > _SLOW_LIVE_BATCH_S
+        if request.live and is_slow and self._preferred_index == first_index:
+            self._preferred_index = (first_index + 1) % len(self._endpoints)
+        return list(decode_blocks(body))
 
     def save_checkpoint(self, request: CheckpointRequest) -> CheckpointInfo:
         return self.post("/replica/checkpoint", CheckpointInfo, request, is_idempotent=True)

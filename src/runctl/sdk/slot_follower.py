@@ -1,5 +1,6 @@
 """Follows one replica's share of a set of slots, from its checkpoint."""
 
+import copy
 import logging
 import threading
 import time
@@ -57,6 +58,8 @@ class SlotFollower:
             logger.warning("the checkpoint was not read within %g s; starting without it", CHECKPOINT_WAIT_S)
             checkpoint = _retry_until_available(lambda: client.get_slot_share(slots))
             self._save, self._provisional_start = first_save, dict(checkpoint.unread)
+        # The copy has its own preferred API server, which a checkpoint that tries them all in turn does not change.
+        self._data_client = copy.copy(client)
         self._unread = checkpoint.unread
         self.state: dict[Any, Any] = decode_state(checkpoint.state)
 
@@ -121,7 +124,7 @@ class SlotFollower:
     def _read_blocks(self, wait_s: float) -> list[Block]:
         stream, live = self._request.stream, self._request.live
         try:
-            return self._client.read_unread_ranges(
+            return self._data_client.read_unread_ranges(
                 FollowRequest(stream=stream, live=live, unread=self._unread, wait_s=wait_s)
             )
         except (UnavailableError, OutcomeUnknownError) as error:
