@@ -41,6 +41,16 @@ def run_bench(
     fault_count: Annotated[
         int | None, typer.Option("--faults", min=1, help=f"chaos: faults per trial. Default: {DEFAULT_FAULT_COUNT}.")
     ] = None,
+    trigger_program: Annotated[
+        Path | None,
+        typer.Option(
+            "--trigger", metavar="FILE", exists=True, dir_okay=False, help="Run this Python trigger on all slots."
+        ),
+    ] = None,
+    burst_count: Annotated[
+        int | None,
+        typer.Option("--bursts", min=1, help="chaos: bursts per trial, each of which --trigger must turn into a dump."),
+    ] = None,
     controller_cpu_percent: Annotated[
         int | None, typer.Option(min=1, max=100, help="Failover benchmarks: each controller's share of one core.")
     ] = None,
@@ -81,8 +91,8 @@ def run_bench(
     duration_s = parse_duration(duration or DEFAULT_NOISE_DURATION)
     if duration is not None and (name != "noise" or duration_s <= 0):
         raise BadInputError("--duration must be positive, and applies only to the noise benchmark")
-    if fault_count is not None and name != "chaos":
-        raise BadInputError("--faults applies only to the chaos benchmark")
+    if fault_count is not None and (name != "chaos" or burst_count):
+        raise BadInputError("--faults applies only to the chaos benchmark without --bursts")
     if load_fraction is not None and (name == "throughput" or math.isnan(load_fraction)):
         raise BadInputError("--load must be a number, and does not apply to the throughput benchmark")
     result = run_benchmark(
@@ -98,6 +108,8 @@ def run_bench(
         roofline_bytes_per_s=roofline_bytes_per_s,
         slow_resource=slow_resource,
         has_control_plane=has_control_plane,
+        trigger_program=trigger_program,
+        burst_count=burst_count or 0,
         parent_directory=directory,
         report_progress=print_notice,
     )

@@ -19,7 +19,8 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import derive_timing
 from runctl.sim.bench import load, noise, pollers, slow_server, stalls
-from runctl.sim.bench.chaos.trial import STATUS_CLIENT_COUNT, run_chaos_trial
+from runctl.sim.bench.chaos.bursts import add_trigger, run_chaos_or_burst_trial
+from runctl.sim.bench.chaos.trial import STATUS_CLIENT_COUNT
 from runctl.sim.bench.failover import (
     FAULT_WINDOW_FRACTION,
     FailurePlanner,
@@ -123,7 +124,7 @@ BENCHMARKS = {
         },
     ),
     "transitions": Benchmark(run_transitions_trial, dump_duration_s=2.0, conditions={"runs_per_trial": RUNS_PER_TRIAL}),
-    "chaos": Benchmark(run_chaos_trial, "small", 1, 3.0, {"status_client_count": STATUS_CLIENT_COUNT}),
+    "chaos": Benchmark(run_chaos_or_burst_trial, "small", 1, 3.0, {"status_client_count": STATUS_CLIENT_COUNT}),
     "throughput": Benchmark(run_throughput_trial, THROUGHPUT_PROFILE.name, 3, 0.1),
 }
 
@@ -142,6 +143,8 @@ def run_benchmark(
     roofline_bytes_per_s: float | None = None,
     slow_resource: str | None = None,
     has_control_plane: bool | None = None,
+    trigger_program: Path | None = None,
+    burst_count: int = 0,
     parent_directory: Path,
     report_progress: Callable[[str], None],
 ) -> Metrics:
@@ -156,13 +159,20 @@ def run_benchmark(
         raise BadInputError(f"--resource and --[no-]control-plane apply only to slow-server, not to {name}")
     if slow_resource not in (None, *slow_server.Resource):
         raise BadInputError(f"unknown --resource {slow_resource!r}: expected one of {', '.join(slow_server.Resource)}")
+    if burst_count and (name != "chaos" or trigger_program is None):
+        raise BadInputError("--bursts applies only to the chaos benchmark, and requires --trigger")
     trial_count = trial_count or benchmark.trial_count
     load_fraction = load_fraction or benchmark.load_fraction
-    build_config = partial(_build_config, benchmark, profile or benchmark.profile, overrides)
+
+    def build_config(traffic_seed: int) -> Document:
+        config = _build_config(benchmark, profile or benchmark.profile, overrides, traffic_seed)
+        return add_trigger(config, trigger_program) if trigger_program else config
+
     conditions = {
         "seed": seed,
         "trial_count": trial_count,
         "overrides": overrides,
+        **({"trigger": str(trigger_program)} if trigger_program else {}),
         **({"load_fraction": load_fraction} if load_fraction else {}),
         **({"imposed_roofline_bytes_per_s": roofline_bytes_per_s} if roofline_bytes_per_s else {}),
         **({"duration_s": duration_s} if name == "noise" else {}),
@@ -183,6 +193,7 @@ def run_benchmark(
             generator=generator,
             duration_s=duration_s,
             fault_count=fault_count,
+            burst_count=burst_count,
             controller_cpu_percent=controller_cpu_percent,
             report_progress=report_progress,
             load_fraction=load_fraction,

@@ -39,6 +39,8 @@ class TrialSettings:
     load_fraction: float = 0.0
     # The payload rate to which the storage nodes' disks are limited together, in place of the measured roofline.
     roofline_bytes_per_s: float | None = None
+    # If positive, this replaces `fault_count` as the length of a `chaos` trial.
+    burst_count: int = 0
     # The trial's index in its benchmark.
     index: int = 0
     # In `slow-server`: what becomes slow, and whether the control plane runs. With None, the trials take turns.
