@@ -1,0 +1,139 @@
+"""The API's handler of followers, against the real daemons."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from types import SimpleNamespace
+
+import pytest
+
+from runctl.api.errors import UnavailableError
+from runctl.api.schemas.replicas import FollowRequest
+from runctl.api_server.context import ApiContext
+from runctl.api_server.follower_reads import FollowerReads
+from runctl.api_server.routes.following import read_unread_ranges
+from runctl.model.blocks import iterate_records
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.ticks import MAX_TICK, floor_to_grid, subtract_ranges, to_seconds
+from runctl.protocol.following import RelayRingReads
+from runctl.transport.errors import RefusedError
+from tests.simulation import faults
+from tests.simulation.scenario import run_script, settle_runs
+from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
+
+API_HOST = "follower-api"
+SLOTS = (1, 2)
+
+
+class Follower:
+    """A client with its own API server. It starts at the present, and checks every record that it gets."""
+
+    def __init__(self, cluster, live):
+        self._cluster, self._live = cluster, live
+        network = cluster.create_network(API_HOST)
+        node_context = SimpleNamespace(
+            node=SimpleNamespace(name=API_HOST, server=SimpleNamespace(name=API_HOST)),
+            spec=cluster.spec,
+            network=network,
+            frontend_network=network,
+            read_wall_clock=lambda: cluster.spec.convert_tick_to_time(cluster.get_present_tick()),
+        )
+        self.context = ApiContext(node_context, cluster.store)
+        self.unread = {slot: [(floor_to_grid(cluster.get_present_tick(), GRID_TICKS), MAX_TICK)] for slot in SLOTS}
+        self.records = defaultdict(list)
+
+    async def follow_slots(self, duration_s):
+        """Read for `duration_s`, and require that every tick up to about the present has been delivered once."""
+        services = asyncio.gather(self.context.clock.run(), self.context.get_service(FollowerReads).watcher.run())
+        deadline = self._cluster.loop.time() + duration_s
+        while self._cluster.loop.time() < deadline:
+            try:
+                await self._read_batch()
+            except UnavailableError:
+                await asyncio.sleep(0.05)
+        services.cancel()
+        await asyncio.gather(services, return_exceptions=True)
+        for [(position, _)] in self.unread.values():
+            assert to_seconds(self._cluster.get_present_tick() - position) < 0.5
+
+    async def _read_batch(self):
+        request = FollowRequest(live=self._live, unread=self.unread, wait_s=1)
+        for block in (await read_unread_ranges(self.context, None, request)).blocks:
+            ticks = [(block.start_tick, block.end_tick)]
+            assert not subtract_ranges(ticks, self.unread[block.slot]), "a tick was delivered twice"
+            self.unread[block.slot] = subtract_ranges(self.unread[block.slot], ticks)
+            for record in iterate_records(block):
+                expected_payload = build_payload(block.slot, Stream.REDUCED, record.start_tick)
+                assert isinstance(record, Gap) or record.payload == expected_payload
+                self.records[block.slot].append(record)
+
+
+def hold_fault(fault, *arguments):
+    return contextlib.contextmanager(fault)(*arguments)
+
+
+def describe_origin(record):
+    if isinstance(record, Gap):
+        return record.reason
+    return "storage" if record.epoch else "ring"
+
+
+def test_follower_that_keeps_up_sends_the_controller_nothing():
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=False)
+        follower.context.controller.call = lambda request, _: pytest.fail(f"the controller got {request}")
+        await follower.follow_slots(3)
+
+    run_script(play_script)
+
+
+def test_saved_data_flows_after_a_commit_and_a_failover_without_the_control_plane():
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=False)
+        start_tick = follower.unread[1][0][0]
+        while getattr(cluster.read_slot_record(1).logs.get(Stream.REDUCED), "final_tick", 0) <= start_tick:
+            await asyncio.sleep(1)
+        await asyncio.sleep(1)
+        with hold_fault(faults.pause_control_plane, cluster):
+            await follower.follow_slots(2)
+            with hold_fault(faults.cut_power, cluster, [cluster.read_slot_record(1).owner.node]):
+                await follower.follow_slots(3)
+        assert {describe_origin(record) for slot in SLOTS for record in follower.records[slot]} == {"storage"}
+
+    run_script(play_script)
+
+
+@pytest.mark.parametrize("unreachable_hosts", [[], [FRONTEND.host]], ids=["direct", "relayed"])
+def test_live_follower_that_is_behind_gets_storage_then_a_gap_then_the_ring(unreachable_hosts):
+    async def play_script(cluster, operator):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=True)
+        await asyncio.sleep(1)
+        await settle_runs(cluster, operator)
+        await asyncio.sleep(cluster.spec.ring_depth_s + 1)
+        with (
+            hold_fault(faults.pause_control_plane, cluster),
+            hold_fault(faults.cut_links, cluster, [API_HOST], unreachable_hosts),
+        ):
+            await follower.follow_slots(4)
+        for slot in SLOTS:
+            records = sorted(follower.records[slot], key=lambda record: record.start_tick)
+            assert list(dict.fromkeys(map(describe_origin, records))) == ["storage", GapReason.NOT_REQUESTED, "ring"]
+
+    run_script(play_script)
+
+
+def test_writer_with_a_backlog_relays_no_live_read():
+    async def play_script(cluster, operator):
+        await asyncio.sleep(1)
+        address = cluster.nodes[cluster.read_slot_record(1).owner.node].address
+        assert (await operator.peers.call(address, RelayRingReads(FRONTEND, []), 1)).newest_tick
+        with hold_fault(faults.pause_nodes, cluster, cluster.list_names(NodeKind.STORAGE)):
+            await asyncio.sleep(0.8)
+            with pytest.raises(RefusedError, match="behind with its saves"):
+                await operator.peers.call(address, RelayRingReads(FRONTEND, []), 1)
+
+    run_script(play_script)

@@ -1,0 +1,93 @@
+"""A follower's state and position across restarts, with a client that stands for the API."""
+
+import threading
+import time
+from collections import Counter, defaultdict
+
+import pytest
+
+from runctl.api.schemas.replicas import CheckpointInfo
+from runctl.model.blocks import build_gap_block
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import MAX_TICK
+from runctl.sdk import slot_follower
+from runctl.sdk.slot_follower import SlotFollower
+
+SLOT = 5
+PRESENT_TICK = 1000
+
+
+class FakeClient:
+    """Each batch is the record of the oldest unread tick."""
+
+    def __init__(self, state="{}", start_tick=0):
+        self.checkpoint = CheckpointInfo(unread={SLOT: [(start_tick, MAX_TICK)]}, state=state)
+        self.store_available = threading.Event()
+        self.store_available.set()
+
+    def save_checkpoint(self, request):
+        self.store_available.wait()
+        if request.state:
+            self.checkpoint = CheckpointInfo(unread=request.unread, state=request.state)
+        return self.checkpoint.model_copy(deep=True)
+
+    def get_slot_share(self, _slots):
+        return CheckpointInfo(unread={SLOT: [(PRESENT_TICK, MAX_TICK)]}, state="{}")
+
+    def read_unread_ranges(self, request):
+        time.sleep(0)
+        tick = request.unread[SLOT][0][0]
+        return [build_gap_block(SLOT, Stream.REDUCED, Gap(tick, tick + 1, GapReason.NOT_REQUESTED))]
+
+
+@pytest.fixture(autouse=True)
+def save_after_every_batch(monkeypatch):
+    monkeypatch.setattr(slot_follower, "CHECKPOINT_INTERVAL_S", 0)
+
+
+@pytest.mark.parametrize(
+    "state",
+    [
+        {SLOT: 1, str(SLOT): 2},
+        {"ticks": {SLOT: (1, 2**62)}, "flags": {None: True, 1.5: [], (1, "raw"): b"\xff"}},
+        {"seen": {1, 2}, "counts": Counter({SLOT: 3}), "pair": frozenset({4})},
+        {"$tuple": [1]},
+    ],
+)
+def test_state_returns_as_it_was_stored(state):
+    client = FakeClient()
+    follower = SlotFollower(client)
+    follower.state.update(state)
+    next(batch for batch in follower if client.checkpoint.state != "{}")
+    assert repr(SlotFollower(client).state) == repr(state)
+
+
+@pytest.mark.parametrize(
+    ("value", "cause"),
+    [(defaultdict(int), "type defaultdict"), (object(), "type object"), ([[]] * 2, "twice"), ([0] * 10**5, "limit")],
+)
+def test_state_that_cannot_be_restored_is_refused_before_the_next_batch(value, cause, monkeypatch):
+    monkeypatch.setattr(slot_follower, "CHECKPOINT_INTERVAL_S", 3600)
+    follower = SlotFollower(FakeClient())
+    batches = iter(follower)
+    next(batches)
+    follower.state["value"] = value
+    with pytest.raises(ValueError, match=cause):
+        next(batches)
+
+
+@pytest.mark.parametrize(("stored_state", "stored_tick"), [("{}", 0), ('{"ticks":[0,1]}', 2)])
+def test_start_without_the_checkpoint_still_counts_each_record_once(stored_state, stored_tick):
+    client = FakeClient(stored_state, stored_tick)
+    client.store_available.clear()
+    follower = SlotFollower(client, live=True, require_checkpoint=False)
+    state, batches = follower.state, iter(follower)
+    state["ticks"] = [next(batches)[SLOT][0].start_tick]
+    assert state["ticks"] == [PRESENT_TICK]
+
+    client.store_available.set()
+    while len(state["ticks"]) <= max(PRESENT_TICK + 10, *state["ticks"]):
+        [record] = next(batches)[SLOT]
+        state["ticks"].append(record.start_tick)
+    assert sorted(state["ticks"]) == list(range(len(state["ticks"])))
