@@ -4,11 +4,12 @@ import json
 import time
 from pathlib import Path
 
-from runctl.model.blocks import FRAGMENT_ROW, LogRange
 from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
+from runctl.model.ticks import to_seconds, to_ticks
 from runctl.sim.frontend.bursts import inject_burst
-from tests.support.progress import sleep_until_tick, wait_for_capture
+from runctl.sim.frontend.generator import StreamGenerator
+from runctl.sim.frontend.ledger import read_ledgers
+from tests.support.progress import get_present_tick, sleep_until_tick, wait_for_capture
 from tests.support.promises import finish_captures
 from tests.support.waiting import wait_until
 
@@ -35,12 +36,6 @@ def declare_trigger(cluster, replica_count):
         wait_until(lambda: [item.slot_count for item in cluster.client.get_status().followers] == expected_counts)
 
 
-def read_blocks(cluster, slot, stream, start_tick, end_tick=MAX_TICK):
-    while start_tick < end_tick and (blocks := cluster.client.read_log(LogRange(slot, stream, start_tick, end_tick))):
-        yield from blocks
-        start_tick = blocks[-1].end_tick
-
-
 def check_dump_of_burst(cluster, start_tick, end_tick):
     """Require a complete dump whose alerts have the burst's time, and which holds all the raw data of the burst."""
 
@@ -52,24 +47,38 @@ def check_dump_of_burst(cluster, start_tick, end_tick):
     print("alerts after (s):", [round(to_seconds(alert.accepted_tick - start_tick), 2) for alert in dump.alerts])
     assert (dump.state, dump.lost_ticks, dump.pending_ticks, dump.is_drill) == ("complete", 0, 0, False)
     assert all(abs(to_seconds(alert.trigger_tick - start_tick)) <= 0.2 for alert in dump.alerts)
-    assert dump.start_tick <= start_tick - to_ticks(cluster.spec.dump.pretrigger_s - 0.2)
+    assert dump.start_tick <= start_tick - to_ticks(cluster.spec.dump.pretrigger_s)
     assert end_tick <= dump.stop_tick
     assert dump.saved_ticks == len(cluster.spec.slots) * (dump.stop_tick - dump.start_tick)
 
 
-def check_every_fragment_was_seen(cluster, replica_count):
-    """Stop the run, and compare the totals in the trigger's checkpoints with the logs."""
+def read_trigger_progress(cluster, replica_count):
+    """Wait until the checkpoints have reached the present. Return their positions, fragment count and payload bytes."""
+    present_tick = get_present_tick(cluster)
+
+    def read_current_checkpoints():
+        checkpoints = [cluster.client.get_checkpoint(f"{NAME}-{index}") for index in range(replica_count)]
+        is_current = all(ranges[0][0] >= present_tick for item in checkpoints for ranges in item.unread.values())
+        return is_current and checkpoints
+
+    checkpoints = wait_until(read_current_checkpoints)
+    positions = {slot: ranges[0][0] for item in checkpoints for slot, ranges in item.unread.items()}
+    states = [json.loads(item.state) for item in checkpoints]
+    return positions, sum(item["fragment_count"] for item in states), sum(item["payload_bytes"] for item in states)
+
+
+def check_every_fragment_was_seen(cluster, replica_count, initial_progress):
+    """Stop the run, and compare what the trigger has counted since `initial_progress` with what the detector sent."""
     finish_captures(cluster)
-    wait_until(lambda: [follower.lag_s for follower in cluster.client.get_status().followers] == [0] * replica_count)
-    first_tick = min(run.start_tick for run in cluster.client.list_runs())
-    sizes = [
-        (len(block.table) // FRAGMENT_ROW.size, len(block.payload))
-        for slot in cluster.spec.slots_by_id
-        for block in read_blocks(cluster, slot, Stream.REDUCED, first_tick)
-    ]
-    states = [json.loads(cluster.client.get_checkpoint(f"{NAME}-{index}").state) for index in range(replica_count)]
-    assert sum(state["fragment_count"] for state in states) == sum(count for count, _ in sizes) > 0
-    assert sum(state["payload_bytes"] for state in states) == sum(size for _, size in sizes)
+    start_ticks, initial_count, initial_bytes = initial_progress
+    end_ticks, fragment_count, payload_bytes = read_trigger_progress(cluster, replica_count)
+    ledgers = read_ledgers(cluster.frontends_directory)
+    streams = [traffic for ledger in ledgers for traffic in ledger.plan.streams if traffic.stream is Stream.REDUCED]
+    tick_count = sum(end_ticks[slot] - start_ticks[slot] for slot in cluster.spec.slots_by_id)
+    assert fragment_count - initial_count == tick_count // cluster.spec.grid_ticks > 0
+    assert payload_bytes - initial_bytes == sum(
+        StreamGenerator(item).count_payload_bytes(start_ticks[item.slot], end_ticks[item.slot]) for item in streams
+    )
 
 
 def check_burst_during_rack_loss(cluster, replica_count):

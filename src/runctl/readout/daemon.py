@@ -22,6 +22,7 @@ from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, Peer
 from runctl.protocol.membership import ScheduleUpdate
 from runctl.protocol.windows import HeldSlots, SetWindows
 from runctl.readout.confirmation import confirm_leases
+from runctl.readout.following import FollowerService
 from runctl.readout.slots import CaptureSet
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import TransportError
@@ -44,6 +45,7 @@ class Readout:
         self._assignment: Assignment | None = None
         self._is_report_acknowledged = False
         self.slots = CaptureSet(context, self._link, self._create_frontend)
+        self._followers = FollowerService(context.frontend_network, self._clock, lambda: self.slots.captures)
         self._link.on_leadership = self.slots.changed.notify
         self._link.on_schedule = self._set_schedule
         router.add(Assignment, self._set_assignment)
@@ -56,6 +58,7 @@ class Readout:
         router.add(PeerReport, self.slots.peers.handle_report)
         router.add(ReportProgress, lambda _, report: self._link.send(report) if self._is_report_acknowledged else None)
         router.add(PollFrontend, lambda _, poll: self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S))
+        self._followers.add_handlers(router)
         listener = await self._context.network.listen(self._context.node.address, router)
         try:
             async with self._group:
@@ -66,6 +69,7 @@ class Readout:
         finally:
             listener.close()
             self.slots.close()
+            self._followers.close()
             self._frontend_peers.close()
 
     def _set_assignment(self, _: Connection, assignment: Assignment) -> None:
@@ -99,6 +103,7 @@ class Readout:
     def _reconcile_slots(self) -> None:
         if self._assignment and self._schedule:
             schedule = replace(self._schedule, windows=(*self._schedule.windows, *self._alert_windows))
+            self._followers.prepare_assignment(schedule)
             self.slots.set_desired_state(self._assignment, schedule)
 
     def _create_frontend(self, address: Address) -> FrontendClient:

@@ -57,7 +57,7 @@ class FollowerService:
         }
 
     def _list_extents(self, capture: SlotCapture, stream: Stream) -> list[Extent]:
-        capture._merge_peer_reports()
+        capture.merge_peer_reports()
         return [*self._retained_extents.get((capture.spec.slot, stream), ()), *capture.writers[stream].extents]
 
     def _list_tails(self, _: Connection, request: GetLogTails) -> LogTailList:

@@ -17,6 +17,7 @@ from tests.support.trigger import (
     check_dump_of_burst,
     check_every_fragment_was_seen,
     declare_trigger,
+    read_trigger_progress,
 )
 from tests.support.waiting import wait_until
 
@@ -40,9 +41,10 @@ def test_bursts_after_a_start_a_resume_and_the_loss_of_the_triggers_rack(start_c
     cluster = start_cluster(overrides={"dump.duration_s": 2, "processes": []})
     client = cluster.client
     declare_trigger(cluster, 4)
+    initial_progress = read_trigger_progress(cluster, 4)
     check_burst_after_transition(cluster, client.start_run(wait=False).start_tick)
     client.pause_run()
-    wait_until(lambda: not any(follower.lag_s for follower in client.get_status().followers))
+    read_trigger_progress(cluster, 4)
     client.resume_run(wait=False)
     check_burst_after_transition(cluster, get_present_tick(cluster))
     burst = run_cli_json(cluster, "sim", "burst", "--directory", cluster.directory, "--delay", "1s")
@@ -50,7 +52,7 @@ def test_bursts_after_a_start_a_resume_and_the_loss_of_the_triggers_rack(start_c
     client.stop_run()
     client.start_run()
     check_burst_during_rack_loss(cluster, 4)
-    check_every_fragment_was_seen(cluster, 4)
+    check_every_fragment_was_seen(cluster, 4, initial_progress)
     assert len(client.list_dumps()) == 4
     check_promises(cluster)
 

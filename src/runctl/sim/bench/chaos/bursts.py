@@ -19,7 +19,7 @@ from runctl.model.processes import format_replica_name
 from runctl.model.spec import ClusterSpec, iterate_server_nodes
 from runctl.model.ticks import MAX_TICK, Tick, subtract_ranges, to_seconds, to_ticks
 from runctl.protocol.processes import ProcessState
-from runctl.sim.bench.chaos.monitor import Execution, format_time
+from runctl.sim.bench.chaos.monitor import format_time
 from runctl.sim.bench.chaos.schedule import Action, ActionKind, CompoundFault, OperatorCommand, Scheduler
 from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts, iterate_exceeded_limits
 from runctl.sim.bench.chaos.trial import COMMAND_WEIGHTS, ChaosTrial, run_chaos_trial

@@ -18,7 +18,7 @@ from runctl.sim.bench.chaos import replies
 from runctl.sim.bench.chaos.actions import perform_action
 from runctl.sim.bench.chaos.monitor import Execution, RecoveryMonitor, format_time
 from runctl.sim.bench.chaos.resources import ResourceSampler, iterate_trends, summarize_trends
-from runctl.sim.bench.chaos.schedule import ActionKind, CompoundFault, OperatorCommand, Scheduler
+from runctl.sim.bench.chaos.schedule import Action, ActionKind, CompoundFault, OperatorCommand, Scheduler
 from runctl.sim.bench.experiment import MAX_LOG_LINE_COUNT, Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
@@ -69,6 +69,9 @@ MAX_LISTED_VIOLATION_COUNT = 10
 
 
 class ChaosTrial:
+    scheduler_type: type[Scheduler] = Scheduler
+    command_weights = COMMAND_WEIGHTS
+
     def __init__(self, experiment: Experiment, settings: TrialSettings) -> None:
         self._experiment = experiment
         self._cluster = cluster = experiment.cluster
@@ -77,7 +80,7 @@ class ChaosTrial:
         kinds = [
             kind for kind in kinds if cluster.has_private_network or kind not in (*NETWORK_KINDS, FaultKind.SLOW_LINK)
         ]
-        self._scheduler = Scheduler(cluster.spec, settings.generator, kinds)
+        self._scheduler = self.scheduler_type(cluster.spec, settings.generator, kinds)
         self._monitor = RecoveryMonitor(cluster)
         self._sampler = ResourceSampler(cluster)
         self._executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
@@ -96,7 +99,7 @@ class ChaosTrial:
             seed=self._settings.generator.getrandbits(32),
             client_count=RACING_CLIENT_COUNT,
             mean_interval_s=MEAN_COMMAND_INTERVAL_S,
-            weights=COMMAND_WEIGHTS,
+            weights=self.command_weights,
         )
         with clients, StatusPollers(cluster.client.settings, STATUS_CLIENT_COUNT) as pollers:
             wait_until(cluster.client.list_runs, "a racing client has started a run")
@@ -170,18 +173,24 @@ class ChaosTrial:
             self._start_periodic_task(self._monitor.check_repairs, min_interval_s=1.0, idle_ratio=3)
             self._start_periodic_task(self._sampler.sample_processes, min_interval_s=1.0, idle_ratio=0.5)
             self._start_periodic_task(self._probe_machine, min_interval_s=0.25, idle_ratio=0)
-            while len(self._list_faults()) < self._settings.fault_count:
-                # The wait for a recovery counts toward the interval.
-                next_time = time.monotonic() + self._settings.generator.expovariate(1 / MEAN_ACTION_INTERVAL_S)
-                wait_until(self._try_start_action, "the cluster has recovered enough for another fault")
-                time.sleep(max(0.0, next_time - time.monotonic()))
-                if len(self._list_faults()) == self._settings.fault_count:
-                    # A fault in progress can still be refused.
-                    wait_until(
-                        lambda: all(execution.end_time < math.inf for execution in self._list_faults()),
-                        "the faults end",
-                    )
+            self._inject_faults()
         self._raise_task_errors()
+
+    def _inject_faults(self) -> None:
+        while len(self._list_faults()) < self._settings.fault_count:
+            # The wait for a recovery counts toward the interval.
+            next_time = time.monotonic() + self._draw_action_interval_s()
+            wait_until(self._try_start_action, "the cluster has recovered enough for another fault")
+            time.sleep(max(0.0, next_time - time.monotonic()))
+            if len(self._list_faults()) == self._settings.fault_count:
+                # A fault in progress can still be refused.
+                wait_until(
+                    lambda: all(execution.end_time < math.inf for execution in self._list_faults()),
+                    "the faults end",
+                )
+
+    def _draw_action_interval_s(self) -> float:
+        return self._settings.generator.expovariate(1 / MEAN_ACTION_INTERVAL_S)
 
     def _start_periodic_task(self, function: Callable[[], object], min_interval_s: float, idle_ratio: float) -> None:
         """After each call, the task is idle for `idle_ratio` times its duration, which bounds the load that it adds."""
@@ -213,11 +222,14 @@ class ChaosTrial:
         seen = self._monitor.get_observation()
         action = self._scheduler.draw_action(seen.impact, seen.leader_nodes, seen.declared_names) if seen else None
         if action:
-            execution = Execution(action, time.monotonic())
-            self._monitor.executions.append(execution)
-            self._settings.report_progress(f"  {execution}")
-            self._futures.append(self._executor.submit(self._execute_action, execution))
+            self._start_action(action)
         return action is not None
+
+    def _start_action(self, action: Action) -> None:
+        execution = Execution(action, time.monotonic())
+        self._monitor.executions.append(execution)
+        self._settings.report_progress(f"  {execution}")
+        self._futures.append(self._executor.submit(self._execute_action, execution))
 
     def _execute_action(self, execution: Execution) -> None:
         if execution.action.impact.stops_control:
@@ -264,7 +276,7 @@ class ChaosTrial:
                 for fault in rack_faults
             ),
             "overlapping_fault_count": sum(count > 1 for count in active_counts),
-            "max_concurrent_fault_count": max(active_counts),
+            "max_concurrent_fault_count": max(active_counts, default=0),
             "action_counts": dict(
                 Counter(str(execution.action.kind) for execution in executions if not execution.refusal)
             ),
@@ -275,11 +287,11 @@ class ChaosTrial:
         }
 
 
-def run_chaos_trial(settings: TrialSettings) -> Metrics:
+def run_chaos_trial(settings: TrialSettings, trial_type: type[ChaosTrial]) -> Metrics:
     """After a failure, the output of all processes is kept in a file in `settings.parent_directory`."""
     run_duration_s = RUN_DURATION_PER_FAULT_S * settings.fault_count
     with start_experiment(settings.config, settings.parent_directory, run_duration_s=run_duration_s) as experiment:
-        metrics = ChaosTrial(experiment, settings).run()
+        metrics = trial_type(experiment, settings).run()
         if metrics["violations"] or not metrics["audit_ok"] or int(metrics["lost_ticks"]):
             metrics["log_path"] = str(save_logs(experiment.cluster, MAX_LOG_LINE_COUNT))
             settings.report_progress(f"  The trial failed. The logs are in {metrics['log_path']}.")
