@@ -6,6 +6,7 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.replicas import FollowRequest
@@ -15,6 +16,7 @@ from runctl.api_server.routes.following import read_unread_ranges
 from runctl.model.blocks import iterate_records
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.spec import PlacementSpec
 from runctl.model.ticks import MAX_TICK, floor_to_grid, subtract_ranges, to_seconds
 from runctl.protocol.following import RelayRingReads
 from runctl.transport.errors import RefusedError
@@ -29,12 +31,12 @@ SLOTS = (1, 2)
 class Follower:
     """A client with its own API server. It starts at the present, and checks every record that it gets."""
 
-    def __init__(self, cluster, live):
+    def __init__(self, cluster, live, placement=None):
         self._cluster, self._live = cluster, live
         network = cluster.create_network(API_HOST)
         node_context = SimpleNamespace(
             node=SimpleNamespace(name=API_HOST, server=SimpleNamespace(name=API_HOST)),
-            spec=cluster.spec,
+            spec=replace(cluster.spec, slots=tuple(replace(slot, placement=placement) for slot in cluster.spec.slots)),
             network=network,
             frontend_network=network,
             read_wall_clock=lambda: cluster.spec.convert_tick_to_time(cluster.get_present_tick()),
@@ -110,7 +112,7 @@ def test_saved_data_flows_after_a_commit_and_a_failover_without_the_control_plan
 def test_live_follower_that_is_behind_gets_storage_then_a_gap_then_the_ring(unreachable_hosts):
     async def play_script(cluster, operator):
         await asyncio.sleep(1)
-        follower = Follower(cluster, live=True)
+        follower = Follower(cluster, live=True, placement=PlacementSpec(site="site") if unreachable_hosts else None)
         await asyncio.sleep(1)
         await settle_runs(cluster, operator)
         await asyncio.sleep(cluster.spec.ring_depth_s + 1)

@@ -68,7 +68,7 @@ def test_state_returns_as_it_was_stored(state):
     [(defaultdict(int), "type defaultdict"), (object(), "type object"), ([[]] * 2, "twice"), ([0] * 10**5, "limit")],
 )
 def test_state_that_cannot_be_restored_is_refused_before_the_next_batch(value, cause, monkeypatch):
-    monkeypatch.setattr(slot_follower, "CHECKPOINT_INTERVAL_S", 3600)
+    monkeypatch.setattr(slot_follower, "CHECKPOINT_INTERVAL_S", 30)
     follower = SlotFollower(FakeClient())
     batches = iter(follower)
     next(batches)
