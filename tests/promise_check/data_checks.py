@@ -19,7 +19,7 @@ from tests.promise_check.record import (
 RESUME_LIMIT_S = 10.0
 # A fault that exceeds the design may also lose what was produced this long before it and was not saved yet.
 UNSAVED_MARGIN_S = 2.0
-# Writers must receive a start or resume within this time.
+# A start or resume counts as just before an outage if it is this close to it.
 SCHEDULE_DELAY_S = 1.0
 
 
@@ -88,7 +88,7 @@ def check_intended_gaps(record):
             yield f"{label} has unrequested or unequal intended gaps={sorted(variants)[:2]}"
 
 
-def list_undelivered_starts(record):
+def list_starts_before_outages(record):
     """Return the first tick of each start or resume that a control plane outage followed at once, and that fault."""
     offset_s = compute_clock_offset(record)
     ticks = {int(call["response"]["start_tick"]) for call in list_calls(record, "/runs/start")}
@@ -197,7 +197,8 @@ def check_followers(record):
     followed_blocks = defaultdict(list)
     for slot in record["slots"]:
         for call in list_calls(record, f"/slots/{slot}/log"):
-            followed_blocks[slot, call["parameters"]["stream"]] += call["response"]
+            if "final_tick" not in call:
+                followed_blocks[slot, call["parameters"]["stream"]] += call["response"]
     for (slot, stream), blocks in followed_blocks.items():
         is_contiguous = all(earlier["end_tick"] == later["start_tick"] for earlier, later in pairwise(blocks))
         if not blocks or not is_contiguous or any(block["corrupt_ticks"] for block in blocks):

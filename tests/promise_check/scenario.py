@@ -23,6 +23,7 @@ from tests.promise_check.workload import Workload, request_running_state
 # Longer than the ring and the limit of P5, so that the end of a fault cannot hide a missing failover.
 LONG_FAULT_S = 12.0
 SHORT_FAULT_S = 3.0
+TAKEOVER_LIMIT_S = 3.0
 FOLLOWER_COUNT = 6
 EXPORT_CONCURRENCY = min(9, len(os.sched_getaffinity(0)))
 # How far a second alert's trigger precedes the first one's. The ring leaves 3.5 s for both alerts and the failover.
@@ -146,6 +147,28 @@ class Scenario:
         with self._inject_fault("slow-cpu", *targets, duration_s=LONG_FAULT_S):
             self._send_alert("slow-cpu")
 
+    def start_run_before_control_outage(self):
+        self._open_window_before_control_outage("stop", "start")
+
+    def resume_run_before_control_outage(self):
+        self._open_window_before_control_outage("pause", "resume")
+
+    def starve_active_controller(self):
+        server = self._client.get_json("/status")["active_controller"]
+        with self._inject_fault("slow-cpu", f"process/controller-{server}", options=["--cpu-percent=2"]):
+            self._wait_until(
+                f"takeover from the starved controller on {server}",
+                lambda: self._client.get_json("/status")["active_controller"] not in (None, server),
+                TAKEOVER_LIMIT_S,
+            )
+
+    def starve_all_controllers(self):
+        """The racing operators go on, and a run is stopped first, so that they start one during the fault."""
+        targets, options = self._list_processes("controller"), ["--cpu-percent=1"]
+        with self._inject_fault("slow-cpu", *targets, options=options, hides_progress=True):
+            self._client.send_run_command("stop")
+            time.sleep(2 * LONG_FAULT_S)
+
     def advance_frontend_clock(self):
         """One module's clock is 30 s ahead when an alert arrives."""
         target, options = f"module/{self._choose_slot()['module']}", ["--offset-s", "30"]
@@ -239,6 +262,28 @@ class Scenario:
                 for kind, key in [("dump", "dumps"), ("run", "runs")]
             }
         self._record.update({key: [future.result() for future in futures[key]] for key in futures})
+
+    def _open_window_before_control_outage(self, closing_action, opening_action):
+        """Signals freeze the control plane as soon as the command is acknowledged, for longer than the ring."""
+        self._stop_races()
+        self._client.send_run_command(closing_action)
+        self._wait_until(
+            "closed window", lambda: self._client.get_json("/runs", limit=1)[0]["state"] in ("stopped", "paused")
+        )
+        processes = self._run_command("sim", "processes")
+        pids = [process["pid"] for process in processes if process["kind"] in ("controller", "etcd")]
+        self._wait_until(opening_action, lambda: self._client.send_run_command(opening_action)["status"] == 200)
+        request_time = time.monotonic()
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            name = f"SIGSTOP of the control plane after {opening_action}"
+            fault = self._record_fault(name, request_time=request_time, hides_progress=True, stops_control_plane=True)
+            time.sleep(LONG_FAULT_S)
+            fault["restore_time"] = time.monotonic()
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
 
     def _stop_races(self):
         self.workload.stop_operators()
@@ -370,7 +415,11 @@ ALL_STEPS = (
     Scenario.wipe_archiver_disk,
     Scenario.kill_owner_while_all_disks_are_slow,
     Scenario.throttle_owner_and_controller,
+    Scenario.starve_active_controller,
+    Scenario.starve_all_controllers,
     Scenario.advance_frontend_clock,
+    Scenario.start_run_before_control_outage,
+    Scenario.resume_run_before_control_outage,
     Scenario.cut_frontend_link,
     Scenario.exhaust_capacity,
     Scenario.cut_all_power,

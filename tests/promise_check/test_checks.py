@@ -64,6 +64,10 @@ def build_record(path="errors", value=()):
         "racing_start": build_call(9.9, "/runs/start", {"message": "run 1 is running"}, 409, request_id="b"),
         "retry": build_call(11, "/runs/start", build_run(1, "running"), request_id="a"),
         "follow": build_call(12, "/slots/0/log", [block, next_block], parameters={"stream": "reduced"}),
+        "final_follow": build_call(
+            19, "/slots/0/log", [{"fragments": [list(FRAGMENT)]}], parameters={"stream": "reduced"}
+        )
+        | {"final_tick": 11 * SECOND},
         "slots_before": build_call(13, "/slots", build_slots(13)),
         "slots_after": build_call(16, "/slots", build_slots(16)),
         "next": build_call(20, "/runs/next", build_run(2, "running"), request_id="c", run_number=1),
@@ -122,6 +126,7 @@ DEFECTS = [
     ("archive_copies", "final_archive_files.0.copies.1.is_reachable", False),
     ("followers", "runs.0.files.0.logs.0.fragments.0.4", 98),
     ("followers", "runs.0.files.0.logs.0.fragments", []),
+    ("final_epochs", "calls.final_follow.response.0.fragments.0.2", 2),
     ("followers", "calls.follow.response.1.start_tick", 10 * SECOND),
     ("followers", "runs.1.files.0.logs.0.fragments", [[20 * SECOND, 21 * SECOND, 1, 16, 99]]),
     ("interim_reports", "calls.dumps.response.0.state", "incomplete"),

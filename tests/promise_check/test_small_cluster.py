@@ -11,4 +11,6 @@ def test_promises_hold_through_rack_losses_killed_leaders_and_a_blackout(tmp_pat
     )
     report = build_report(record_scenario(tmp_path, "small", seed=1, dump_duration_s=8, steps=steps))
     assert report["ok"], report
-    assert all(report["coverage"][key] for key in ("retried_call_count", "dump_count", "payload_bytes"))
+    assert all(
+        report["coverage"][key] for key in ("retried_call_count", "dump_count", "payload_bytes", "final_fragment_count")
+    )

@@ -31,6 +31,14 @@ def request_running_state(client):
     return run["state"] == "running" and not run["deferred_action"]
 
 
+def read_log_page(client, slot, stream, start_tick):
+    parameters = {"stream": stream, "start_tick": start_tick, "wait_s": 1}
+    call = client.call_api("GET", f"/slots/{slot}/log", parameters, decode_body=summarize_log_page)
+    if call["status"] != 200:
+        raise ScenarioError(f"the follower of slot={slot} received {call['response']}")
+    return call
+
+
 class Workload:
     def __init__(self, recorder, seed, followed_slots):
         self._recorder = recorder
@@ -48,6 +56,7 @@ class Workload:
         self._readers.append(self._start_client(0, self._poll_dump_reports))
         self._follower_ticks = {(slot, stream): 0 for slot in followed_slots for stream in STREAM_CODES}
         self._readers += [self._start_client(log[0], self._follow_log, *log) for log in self._follower_ticks]
+        self._readers += [self._start_client(log[0], self._follow_final_log, *log) for log in self._follower_ticks]
 
     def have_followers_reached(self, stream_ticks):
         return all(tick >= stream_ticks[stream] for (_, stream), tick in self._follower_ticks.items())
@@ -101,9 +110,17 @@ class Workload:
 
     def _follow_log(self, client, slot, stream):
         while not self._reads_ended.wait(0.1):
-            parameters = {"stream": stream, "start_tick": self._follower_ticks[slot, stream], "wait_s": 1}
-            call = client.call_api("GET", f"/slots/{slot}/log", parameters, decode_body=summarize_log_page)
-            if call["status"] != 200:
-                raise ScenarioError(f"the follower of slot={slot} received {call['response']}")
+            call = read_log_page(client, slot, stream, self._follower_ticks[slot, stream])
             if call["response"]:
                 self._follower_ticks[slot, stream] = call["response"][-1]["end_tick"]
+
+    def _follow_final_log(self, client, slot, stream):
+        """This follower stays behind the final tick, where epochs no longer change."""
+        next_tick = 0
+        while not self._reads_ended.wait(2 * POLL_INTERVAL_S):
+            final_tick = int(client.get_json(f"/slots/{slot}")["final_ticks"][stream])
+            if next_tick < final_tick:
+                call = read_log_page(client, slot, stream, next_tick)
+                call["final_tick"] = final_tick
+                if call["response"]:
+                    next_tick = min(final_tick, call["response"][-1]["end_tick"])
