@@ -17,7 +17,7 @@ from runctl.protocol.storage import (
     GetStorageSettings,
     ReadLog,
 )
-from runctl.protocol.windows import CheckEpochs, EpochStatus
+from runctl.protocol.windows import CheckEpochs
 from runctl.storage.copier import RangeCopier
 from runctl.storage.disk import Disk
 from runctl.storage.file_disk import FileDisk
@@ -27,7 +27,7 @@ from runctl.storage.log_format import LOG_DIRECTORY_NAME
 from runctl.storage.scrub import run_scrub
 from runctl.storage.service import StorageService
 from runctl.storage.space import SpaceAccount
-from runctl.transport.connection import Connection, Router
+from runctl.transport.connection import Router
 from runctl.transport.errors import RefusedError, UnreachableError
 from runctl.transport.peers import PeerPool
 
@@ -80,18 +80,13 @@ class StorageDaemon:
         router, service = Router(tolerates_idle_peers=True), self.service
         router.add(Append, lambda _, request: service.append_entries(request))
         router.add(Fence, lambda _, request: service.fence_slots(request))
-        router.add(CheckEpochs, self._check_epochs)
+        router.add(CheckEpochs, lambda _, request: service.check_epochs(request))
         router.add(ReadLog, lambda _, request: service.read_log(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
         router.add(CopyRange, lambda _, request: copier.copy_range(request))
         router.add(DataLinkPeers, lambda _, peers: self._data_link.set_peers(peers.addresses))
         add_probe_handlers(router, self._context)
         return router
-
-    def _check_epochs(self, _: Connection, request: CheckEpochs) -> EpochStatus:
-        service = self.service
-        retired_epochs = [entry for entry in request.epochs if service._fences.is_retired(entry.slot, entry.epoch)]
-        return EpochStatus(None if service.committer.is_disk_failed else service.boot_id, retired_epochs)
 
     def build_report(self) -> StorageReport:
         service, space = self.service, self.service.log.space

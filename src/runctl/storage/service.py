@@ -20,6 +20,7 @@ from runctl.protocol.storage import (
     ReadLog,
     Trim,
 )
+from runctl.protocol.windows import CheckEpochs, EpochStatus
 from runctl.storage.batch import CommitBatch, are_chunks_valid, count_payload_bytes
 from runctl.storage.disk import Disk, DiskFailedError, NoSpaceError
 from runctl.storage.fences import FenceTable
@@ -117,6 +118,10 @@ class StorageService:
             reply.sync_latency_s = self.committer.get_sync_latency()
             reply.disk_s = max(reply.sync_latency_s, self.committer.measure_backlog_age())
         return reply
+
+    def check_epochs(self, request: CheckEpochs) -> EpochStatus:
+        retired_epochs = [entry for entry in request.epochs if self._fences.is_retired(entry.slot, entry.epoch)]
+        return EpochStatus(None if self.committer.is_disk_failed else self.boot_id, retired_epochs)
 
     def fence_slots(self, request: Fence) -> Awaitable[FenceReply]:
         """The fences take effect before this returns. The result raises RefusedError if the disk has failed."""
