@@ -35,7 +35,7 @@ They ran on commit 52dfffc with the new simulation helpers, less the calls that 
 | 60 | `test_queued_run_is_captured_although_its_controller_fails_as_it_commits` | 12 slot-seconds lost |
 | 60 | `test_start_that_no_writer_confirms_has_an_unknown_outcome` | The start succeeds. |
 | 60 | `test_marks_from_the_direct_path_reveal_a_rollback_but_not_a_late_mirror` | The run is forgotten. |
-| 64 | `test_evicted_idle_writer_confirms_no_alert` | **Passes**, so it does not reproduce the fault yet. |
+| 64 | `test_evicted_idle_writer_confirms_no_alert` | The agent confirms its old slots. |
 | | `test_alert_that_one_agent_holds_defers_a_stop` | The stop is not deferred. |
 
 The simulation's oracle no longer excuses a start before an outage. Seeds 0 to 899 passed with the new faults.

@@ -11,6 +11,7 @@ from runctl.etcd.keys import EVENTS, TERM
 from runctl.model.control import DeferredAction, RunSettings
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_ticks
+from runctl.protocol.windows import DeliverWindows
 from runctl.runs import exclusions, transitions
 from runctl.runs.tables import CONTROL
 from tests.simulation import control_faults, faults
@@ -131,6 +132,10 @@ def test_evicted_idle_writer_confirms_no_alert():
             await asyncio.sleep(OUTAGE_S)
             leases = [lease for slot in range(3) for lease in cluster.read_slot_record(slot).list_valid_leases()]
             assert writer not in [lease.writer for lease in leases]
+            # Only the first reply can be wrong, because storage then refuses the look-back and the writer stands down.
+            agent = cluster.spec.nodes_by_name[f"agent-{host}"]
+            receipt = await operator.peers.call(agent.address, DeliverWindows(operator.build_alert(0)), 1.0)
+            assert receipt.slots == []
             other_hosts = [other for other in faults.list_hosts(cluster) if other != host]
             with cut_links(cluster, ["c0"], other_hosts), pytest.raises(OutcomeUnknownError):
                 await dispatcher.dispatch_alert(operator.build_alert(0))
