@@ -7,8 +7,6 @@ signature. The signature alone is trusted only while etcd is unavailable.
 
 import asyncio
 import base64
-import contextlib
-import hashlib
 import hmac
 import logging
 import time
