@@ -165,6 +165,7 @@ def test_without_spare_capacity_runs_are_refused_and_the_gaps_are_exact(start_cl
     wait_until(lambda: client.get_status().health == "at_risk")
     sleep_until_tick(cluster, client.start_run().start_tick + to_ticks(1))
     orphans = [slot.slot for slot in client.list_slots() if slot.server == "r4-s3"]
+    healthy_tick = get_present_tick(cluster)
     cluster.inject_fault("power-loss", "server/r4-s3")
     fault_tick = get_present_tick(cluster)
     wait_until(lambda: client.get_status().health == "degraded", 10)
@@ -180,12 +181,12 @@ def test_without_spare_capacity_runs_are_refused_and_the_gaps_are_exact(start_cl
         (slot, run.stop_tick, "no_capacity") for slot in orphans
     ]
     assert len(gaps) == 2
-    # The standbys save beyond their `slot_capacity` until the owner is evicted.
     acknowledged_ticks = read_acknowledged_ticks(cluster)
     for gap in gaps:
+        # The owner saved until its power loss, and no standby exceeded its `slot_capacity` afterwards.
+        assert healthy_tick - to_ticks(0.5) < acknowledged_ticks[gap.slot] < fault_tick
         # An append that one replica admitted just before the fence is kept, although it was never acknowledged.
-        assert fault_tick < acknowledged_ticks[gap.slot] <= gap.start_tick
-        assert gap.start_tick - acknowledged_ticks[gap.slot] <= to_ticks(0.5)
+        assert 0 <= gap.start_tick - acknowledged_ticks[gap.slot] <= to_ticks(0.5)
     # The audit finds where the stored bytes end, so equal totals mean that each gap starts exactly there.
     audit = check_promises(cluster, loss_reasons=["no_capacity"])
     assert audit.lost_ticks == run.lost_ticks == sum(gap.end_tick - gap.start_tick for gap in gaps)
