@@ -49,3 +49,7 @@ is tested, so the cgroups were removed. The cost is an overshoot of 0.1 s of all
 
 Two tests waited for a broken replica to restart four or five times, and one expected it to stay in `backoff`. It now returns to the good
 version after one failure. They wait for the alarm and the return, and require that no other replica was restarted.
+
+`test_the_record_has_each_absence_and_each_generation` declared a `trigger` over the profile's placeholder of that name, and killed it
+0.2 s later. That is a failed rollout now, so the placeholder returned with a new restart count. Its fixture removes the profile's
+processes first; the test's body and limits are unchanged.

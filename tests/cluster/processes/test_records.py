@@ -24,7 +24,11 @@ from tests.support.waiting import wait_until
 
 @pytest.fixture(scope="module")
 def shared_cluster(start_module_cluster):
-    return start_module_cluster()
+    """The profile declares a `trigger`. A test's own would be a new version of it, which a kill rolls back."""
+    cluster = start_module_cluster()
+    declare_processes(cluster)
+    wait_for_replicas(cluster)
+    return cluster
 
 
 @pytest.fixture
