@@ -17,8 +17,18 @@ A partition without that event for 10 s gets a new consumer, which forgets leade
 by the listener's monotonic clock, so no other clock matters while it runs. For the replay at a start, the record's timestamp and the
 trigger time must both be old.
 
-The first test injected `NOT_LEADER_FOR_PARTITION` 10,000 times, and no alarm came; the client probably used them up at once, because it
-does not back off from that error. `TOPIC_AUTHORIZATION_FAILED` lasts.
+The first test injected `NOT_LEADER_FOR_PARTITION`, and no alarm came. We guessed that the client had used up the 10,000 errors, but
+a million changed nothing. The client's debug log gave the cause: the mock puts the true high watermark into an error response, and
+librdkafka reports the partition's end whenever that equals its position, whatever the error. The listener has then missed nothing yet,
+and the alarm comes once a notice is waiting. As far as we know, a real broker sends -1 with an error, which gives the alarm without a
+notice; we had none to try. `TOPIC_AUTHORIZATION_FAILED` gives it with the mock, because of the client's backoff of 5 s.
+
+## Replays
+
+The partition's last end was at first applied to every record. After a reconnection, the whole replay then counted as seconds old,
+so a notice of last year would have started a dump. The listener now remembers each partition's last 1,000 records, and drops those.
+A record that is not among them gets the end's time only if its offset or its timestamp is past that end. An offset alone would
+hide a recreated topic's notices, and the remembered records alone would not cover a consumer that is reset to the log's start.
 
 Fetching GCN's tokens ourselves would control the request rate exactly, but would replace the library's code on a path that cannot be
 tried against the real feed. Closing both consumers after a rejection gives the same backoff. Only OAuth's and SASL's rejections count, so
@@ -42,9 +52,12 @@ They are in `tests/listener/test_broker_faults.py`, except the truncated envelop
 | Row | Case | On 0.2.0 |
 |---|---|---|
 | 78 | Refused fetches; a recreated topic | No alarm in 45 s; no notice in 45 s |
+| 78 | A notice behind `NOT_LEADER_FOR_PARTITION` | No alarm in 45 s |
 | 79 | Old messages and copies; the first partition has no broker | A request for each; no partition was read |
 | 80 | A truncated envelope; a slow producer; a topic's name | No alarm; no notice; no such option |
 | 81 | A missing topic and a test notice; rejected credentials | Both tests failed; no alarm named the credentials |
+
+The tests of a replay and of a rejection of only the metadata consumer also failed on the first version of this design.
 
 ## Replaced tests
 

@@ -62,16 +62,55 @@ def start_listener(broker, tmp_path):
         yield start_listener
 
 
+def refuse_fetches(broker, error_code):
+    errors = 10_000 * [error_code]
+    broker.call_mock("push_request_errors_array", FETCH_API_KEY, len(errors), errors)
+
+
+def wait_for_reconnection(listener):
+    wait_until(lambda: listener.log_path.read_text().count(f"reading {TOPIC}") > 1, timeout_s=45)
+
+
 def test_refused_fetches_raise_the_alarm_before_a_notice_is_published(broker, start_listener):
     listener = start_listener("snews")
     listener.wait_for_cleared_alarm()
-    errors = 10_000 * [KafkaError.TOPIC_AUTHORIZATION_FAILED]
-    broker.call_mock("push_request_errors_array", FETCH_API_KEY, len(errors), errors)
+    refuse_fetches(broker, KafkaError.TOPIC_AUTHORIZATION_FAILED)
     listener.wait_for_request("alarm", TOPIC)
     broker.publish_snews(TOPIC, "while deaf")
     broker.call_mock("clear_request_errors", FETCH_API_KEY)
     listener.wait_for_request("alert", "while deaf")
     listener.wait_for_cleared_alarm()
+
+
+def test_a_notice_behind_a_broker_that_denies_leadership_causes_an_alarm_and_a_reconnection(broker, start_listener):
+    """The client retries this error without reporting it, so only the consumer's position reveals it."""
+    listener = start_listener("snews")
+    listener.wait_for_cleared_alarm()
+    refuse_fetches(broker, KafkaError.NOT_LEADER_FOR_PARTITION)
+    broker.publish_snews(TOPIC, "while deaf")
+    listener.wait_for_request("alarm", TOPIC)
+    wait_for_reconnection(listener)
+    assert listener.list_requests("alert") == []
+    broker.call_mock("clear_request_errors", FETCH_API_KEY)
+    listener.wait_for_request("alert", "while deaf")
+    listener.wait_for_cleared_alarm()
+
+
+def test_the_replay_after_a_reconnection_repeats_no_request_and_revives_no_old_notice(broker, start_listener):
+    broker.publish_snews(TOPIC, "an hour old", age_s=3600)
+    broker.publish(TOPIC, b"unreadable")
+    listener = start_listener("snews")
+    listener.wait_for_request("alert", "unreadable")
+    listener.wait_for_cleared_alarm()
+    refuse_fetches(broker, KafkaError.NOT_LEADER_FOR_PARTITION)
+    # Only the listener's own observation shows that this notice is recent.
+    broker.publish_snews(TOPIC, "all times are slow", age_s=3600)
+    wait_for_reconnection(listener)
+    broker.call_mock("clear_request_errors", FETCH_API_KEY)
+    listener.wait_for_request("alert", "all times are slow")
+    wait_until(lambda: "offset 2" in listener.log_path.read_text())
+    assert len(listener.list_requests("alert")) == 2
+    assert listener.log_path.read_text().count("] offset") == 3
 
 
 def test_a_topic_that_is_recreated_with_a_lower_leader_epoch_is_read(broker, start_listener):
@@ -161,3 +200,8 @@ def test_rejected_credentials_are_named_and_retried_with_a_backoff(start_listene
         server.shutdown()
     assert 2 <= len(request_paths) <= 4
     assert all("rejects the credentials" in cause for cause in listener.list_requests("alarm"))
+
+
+def test_a_rejection_of_only_the_metadata_consumer_is_named(start_listener, monkeypatch):
+    monkeypatch.setenv("REJECTED_CONSUMER_INDEX", "1")
+    start_listener("snews").wait_for_request("alarm", "rejects the credentials: SASL authentication error")

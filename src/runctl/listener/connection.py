@@ -2,22 +2,23 @@
 
 import contextlib
 import logging
+import math
 import queue
 import re
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 
 from confluent_kafka import OFFSET_END, Consumer, KafkaError, KafkaException, Message, TopicPartition
 
 from runctl.listener.feeds import Feed
+from runctl.listener.history import REPLAYED_MESSAGE_COUNT, PartitionHistory, RecordIdentity
 from runctl.listener.monitor import FeedMonitor, Partition
 from runctl.listener.settings import ListenerSettings
 
 logger = logging.getLogger(__name__)
 
-# A connection starts this many messages back in each partition. Their age then decides which of them count.
-REPLAYED_MESSAGE_COUNT = 1000
 # librdkafka's RD_KAFKA_OFFSET_TAIL. It resolves this for each partition, so a broker that is down delays only its own.
 _REPLAY_OFFSET = -2000 - REPLAYED_MESSAGE_COUNT
 _MAX_PROBE_INTERVAL_S = 5.0
@@ -31,10 +32,16 @@ class FeedConnection:
     """Call `poll` repeatedly, from one thread."""
 
     def __init__(
-        self, feed: Feed, settings: ListenerSettings, monitor: FeedMonitor, accept: Callable[[Message, float], None]
+        self,
+        feed: Feed,
+        settings: ListenerSettings,
+        monitor: FeedMonitor,
+        histories: defaultdict[Partition, PartitionHistory],
+        accept: Callable[[Message, float], None],
     ) -> None:
         self._heartbeat_topic = feed.heartbeat_topic
         self._monitor = monitor
+        self._histories = histories
         self._accept_record = accept
         self._probe_interval_s = min(_MAX_PROBE_INTERVAL_S, settings.silence_timeout_s / 4)
         self._assigned: set[Partition] = set()
@@ -42,10 +49,10 @@ class FeedConnection:
         self._end_offsets: dict[Partition, int] = {}
         self._metadata_replies: queue.SimpleQueue[tuple[str, list[int] | KafkaError]] = queue.SimpleQueue()
         self._closed = threading.Event()
-        # Why the feed has rejected the credentials, if it has.
+        # Why the feed has rejected the credentials of either consumer, if it has.
         self.rejection = ""
         self._consumer = feed.create_consumer(settings.broker, settings.credentials_path, self._handle_client_error)
-        metadata_consumer = feed.create_consumer(settings.broker, settings.credentials_path, lambda _: None)
+        metadata_consumer = feed.create_consumer(settings.broker, settings.credentials_path, self._record_rejection)
         threading.Thread(target=self._find_partitions, args=[metadata_consumer], daemon=True).start()
 
     def poll(self) -> None:
@@ -67,13 +74,21 @@ class FeedConnection:
             if partition.topic == self._heartbeat_topic:
                 self._monitor.record_heartbeat(time.monotonic())
             else:
-                self._accept_record(record, self._monitor.get_end_time(partition))
+                self._forward_unread_record(partition, record)
         elif error.code() == KafkaError._PARTITION_EOF:
             self._end_offsets[partition] = record.offset() or 0
+            self._histories[partition].record_end(self._end_offsets[partition])
             self._monitor.record_end(partition, time.monotonic())
         else:
             logger.warning("Kafka reports: %s", error.str())
             self._monitor.record_error(record.topic(), error.str())
+
+    def _forward_unread_record(self, partition: Partition, record: Message) -> None:
+        history = self._histories[partition]
+        identity = RecordIdentity(record.offset() or 0, record.timestamp()[1], hash(record.value()))
+        if history.add_record(identity):
+            absence_time = self._monitor.get_end_time(partition) if history.is_after_end(identity) else -math.inf
+            self._accept_record(record, absence_time)
 
     def _probe_idle_partitions(self) -> None:
         """A topic can be empty for years. After a seek, its next successful fetch reports its end again."""
@@ -83,10 +98,13 @@ class FeedConnection:
                 with contextlib.suppress(KafkaException):
                     self._consumer.seek(TopicPartition(*partition, self._end_offsets.pop(partition)))
 
-    def _handle_client_error(self, error: KafkaError) -> None:
+    def _record_rejection(self, error: KafkaError) -> None:
         if _REJECTION_PATTERN.search(error.str()):
             self.rejection = error.str()
-        elif error.code() != KafkaError._ALL_BROKERS_DOWN:
+
+    def _handle_client_error(self, error: KafkaError) -> None:
+        self._record_rejection(error)
+        if not self.rejection and error.code() != KafkaError._ALL_BROKERS_DOWN:
             self._monitor.record_error(None, error.str())
 
     def _handle_metadata(self, topic: str, reply: list[int] | KafkaError) -> None:
@@ -116,5 +134,5 @@ class FeedConnection:
                     if not metadata.error:
                         interval_s = self._probe_interval_s
                 due_times[topic] = time.monotonic() + interval_s
-                # Discards this consumer's queued error events.
+                # Runs this consumer's error callback.
                 consumer.poll(0)

@@ -18,7 +18,7 @@ class FeedMessage(NamedTuple):
     is_from_test_source: bool
     # Seconds since the Unix epoch by the producer's clock, from the Kafka record.
     publication_time: float
-    # The last monotonic time at which the listener saw the partition without it, or -inf if it precedes the start.
+    # The last monotonic time at which the listener saw the partition without it, or -inf if it never did.
     absence_time: float
 
 

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import threading
 import time
+from collections import defaultdict
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -13,7 +14,8 @@ from runctl.client.client import Client
 from runctl.listener.connection import FeedConnection
 from runctl.listener.feeds import Feed
 from runctl.listener.forwarding import NoticeForwarder
-from runctl.listener.monitor import FeedMonitor
+from runctl.listener.history import PartitionHistory
+from runctl.listener.monitor import FeedMonitor, Partition
 from runctl.listener.settings import ListenerSettings
 
 logger = logging.getLogger(__name__)
@@ -40,6 +42,7 @@ class Listener:
         self._settings = settings if settings.list_topics() else replace(settings, topics=list(feed.default_topics))
         self._forwarder = NoticeForwarder(client, feed, self._settings)
         self._monitor = FeedMonitor(self._settings.list_topics(), feed.heartbeat_topic, time.monotonic())
+        self._histories: defaultdict[Partition, PartitionHistory] = defaultdict(PartitionHistory)
         # None until this process knows the feed's state. The alarm of its predecessor stays meanwhile.
         self._alarm: ListenerAlarm | None = None
         self._rejection = ""
@@ -54,7 +57,9 @@ class Listener:
         for thread in self._threads:
             thread.start()
         while True:
-            connection = FeedConnection(self._feed, self._settings, self._monitor, self._forwarder.accept_record)
+            connection = FeedConnection(
+                self._feed, self._settings, self._monitor, self._histories, self._forwarder.accept_record
+            )
             with contextlib.closing(connection):
                 self._read_until_failure(connection)
             if connection.rejection:
