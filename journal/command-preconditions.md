@@ -7,7 +7,12 @@ also judged outcomes itself: it called a verification intact if it had no violat
 
 - Queued runs have IDs such as `q7`. Plain integers were rejected, because an old script's position would then name another run.
   The queue's digest is now the list of IDs, so that people can type it.
-- Preconditions are optional on the command line, which has no earlier view to compare with. The console always sends them.
+- The console always sends preconditions. At first they were all optional elsewhere, which left a bare `queue clear` and
+  `config rollback` as wrong as before. The server now refuses both, and gives the command that names what would go. Having the
+  command read the state first would guard only a few milliseconds, not the time since its operator looked. A prompt would not
+  cover scripts or the API. Accepting changes of the caller's own fails when a crew shares a token.
+- They stay optional where a command acts on the operation in progress and discards nobody's input: the `run` commands,
+  `restart cancel` and `lock take --force`. A stop must work without a look-up, and each reply names what it acted on.
 - A start names the partition's last run. The page's own withdrawal of a pending start had not survived a reload.
 - The console sends one verification request and shows the server's verdict. The cost is that it no longer shows a percentage.
 - The server parses `KEY=VALUE`. Only it knows that `label=1.10` is text, and JavaScript would round 2^53 + 1.
@@ -18,6 +23,7 @@ also judged outcomes itself: it called a verification intact if it had no violat
 |---|---|---|
 | 69 | `test_position_is_refused_once_the_queue_has_moved` | `queue remove 2` exited with 0. |
 | 69 | `test_rollback_asks_again_…`, `test_clearing_the_queue_asks_again_…` | Neither dialog asked again. |
+| 69 | `test_rollback_that_names_no_generation_…`, `test_clear_that_names_no_runs_…` | Both exited with 0. |
 | 70 | `test_verification_is_intact_only_…`, `test_restart_of_a_process_that_has_exited_…`, `test_slow_configure_…` | No warning, refusal or wait was shown. |
 | 95 | `test_only_commands_that_can_work_…`, `test_remedies_of_a_halted_rollout_…` | A button was enabled, and one was missing. |
 | 96 | `test_second_partition_…`, `test_phone_shows_the_text_…` | Out of view; text ended at 940 px of 390. |
@@ -29,6 +35,8 @@ margin have no test. Messages in the controller's health files still format thei
 
 ## Replaced tests
 
+- Three cluster tests cleared the queue or rolled back without a precondition. Two now run the alarm's remedy as it is worded, and
+  one names its run. Their assertions are unchanged.
 - `test_lists.py` expects the same time in an event in ISO 8601, because the server now writes it.
 - `console/test_run_types.py` allows the new field `last_run_number` in a start.
 - `console/test_operation.py` reads the payload size from the server's summary, and also requires its `OK`.

@@ -67,8 +67,8 @@ def test_search_finds_the_words_on_the_screen(api, page):
 def test_remedies_of_a_halted_rollout_and_a_blocked_queue_have_buttons(api, page):
     api.apply_edit(lambda config: config.update(reboot_command=["true"]))
     api.client.enqueue_run(60)
-    api.raise_alarm("rollout_halted/dqm", remedy="return to the previous file with `runctl config rollback`")
-    api.raise_alarm("queue_blocked/main", remedy="use `runctl queue clear --partition main`")
+    api.raise_alarm("rollout_halted/dqm", remedy="use `runctl config rollback --expect-generation 2`")
+    api.raise_alarm("queue_blocked/main", remedy="use `runctl queue clear --partition main --expect-queue q1`")
     select_page(page, "Alarms")
     confirm_command(page, "Roll back")
     confirm_command(page, "Clear queue")

@@ -5,6 +5,8 @@ import os
 import subprocess
 import sys
 
+from tests.support.waiting import wait_until
+
 
 def run_cli(cluster, *arguments, expected_code=0, timeout_s=120):
     """Return the CompletedProcess. `cluster` may be None, and an `expected_code` of None accepts any exit code."""
@@ -20,3 +22,9 @@ def run_cli_json(cluster, *arguments, **options):
     result = run_cli(cluster, *arguments, "--json", **options)
     assert result.stdout, f"{arguments}: {result.stderr}"
     return json.loads(result.stdout)
+
+
+def wait_for_remedy_command(cluster, key):
+    """Return the arguments of the first command in the remedy of the condition `key`."""
+    remedies = wait_until(lambda: [item.remedy for item in cluster.client.get_status().conditions if item.key == key])
+    return remedies[0].split("`")[1].split()[1:]

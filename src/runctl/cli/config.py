@@ -39,12 +39,14 @@ def apply_config(
 
 
 def roll_back_config(
-    generation: Annotated[int | None, typer.Option(metavar="N", help="Default: the previous generation.")] = None,
+    generation: Annotated[
+        int | None, typer.Option(metavar="N", help="Default: the one before --expect-generation.")
+    ] = None,
     expected_generation: ExpectedGenerationOption = None,
     dry_run: DryRunOption = False,
     request_id: RequestIdOption = None,
 ) -> None:
-    """Return to the previous configuration file."""
+    """Return to an earlier configuration file. It needs --expect-generation or --generation."""
     _print_apply_result(
         create_client().roll_back_config(
             generation, expected_generation=expected_generation, dry_run=dry_run, request_id=request_id

@@ -170,7 +170,7 @@ def remove_queued_run(
 def clear_queue(
     queue_digest: ExpectedQueueOption = None, partition: PartitionOption = None, request_id: RequestIdOption = None
 ) -> None:
-    """Remove every queued run of a partition."""
+    """Remove every queued run of a partition. Without --expect-queue, it is refused and lists them."""
     result = create_client().clear_queue(partition, queue_digest=queue_digest, request_id=request_id)
     print_result(result, _format_queue(result))
 

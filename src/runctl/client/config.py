@@ -32,7 +32,7 @@ class ConfigMethods(ClientBase):
         dry_run: bool = False,
         request_id: str | None = None,
     ) -> ApplyResult:
-        """Apply the file of `generation`, by default the one before the current one."""
+        """Apply the file of `generation`, or else the one before `expected_generation`."""
         body = build_command(
             RollbackRequest, request_id, generation=generation, expected_generation=expected_generation, dry_run=dry_run
         )

@@ -137,7 +137,8 @@ class RunReconciler:
                 health=Health.AT_RISK,
                 cause=f"partition {name} has no run, because it cannot configure for the queued one: "
                 f"{partition.configure_failure}",
-                remedy=f"repair the process, or use `runctl queue clear --partition {name}`, "
+                remedy="repair the process, or use "
+                f"`runctl queue clear --partition {name} --expect-queue {partition.queue_digest}`, "
                 "and `runctl run start` once the process is running again",
                 modules=transitions.get_partition_spec(self._membership.spec, name).modules,
             )

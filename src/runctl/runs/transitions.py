@@ -189,6 +189,18 @@ def check_queue_digest(change: ControlChange, name: str, expected_digest: str | 
         )
 
 
+def require_queue_digest(change: ControlChange, name: str, expected_digest: str | None) -> None:
+    """Without `expected_digest`, a clear would also remove runs that were added after the operator read the queue."""
+    partition = change.control.get_partition(name)
+    if expected_digest is None and partition.queue:
+        runs = ", ".join(f"{run.id} ({run.run_type})" for run in partition.queue)
+        raise RefusedError(
+            f"a clear must name the runs that it removes; the queue of partition {name} has {runs}; to remove them, "
+            f"use `runctl queue clear --partition {name} --expect-queue {partition.queue_digest}`"
+        )
+    check_queue_digest(change, name, expected_digest)
+
+
 def check_last_run(change: ControlChange, name: str, expected_number: int | None) -> None:
     """A start that was delayed while someone else started and stopped a run would otherwise open an unwanted one."""
     last_number = change.control.get_partition(name).last_run_number

@@ -6,7 +6,7 @@ import pytest
 
 from runctl.api.errors import CommandRefusedError
 from runctl.model.ticks import to_seconds
-from tests.support.cli import run_cli, run_cli_json
+from tests.support.cli import run_cli, run_cli_json, wait_for_remedy_command
 from tests.support.promises import check_promises
 from tests.support.waiting import wait_until
 
@@ -113,8 +113,9 @@ def test_a_blocked_queue_is_cleared_and_a_run_with_other_parameters_starts(clust
     run_cli(cluster, "run", "next", expected_code=3)
     wait_until(lambda: client.list_partitions()[0].configure_failure)
 
-    partition = client.clear_queue()
+    run_cli(cluster, *wait_for_remedy_command(cluster, "queue_blocked/main"))
 
+    [partition] = client.list_partitions()
     assert (partition.state, partition.is_start_pending, partition.configure_failure) == ("initial", False, "")
     interlock_path.unlink()
     wait_until(

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from runctl.api.errors import CommandRefusedError
 from runctl.client.client import Client
 from runctl.sim.processes import is_process_alive
-from tests.support.cli import run_cli, run_cli_json
+from tests.support.cli import run_cli, run_cli_json, wait_for_remedy_command
 from tests.support.declared_processes import (
     build_shell_process,
     declare_processes,
@@ -108,7 +108,8 @@ def test_a_version_that_exits_after_3_s_costs_one_replica_of_four_and_is_rolled_
     )
     wait_for_replica(cluster, "trigger-0", lambda replica: replica.state == "running" and not replica.last_error)
 
-    results = [run_cli_json(cluster, "config", "rollback", "--request-id", "undo") for _ in range(2)]
+    command = wait_for_remedy_command(cluster, "rollout_halted/trigger")
+    results = [run_cli_json(cluster, *command, "--request-id", "undo") for _ in range(2)]
     assert results[0] == results[1] and results[0]["changes"] == ["process trigger: command changed"]
     wait_for_replica(cluster, "trigger-0", lambda replica: replica.epoch > old["trigger-0"].epoch)
     new = wait_for_replicas(cluster, last_error="")

@@ -48,7 +48,7 @@ def test_run_is_paused_excluded_rolled_over_and_registered(cluster):
         "configure": "configured",
         "queue add --duration 5m": "300.00",
         "queue": "300.00",
-        "queue clear": "empty",
+        "queue clear --expect-queue q1": "empty",
     }.items():
         assert expected_text in run_cli(cluster, *command.split()).stdout
     for command in ("exclude", "exclude 99", "exclude --module m9", "run start --duration 0", "get gaps --run 9"):

@@ -92,6 +92,34 @@ def test_rollback_and_apply_are_refused_after_an_unexpected_generation(api, run_
     assert api.client.roll_back_config(expected_generation=3).generation == 4
 
 
+def parse_suggested_command(result):
+    return result.stderr.split("`")[-2].split()[1:]
+
+
+def test_rollback_that_names_no_generation_is_refused_and_says_what_it_would_undo(api, run_command):
+    for replica_count in (3, 4):
+        api.client.apply_config(CONFIG_TEXT.replace("replicas: 12", f"replicas: {replica_count}"))
+    result = run_command("config", "rollback")
+    assert result.exit_code == 1 and "the current one is 3, in which admin changed" in result.stderr
+    assert run_command("config", "rollback", "--dry-run").exit_code == 0
+    assert api.client.get_config().generation == 3
+    assert run_command(*parse_suggested_command(result)).exit_code == 0
+    assert run_command(*parse_suggested_command(result)).exit_code == 1
+    assert "replicas: 3" in api.client.get_config().text
+    assert run_command("config", "rollback", "--generation", 1).exit_code == 0
+
+
+def test_clear_that_names_no_runs_is_refused_and_lists_them(api, run_command):
+    for run_type in ("pedestal", "laser"):
+        api.client.enqueue_run(60, run_type=run_type)
+    result = run_command("queue", "clear")
+    assert result.exit_code == 1 and "has q1 (pedestal), q2 (laser)" in result.stderr
+    assert len(list_queued_runs(api)) == 2
+    assert run_command(*parse_suggested_command(result)).exit_code == 0
+    assert list_queued_runs(api) == []
+    assert run_command("queue", "clear").exit_code == 0
+
+
 def test_cancellation_of_one_rolling_restart_does_not_cancel_the_next(api, run_command):
     first = api.client.start_rolling_restart()
     api.client.cancel_rolling_restart()

@@ -21,7 +21,7 @@ class ApplyRequest(CommandRequest):
 
 
 class RollbackRequest(CommandRequest):
-    """The default `generation` is the one before the current one."""
+    """The default `generation` is the one before `expected_generation`. Only a dry run may omit both."""
 
     generation: int | None = Field(default=None, ge=1, lt=2**63)
     expected_generation: ExpectedGeneration = None

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import time
 import zlib
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
 from fastapi import APIRouter
 from msgspec.structs import replace
@@ -31,6 +31,7 @@ from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
+from runctl.model.formatting import format_count
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.protocol.maintenance import DrainState, GetDrainStatus
 from runctl.protocol.queries import GetSlots
@@ -70,13 +71,15 @@ async def apply_config(context: Context, principal: Expert, request: ApplyReques
 
 @router.post("/config/rollback")
 async def roll_back_config(context: Context, principal: Expert, request: RollbackRequest) -> ApplyResult:
-    """Apply the file of an earlier generation, as a new generation."""
+    """Apply the file of an earlier generation, as a new one. It needs `generation` or `expected_generation`."""
 
     async def plan_rollback() -> Decision[ApplyResult]:
         current, revision = await context.read_record(SPEC)
         _check_generation(current, request.expected_generation)
         if not (generation := request.generation or (current.generation - 1 if current else 0)):
             raise CommandRefusedError("there is no earlier generation; see `runctl config history`")
+        if not (request.generation or request.expected_generation or request.dry_run):
+            raise CommandRefusedError(await _describe_unconfirmed_rollback(context, generation + 1))
         text = (await get_config(context, principal, generation)).text
         apply = ApplyRequest(text=text, filename=f"generation {generation}", dry_run=request.dry_run)
         spec = await asyncio.to_thread(load_config, text, apply.filename)
@@ -84,6 +87,21 @@ async def roll_back_config(context: Context, principal: Expert, request: Rollbac
         return dataclasses.replace(decision, compares={**decision.compares, SPEC.build_key(): revision})
 
     return await _commit_apply(context, principal, request, plan_rollback)
+
+
+async def _describe_unconfirmed_rollback(context: ApiContext, current_generation: int) -> str:
+    """Someone else may have applied a generation since the operator last looked, and it would be the one undone."""
+    record, _ = await context.read_record(CONFIGS, current_generation)
+    origin = f", in which {record.operator} changed: {_summarize_changes(record.changes)}" if record else ""
+    return (
+        f"a rollback must name the generation that it undoes; the current one is {current_generation}{origin}; "
+        f"to undo it, use `runctl config rollback --expect-generation {current_generation}`"
+    )
+
+
+def _summarize_changes(changes: Sequence[str]) -> str:
+    summary = "; ".join(changes[:5])
+    return f"{summary}; and {format_count(len(changes) - 5, 'more change')}" if len(changes) > 5 else summary
 
 
 async def _commit_apply(
@@ -148,8 +166,7 @@ async def _plan_apply(
     puts |= {SPEC.build_key(): SPEC.encode(spec), CONFIGS.build_key(generation): CONFIGS.encode(record)}
     if sum(map(len, puts.values())) > MAX_TRANSACTION_BYTES // 2:
         raise TooLargeError(f"the resolved configuration exceeds the limit of {MAX_TRANSACTION_BYTES // 2} bytes")
-    summary = "; ".join(changes[:5]) + (f"; and {len(changes) - 5} more changes" if len(changes) > 5 else "")
-    return Decision(result, f"applied generation {generation}: {summary}", compares, puts)
+    return Decision(result, f"applied generation {generation}: {_summarize_changes(changes)}", compares, puts)
 
 
 async def _plan_transition(

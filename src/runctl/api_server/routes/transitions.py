@@ -132,10 +132,10 @@ async def remove_queued_run(context: Context, principal: Operator, request: Remo
 
 @router.post("/queue/clear")
 async def clear_queue(context: Context, principal: Operator, request: QueueRequest) -> PartitionInfo:
-    """Remove every queued run."""
+    """Remove every queued run. Unless the queue is empty, it needs `queue_digest`."""
 
     def apply_clear(change: ControlChange, name: str) -> None:
-        transitions.check_queue_digest(change, name, request.queue_digest)
+        transitions.require_queue_digest(change, name, request.queue_digest)
         transitions.clear_queue(change, name)
 
     return (await _change_partition(context, principal, "clear_queue", request, apply_clear)).partition

@@ -72,7 +72,8 @@ class RolloutRecorder:
                     key=f"rollout_halted/{record.failure.version.name}",
                     health=Health.HEALTHY,
                     cause=_describe_failure(record.failure),
-                    remedy="return to the previous file with `runctl config rollback`, or apply a corrected one",
+                    remedy="return to the previous file with `runctl config rollback --expect-generation "
+                    f"{self._membership.spec.generation}`, or apply a corrected one",
                     subjects=(record.failure.replica,),
                 )
 

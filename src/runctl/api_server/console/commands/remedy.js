@@ -34,7 +34,7 @@ const ACTIONS_BY_COMMAND = [
   [/^drain\b ?([^A-Z ]\S*)?/, ([, server]) => buildDrainCommand(server)],
   [/^undrain\b ?([^A-Z ]\S*)?/, ([, server]) => buildUndrainCommand(server)],
   [/^lock take --partition (\S+)/, ([, partition]) => buildTakeoverCommand(findLock(partition))],
-  [/^config rollback$/, findRollbackCommand],
+  [/^config rollback\b/, findRollbackCommand],
   [/^queue clear --partition (\S+)/, ([, partition]) => findClearQueueCommand(partition)],
   [/^get gaps --(run|dump) ([0-9]+)/, ([, noun, number]) => buildDetailsLink("Gaps", `${noun}s`, number)],
   [/^logs ([^A-Z ]\S*)/, ([, name]) => buildDetailsLink("Output", "processes", name)],
