@@ -154,7 +154,9 @@ async def test_stalled_disk_bounds_the_queue_and_still_accepts_probes_and_fences
     await node.disk.sync_started.wait()
     with pytest.raises(RefusedError, match="waiting for the disk"):
         await node.append_chunks(build_chunk(1, 2))
-    assert await node.service.append_entries(Append([])) == AppendReply([], node.service.boot_id, Priority.RUN)
+    probe_reply = await node.service.append_entries(Append([]))
+    assert replace(probe_reply, disk_s=0.0) == AppendReply([], node.service.boot_id, Priority.RUN)
+    assert probe_reply.disk_s > 0
     fence = asyncio.create_task(node.fence_log((0, 2)))
     await run_ready_tasks()
     node.disk.sync_allowed.set()
