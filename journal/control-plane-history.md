@@ -1,10 +1,7 @@
 # What a controller says about its own faults
 
-**Status: none of this is on main.** A controller attributes its own faults to others, and records nothing of its outages.
-The branch `control-plane-history` has a first version of the decisions in the table, and seven test cases in
-`tests/simulation/test_control_plane_history.py`. All seven fail on 52dfffc. On the branch, those for isolation and for an event that
-outlives its term pass. The two for the outage record and the three for a slewed clock fail, for causes not yet found: at a slew of
-8% health still leaves `healthy`, and at 2% no alarm names the server. The rest of `tests/simulation` has not passed on the branch.
+A controller attributed its own faults to others, and recorded nothing of its outages. The tests are in
+`tests/simulation/test_control_plane_history.py`.
 
 | Row | Problem | Decision |
 |---|---|---|
@@ -12,7 +9,7 @@ outlives its term pass. The two for the outage record and the three for a slewed
 | 67 | An outage left no trace. | The controller stores the time every second, and a gap of 4 s is an outage. API servers could record it, but three would each do so, and none after a blackout. Wall clocks can step, so the time is a tick. |
 | 67 | An event was sent once, under the term's guard. | An outbox retries it without the guard. A process that is killed still loses what it holds. |
 | 68 | chrony slews the monotonic clock too, so every front-end seemed to drift. | A front-end is wrong only if it disagrees with the other controllers too. A lone controller still cannot tell. |
-| 93, in part | On `small`, a power cycle of a drained etcd server raised `store_members_missing` twice and `no_spare_capacity` once. | Planned shortages should affect health but raise no alarm, and the return of a drained server should start a recovery period. Not written. |
+| 93, in part | On `small`, a power cycle of a drained etcd server raised `store_members_missing` twice and `no_spare_capacity` once. | Only the control plane's return is silent so far. |
 
 ## Open, with the intended design
 

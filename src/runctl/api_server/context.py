@@ -1,16 +1,16 @@
 """What the routes of one API server share."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Callable
 from typing import Annotated, Any, TypeVar
 
 from fastapi import Depends, Request
 
-from runctl.etcd.keys import EVENTS, SPEC, STATE_PREFIX, Table, ValueT, build_event_key
+from runctl.etcd.event_outbox import EventOutbox
+from runctl.etcd.keys import SPEC, STATE_PREFIX, Table, ValueT
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import ABSENT_REVISION, DEFAULT_TIMEOUT_S, Outcome, Store, Transaction
+from runctl.etcd.store import DEFAULT_TIMEOUT_S, Store
 from runctl.frontend.clock import DetectorClock
 from runctl.model.events import Event
 from runctl.model.identifiers import NodeKind
@@ -18,8 +18,6 @@ from runctl.model.spec import ClusterSpec
 from runctl.node.context import NodeContext
 from runctl.node.controller_client import ControllerClient
 from runctl.transport.peers import PeerPool
-
-logger = logging.getLogger(__name__)
 
 ServiceT = TypeVar("ServiceT")
 
@@ -33,6 +31,7 @@ class ApiContext:
         self.peers = PeerPool(node_context.network)
         self.controller = ControllerClient(self.peers, [])
         self.clock = DetectorClock(node_context)
+        self._events = EventOutbox(store)
         self._services: dict[Callable[[ApiContext], Any], Any] = {}
         self._set_spec(node_context.spec)
         self.mirror.get_view(SPEC).listeners.append(lambda _key, _old, spec: self._set_spec(spec or self.spec))
@@ -60,10 +59,7 @@ class ApiContext:
     async def record_event(self, actor: str, kind: str, message: str, **subjects: Any) -> None:
         """Log an action that has no transaction of its own. `subjects` are the other fields of Event."""
         event = Event(time=time.time(), kind=kind, actor=actor, message=message, **subjects)
-        key = build_event_key(event)
-        result = await self.store.commit(Transaction({key: ABSENT_REVISION}, {key: EVENTS.encode(event)}))
-        if result.outcome is not Outcome.APPLIED:
-            logger.warning("etcd did not confirm %r", event)
+        await asyncio.wait([self._events.add_event(event)], timeout=DEFAULT_TIMEOUT_S)
 
     async def run(self) -> None:
         try:

@@ -14,7 +14,15 @@ from runctl.controller.term_store import TermStore
 from runctl.controller.watchdog import Watchdog
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
-from runctl.model.alarms import CONSEQUENCE_KEYS, RACK_KEY_PREFIX, Alarm, advance_alarm, group_conditions
+from runctl.model.alarms import (
+    CONSEQUENCE_KEYS,
+    ISOLATION_KEY,
+    OUTAGE_KEYS,
+    RACK_KEY_PREFIX,
+    Alarm,
+    advance_alarm,
+    group_conditions,
+)
 from runctl.model.health import Condition
 from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.node.webhook import post_alarm
@@ -24,6 +32,8 @@ RAISE_POLL_COUNT = 3
 CLEAR_POLL_COUNT = 3
 # After a rack returns, the consequences of its failure have this many polls to end before they become alarms.
 RACK_RECOVERY_POLL_COUNT = 20
+# After an outage or isolation of the control plane, the daemons have this long to reconnect and report.
+RECONNECT_TIMEOUT_S = 3.0
 # A cause that contains a changing figure is rewritten only once in this many polls.
 TEXT_UPDATE_POLL_COUNT = 10
 # While a new cluster boots for the first time, its conditions are not alarms.
@@ -47,6 +57,7 @@ class AlarmReconciler:
         # For each key, the number of consecutive polls in which the record differed from the condition.
         self._mismatch_counts: dict[str, int] = {}
         self._polls_since_rack_failure = RACK_RECOVERY_POLL_COUNT
+        self._reconnect_deadline = float("-inf")
         # When each present condition appeared, on the clock of the failure detector.
         self._onset_times: dict[str, float] = {}
         # Each alarm's condition when it was last raised. The history keeps it if the alarm has shrunk since.
@@ -70,6 +81,10 @@ class AlarmReconciler:
 
     async def _reconcile_alarms(self) -> None:
         conditions = {condition.key: condition for condition in group_conditions(self._list_conditions())}
+        if conditions.keys() & {ISOLATION_KEY, *OUTAGE_KEYS}:
+            self._reconnect_deadline = self._membership.clock.time + RECONNECT_TIMEOUT_S
+        if self._membership.clock.time < self._reconnect_deadline:
+            conditions = self._retain_raised_conditions(conditions.get(ISOLATION_KEY))
         for condition in self._list_loss_conditions():
             # Health knows of losses that are not committed yet.
             if not conditions.get(condition.key, condition).exceeds_condition(condition):
@@ -83,6 +98,14 @@ class AlarmReconciler:
         self._mismatch_counts = {key: self._mismatch_counts.get(key, 0) + 1 for key in keys}
         if self._store.is_reachable:
             await asyncio.gather(*(self._reconcile_alarm(key, conditions.get(key)) for key in keys))
+
+    def _retain_raised_conditions(self, isolation: Condition | None) -> dict[str, Condition]:
+        """While the state of the cluster is unknown, only the alarm for `isolation` is raised or cleared."""
+        raised = [alarm.condition for alarm in self._alarms.values.values() if alarm.cleared_time is None]
+        conditions = {condition.key: condition for condition in raised if condition.key != ISOLATION_KEY}
+        if isolation:
+            conditions[ISOLATION_KEY] = isolation
+        return conditions
 
     async def _reconcile_alarm(self, key: str, condition: Condition | None) -> None:
         now = time.time()

@@ -5,8 +5,10 @@ from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 
 from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.visibility import is_cut_off
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
+from runctl.model.alarms import ISOLATION_KEY
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 
@@ -30,6 +32,14 @@ class ClusterHealth:
                 "capture goes on, and survives the loss of one rack",
                 remedy="restore the servers that have the etcd role",
             )
+        if is_cut_off(self._membership):
+            yield Condition(
+                key=ISOLATION_KEY,
+                health=Health.DEGRADED,
+                cause=f"most servers do not answer {self._store.controller_name}, so their state is unknown",
+                remedy="check the network of the controllers, and then the power and network that the racks share",
+            )
+            return
         yield from self._list_server_conditions(live_servers)
         if shortages := dict(self._list_redundancy_shortages(live_servers, unreserved_slots)):
             cause = "; ".join(shortages.values())

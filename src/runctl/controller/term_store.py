@@ -7,10 +7,10 @@ from typing import Any
 
 from runctl.controller.batching import BatchCommitter
 from runctl.controller.servers.detector import ObserverClock
-from runctl.etcd.keys import DIRECTIVES, EVENTS, TERM, build_event_key
+from runctl.etcd.event_outbox import EventOutbox
+from runctl.etcd.keys import DIRECTIVES, TERM
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import (
-    ABSENT_REVISION,
     STORE_PROBE_INTERVAL_S,
     StoreUnavailableError,
     Transaction,
@@ -37,6 +37,7 @@ class TermStore:
         self.term = term
         self.controller_name = controller_name
         self.batches = BatchCommitter(self.commit)
+        self._events = EventOutbox(mirror.store)
         self.is_reachable = True
         # Setting this ends the term. The next one starts by recovering the store.
         self.is_rolled_back = False
@@ -59,8 +60,7 @@ class TermStore:
         """Add to the event log in the background. `subjects` are the optional fields of Event."""
         logger.info("%s: %s", kind, message)
         event = Event(time=time.time(), kind=kind, actor=actor or self.controller_name, message=message, **subjects)
-        key = build_event_key(event)
-        self.batches.submit(Transaction({key: ABSENT_REVISION}, {key: EVENTS.encode(event)}))
+        self._events.add_event(event)
 
     def has_term_ended(self) -> bool:
         return self.is_rolled_back or self.mirror.get_view(TERM).get_revision() != self._term_revision

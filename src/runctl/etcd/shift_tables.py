@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from runctl.etcd.keys import HISTORY_PREFIX, STATE_PREFIX, Table
 from runctl.model.alarms import Alarm
+from runctl.model.ticks import Tick
 
 
 class CommandRecord(Struct, frozen=True):
@@ -78,3 +79,5 @@ ALARMS = Table(STATE_PREFIX + "alarms/", Alarm)
 ALARM_HISTORY = Table(HISTORY_PREFIX + "alarms/", Alarm)
 # Keyed by time in microseconds.
 SAMPLES = Table(HISTORY_PREFIX + "samples/", SampleRecord)
+# One record: the latest tick at which an active controller could commit.
+CONTROLLER_TICK = Table(HISTORY_PREFIX + "controller-tick", Tick)

@@ -16,6 +16,7 @@ from runctl.model.health import Condition, Health, compute_health
 CLEARED_RETENTION_S = 86400.0
 RACK_KEY_PREFIX = "rack_down/"
 OUTAGE_KEYS = ("store_unavailable", "controller_unavailable")
+ISOLATION_KEY = "controller_isolated"
 CONSEQUENCE_KEYS = (
     "no_spare_capacity",
     "slots_recovering",

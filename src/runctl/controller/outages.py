@@ -1,0 +1,70 @@
+"""Records each outage of the control plane, during which nothing could be recorded.
+
+The active controller stores the time every second. If the stored time is much older than that, the same transaction
+adds an event and a past alarm. So an outage is recorded exactly once, whichever controller survives it.
+"""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import dataclass
+
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import EVENTS, build_event_key
+from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK
+from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
+from runctl.frontend.clock import DetectorClock
+from runctl.model.alarms import Alarm
+from runctl.model.events import Event
+from runctl.model.formatting import format_duration, format_tick
+from runctl.model.health import Condition, Health
+from runctl.model.ticks import Tick, to_seconds, to_ticks
+
+COMMIT_INTERVAL_S = 1.0
+# Longer than two commit intervals and an ordinary change of controller together.
+MIN_OUTAGE_S = 4.0
+OUTAGE_KEY = "control_plane_outage"
+
+
+@dataclass(eq=False)
+class OutageRecorder:
+    _store: TermStore
+    _membership: Membership
+    _clock: DetectorClock
+
+    async def run(self) -> None:
+        # Without the detector time, a controller can store no tick, but it is not down.
+        clockless_s = 0.0
+        while True:
+            await asyncio.sleep(COMMIT_INTERVAL_S)
+            with contextlib.suppress(StoreUnavailableError):
+                (entry,) = (await self._store.etcd.get_keys([CONTROLLER_TICK.prefix])).entries
+                if (tick := self._clock.get_confirmed_tick()) is None:
+                    clockless_s += COMMIT_INTERVAL_S
+                    continue
+                puts = {entry.key: CONTROLLER_TICK.encode(tick)}
+                if entry.value:
+                    puts |= self._build_records(CONTROLLER_TICK.decode(entry.value), Tick(tick - to_ticks(clockless_s)))
+                result = await self._store.commit(Transaction({entry.key: entry.revision}, puts))
+                if result.outcome is Outcome.APPLIED:
+                    clockless_s = 0.0
+
+    def _build_records(self, start_tick: Tick, end_tick: Tick) -> dict[str, bytes]:
+        spec, duration_s = self._membership.spec, to_seconds(end_tick - start_tick)
+        if duration_s < MIN_OUTAGE_S:
+            return {}
+        condition = Condition(
+            key=OUTAGE_KEY,
+            health=Health.DEGRADED,
+            cause=f"etcd or all controllers were down, cut off or overloaded for {format_duration(duration_s)}, "
+            f"from {format_tick(start_tick, spec.utc_offset_s)}",
+            remedy="`runctl get gaps` shows whether anything was lost meanwhile",
+        )
+        start_time, end_time = spec.convert_tick_to_time(start_tick), spec.convert_tick_to_time(end_tick)
+        alarm = Alarm(condition=condition, raised_time=start_time.timestamp(), cleared_time=end_time.timestamp())
+        event = Event(time=time.time(), kind=OUTAGE_KEY, actor=self._store.controller_name, message=condition.cause)
+        return {
+            ALARM_HISTORY.build_key(int(event.time * 1e6), OUTAGE_KEY): ALARM_HISTORY.encode(alarm),
+            build_event_key(event): EVENTS.encode(event),
+        }

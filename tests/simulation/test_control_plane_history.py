@@ -1,0 +1,69 @@
+"""A fault of the control plane is recorded as such, and is not attributed to racks or front-ends."""
+
+import asyncio
+
+import pytest
+
+from runctl.etcd.keys import EVENTS, TERM
+from runctl.etcd.shift_tables import ALARM_HISTORY
+from runctl.model.identifiers import NodeKind
+from runctl.model.timing import CAPTURE_KINDS
+from tests.simulation.faults import cut_links, get_host, list_hosts, lose_store_quorum, pause_control_plane
+from tests.simulation.health_checks import read_alarms, run_health_script
+from tests.simulation.scenario import hold_fault
+from tests.simulation.store import STORE_HOST
+
+
+@pytest.fixture(autouse=True)
+def ignore_agents(monkeypatch):
+    """Simulated agents send no heartbeats, which would raise a notice for every rack."""
+    monkeypatch.setattr("runctl.controller.health.MONITORED_KINDS", CAPTURE_KINDS)
+
+
+def get_active_controller(cluster):
+    return cluster.read_table(TERM)[TERM.prefix].node
+
+
+def isolate_control_plane(cluster):
+    hosts = [STORE_HOST, *(get_host(cluster, name) for name in cluster.list_names(NodeKind.CONTROLLER))]
+    return cut_links(cluster, hosts, [host for host in list_hosts(cluster) if host not in hosts])
+
+
+def test_isolated_control_plane_raises_one_alarm_and_none_for_a_rack():
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(2)
+        await hold_fault(cluster, isolate_control_plane, 20)
+        await asyncio.sleep(15)
+        assert list(read_alarms(cluster)) == ["controller_isolated"]
+        assert read_alarms(cluster)["controller_isolated"].cleared_time
+
+    run_health_script(play_script)
+
+
+@pytest.mark.parametrize("fault", [pause_control_plane, lose_store_quorum])
+def test_outage_leaves_one_event_and_one_past_alarm(fault):
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(2)
+        await hold_fault(cluster, fault, 45)
+        await asyncio.sleep(12)
+        [alarm] = cluster.read_table(ALARM_HISTORY).values()
+        assert 45 <= alarm.cleared_time - alarm.raised_time < 50
+        assert [event.kind for event in cluster.read_table(EVENTS).values()].count("control_plane_outage") == 1
+        assert not read_alarms(cluster)
+
+    run_health_script(play_script)
+
+
+def test_event_outlives_the_term_of_its_controller():
+    async def play_script(cluster, _operator):
+        name = get_active_controller(cluster)
+        for _ in cut_links(cluster, [get_host(cluster, name)], [STORE_HOST]):
+            cluster.daemons[name].active.store.record_event("decision", "made just before the term ended")
+            await asyncio.sleep(10)
+        await asyncio.sleep(3)
+        assert get_active_controller(cluster) != name
+        assert [event.kind for event in cluster.read_table(EVENTS).values()].count("decision") == 1
+
+    run_health_script(play_script)
