@@ -203,6 +203,7 @@ class VirtualCluster:
             network=network,
             frontend_network=network,
             read_work_clock=partial(self._read_work_clock, process),
+            read_clock_slew=lambda: process.read_clock_slew(),
             read_cpu_time=lambda: process.cpu_time_s,
             read_wall_clock=lambda: self.spec.convert_tick_to_time(FIRST_TICK + to_ticks(self.loop.time())),
         )

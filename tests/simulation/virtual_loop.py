@@ -17,6 +17,8 @@ class Process:
         self.busy_end_time = None
         # The fraction of a core that it gets, the CPU time that each of its callbacks takes, and its total so far.
         self.cpu_share, self.callback_cost_s, self.cpu_time_s = 1.0, 0.0, 0.0
+        # What its time service has added to its monotonic clock.
+        self.read_clock_slew = lambda: 0.0
         self.deferred_handles = []
         self.context = contextvars.Context()
         self.context.run(CURRENT_PROCESS.set, self)

@@ -62,12 +62,17 @@ class ProcessClock:
                 await asyncio.sleep(CONFIRMED_S - POLL_INTERVAL_S)
 
     async def _fetch_reference(self, call_controller: ControllerCall) -> None:
+        self._read_clock_slew()
         if self.state.needs_reference(request_time := get_monotonic_time()):
             self._read_wall_clock()
             with contextlib.suppress(TransportError):
                 reference = await call_controller(GetClusterTime(), POLL_TIMEOUT_S)
                 self.state.add_reference(reference, request_time, get_monotonic_time())
                 self.updated.notify()
+
+    def _read_clock_slew(self) -> None:
+        if (slew_s := self._context.read_clock_slew()) is not None:
+            self.state.record_slew(slew_s, get_monotonic_time())
 
     def _read_wall_clock(self) -> None:
         self.state.set_wall_tick(self._spec.convert_time_to_tick(self._context.read_wall_clock()), get_monotonic_time())
@@ -78,6 +83,7 @@ class DetectorClock(ProcessClock):
 
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context)
+        self.server_name = context.node.server.name
         self._frontend_peers = PeerPool(context.frontend_network)
         self._controller_peers = PeerPool(context.network)
         # The front-ends that gave no valid answer to their latest poll.
@@ -113,6 +119,7 @@ class DetectorClock(ProcessClock):
                     await self._poll_frontends()
 
     def _update_clock(self) -> None:
+        self._read_clock_slew()
         self._read_wall_clock()
         self.state.update_offset(now := get_monotonic_time())
         self.latest_errors |= {address: (now, ticks) for address, ticks in self.state.list_errors().items()}

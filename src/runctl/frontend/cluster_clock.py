@@ -1,8 +1,13 @@
 """The cluster clock: the last agreed detector time, advanced by the monotonic clock. It does no I/O.
 
-Invariant: once set, the clock's offset from the monotonic clock changes by at most MAX_DRIFT, except in a step. A step
-needs most of the answering front-ends, and either a second source that confirms them or LASTING_S of their agreement.
+Invariant: once set, the clock's offset from the monotonic clock changes faster than MAX_DRIFT only if most of the
+answering front-ends require it, and either a second source confirms them or they have agreed for LASTING_S.
 So no front-end, wall clock or controller can move the clock alone in less than LASTING_S.
+
+The monotonic clock itself can be wrong. While chrony corrects a wall clock, the monotonic clock runs up to 8% fast or
+slow, and every front-end would seem to drift. Two second sources reveal that before any front-end exceeds the tolerance:
+the server's oscillator, which chrony does not adjust, and the other controllers, for an oscillator that is wrong too.
+Either one only widens the offset's bounds, and the front-ends then decide where in those bounds the offset is.
 
 A cold start has no agreed time, so a first clock that is ahead of the wall clock is unconfirmed until it has lasted.
 One that is behind the wall clock causes no false loss, but until it has lasted it cannot prove that no data is due.
@@ -10,6 +15,7 @@ One that is behind the wall clock causes no false loss, but until it has lasted 
 Times are seconds on the monotonic clock. An offset is the detector time minus the monotonic time, in ticks.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple, Self
 
@@ -20,8 +26,10 @@ from runctl.protocol.clock import ClusterTime
 # Two clocks agree if they differ by at most this much beyond the round trip.
 TOLERANCE_TICKS = to_ticks(0.25)
 WALL_CLOCK_TOLERANCE_TICKS = to_ticks(1.0)
-# Twice the most by which NTP slews the monotonic clock.
+# Twice the most by which the kernel corrects an oscillator's frequency.
 MAX_DRIFT = 0.001
+# When most front-ends are this far from the clock in one direction, it is compared with the other controllers' clocks.
+DRIFT_CHECK_TICKS = to_ticks(0.05)
 # How long an offset must be constant before it is adopted, with and without confirmation by the wall clock.
 CONFIRMED_S = 2.0
 LASTING_S = 30.0
@@ -40,6 +48,10 @@ class OffsetBounds(NamedTuple):
     def extrapolate_to(self, time: float) -> "OffsetBounds":
         drift_ticks = to_ticks(MAX_DRIFT * abs(time - self.time))
         return OffsetBounds(self.low - drift_ticks, self.high + drift_ticks, time)
+
+    def widen_by(self, change_ticks: int) -> "OffsetBounds":
+        """Return the bounds of an offset that may or may not have changed by `change_ticks`."""
+        return OffsetBounds(self.low + min(0, change_ticks), self.high + max(0, change_ticks), self.time)
 
     def measure_lead(self, other: "OffsetBounds") -> int:
         """Return the least by which this offset exceeds `other`: negative if it is lower, and 0 if they overlap."""
@@ -68,12 +80,23 @@ class ClockStep(NamedTuple):
     step_ticks: int
 
 
+class ServerDrift(NamedTuple):
+    """A period in which this server's monotonic clock ran at a wrong rate."""
+
+    # How much the monotonic clock has gained. It is negative if that clock is slow.
+    gain_ticks: int
+    latest_time: float
+
+
 class ClusterClock:
     def __init__(self) -> None:
         # The number of configured front-ends. It is 0 in a process that reads only some, and so takes no vote.
         self.frontend_count = 0
         self.latest_step: ClockStep | None = None
         self.is_confirmed = False
+        self._server_drift = ServerDrift(0, -math.inf)
+        # The arguments of the latest `record_slew`.
+        self._slew_reading: tuple[float, float] | None = None
         self._bounds: OffsetBounds | None = None
         self._start_time = 0.0
         self._samples: dict[Address, Sample] = {}
@@ -124,11 +147,26 @@ class ClusterClock:
             if self._bounds and not self._agrees_with(sample.latest)
         }
 
+    def get_server_gain_ticks(self, now: float) -> int:
+        """Return how much this server's clock has gained in a drift that is recent and exceeds the tolerance, or 0."""
+        gain_ticks, latest_time = self._server_drift
+        return gain_ticks if abs(gain_ticks) > TOLERANCE_TICKS and now - latest_time < LASTING_S else 0
+
     def needs_reference(self, now: float) -> bool:
         time = self.get_time(now)
         if time is None or not time.is_confirmed or (not self._has_reference and time.age_s < LASTING_S):
             return True
-        return time.latest_tick - time.earliest_tick > TOLERANCE_TICKS or bool(self.list_errors())
+        if time.latest_tick - time.earliest_tick > TOLERANCE_TICKS:
+            return True
+        return bool(self.list_errors() or self._measure_frontend_drift())
+
+    def record_slew(self, slew_s: float, now: float) -> None:
+        """`slew_s` is the monotonic time minus the oscillator's time. Only its changes matter."""
+        previous_slew_s, previous_time = self._slew_reading or (slew_s, now)
+        self._slew_reading = slew_s, now
+        gain_s = slew_s - previous_slew_s
+        if abs(gain_s) > MAX_DRIFT * (now - previous_time):
+            self._allow_server_gain(to_ticks(gain_s), now)
 
     def set_wall_tick(self, wall_tick: Tick, now: float) -> None:
         self._wall_bounds = OffsetBounds.from_round_trip(wall_tick, wall_tick, now, now)
@@ -145,6 +183,7 @@ class ClusterClock:
         bounds = OffsetBounds.from_round_trip(reference.earliest_tick, reference.latest_tick, request_time, now)
         is_older = reference.age_s >= min(LASTING_S, now - self._start_time)
         if self._agrees_with(bounds):
+            self._check_server_drift(bounds, now)
             self._narrow_bounds(bounds, now)
         elif (
             self._bounds is None
@@ -167,6 +206,31 @@ class ClusterClock:
             delay_s = min(LASTING_S, to_seconds(lead_ticks)) if lead_ticks > WALL_CLOCK_TOLERANCE_TICKS else 0.0
             is_undisputed = not self.list_errors() or self._agrees_with(self._find_candidate().bounds)
             self.is_confirmed = is_undisputed and now - self._start_time >= delay_s
+
+    def _measure_frontend_drift(self) -> int:
+        """Return the median front-end's lead over this clock if it exceeds DRIFT_CHECK_TICKS, or else 0."""
+        if not (self._bounds and self._samples and self.frontend_count):
+            return 0
+        leads = sorted(sample.latest.measure_lead(self._bounds) for sample in self._samples.values())
+        lead_ticks = min(leads[(len(leads) - 1) // 2], leads[len(leads) // 2], key=abs)
+        return lead_ticks if abs(lead_ticks) > DRIFT_CHECK_TICKS else 0
+
+    def _check_server_drift(self, reference: OffsetBounds, now: float) -> None:
+        """If another controller has moved away from this clock together with most front-ends, this server has drifted."""
+        assert self._bounds
+        lead_ticks = reference.measure_lead(self._bounds)
+        if abs(lead_ticks) > DRIFT_CHECK_TICKS and lead_ticks * self._measure_frontend_drift() > 0:
+            self._allow_server_gain(-lead_ticks, now)
+
+    def _allow_server_gain(self, gain_ticks: int, now: float) -> None:
+        """The monotonic clock may have gained `gain_ticks`, which lowers every offset that was measured before."""
+        if self._bounds:
+            self._bounds = self._bounds.widen_by(-gain_ticks)
+        for address, (latest, first) in self._samples.items():
+            self._samples[address] = Sample(latest.widen_by(-gain_ticks), first.widen_by(-gain_ticks))
+        if now - self._server_drift.latest_time < LASTING_S:
+            gain_ticks += self._server_drift.gain_ticks
+        self._server_drift = ServerDrift(gain_ticks, now)
 
     def _count_votes(self, now: float) -> None:
         self._samples = {

@@ -10,6 +10,15 @@ from runctl.model.identifiers import Incarnation
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.transport.network import Network
 
+MAX_CLOCK_READ_S = 0.001
+
+
+def read_clock_slew() -> float | None:
+    """Return the seconds that NTP has added to the monotonic clock, or None if the reads were preempted."""
+    start_time = time.monotonic()
+    oscillator_time = time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+    return start_time - oscillator_time if time.monotonic() - start_time < MAX_CLOCK_READ_S else None
+
 
 @dataclass(frozen=True, kw_only=True)
 class NodeContext:
@@ -24,6 +33,7 @@ class NodeContext:
     network: Network
     frontend_network: Network
     read_wall_clock: Callable[[], datetime] = lambda: datetime.now(UTC)
+    read_clock_slew: Callable[[], float | None] = read_clock_slew
     # Measures time budgets. Unlike the event loop's clock, it advances during a callback.
     read_work_clock: Callable[[], float] = time.monotonic
     # The CPU time of all of this process's threads.
