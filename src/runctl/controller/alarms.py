@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.visibility import RECONNECT_TIMEOUT_S
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
@@ -16,9 +17,9 @@ from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.alarms import (
     CONSEQUENCE_KEYS,
-    ISOLATION_KEY,
     OUTAGE_KEYS,
     RACK_KEY_PREFIX,
+    VISIBILITY_KEYS,
     Alarm,
     advance_alarm,
     group_conditions,
@@ -32,8 +33,6 @@ RAISE_POLL_COUNT = 3
 CLEAR_POLL_COUNT = 3
 # After a rack returns, the consequences of its failure have this many polls to end before they become alarms.
 RACK_RECOVERY_POLL_COUNT = 20
-# After an outage or isolation of the control plane, the daemons have this long to reconnect and report.
-RECONNECT_TIMEOUT_S = 3.0
 # A cause that contains a changing figure is rewritten only once in this many polls.
 TEXT_UPDATE_POLL_COUNT = 10
 # While a new cluster boots for the first time, its conditions are not alarms.
@@ -81,10 +80,10 @@ class AlarmReconciler:
 
     async def _reconcile_alarms(self) -> None:
         conditions = {condition.key: condition for condition in group_conditions(self._list_conditions())}
-        if conditions.keys() & {ISOLATION_KEY, *OUTAGE_KEYS}:
+        if conditions.keys() & OUTAGE_KEYS:
             self._reconnect_deadline = self._membership.clock.time + RECONNECT_TIMEOUT_S
-        if self._membership.clock.time < self._reconnect_deadline:
-            conditions = self._retain_raised_conditions(conditions.get(ISOLATION_KEY))
+        if self._membership.clock.time < self._reconnect_deadline or not self._membership.is_silence_conclusive():
+            conditions = self._retain_raised_conditions(conditions)
         for condition in self._list_loss_conditions():
             # Health knows of losses that are not committed yet.
             if not conditions.get(condition.key, condition).exceeds_condition(condition):
@@ -99,13 +98,11 @@ class AlarmReconciler:
         if self._store.is_reachable:
             await asyncio.gather(*(self._reconcile_alarm(key, conditions.get(key)) for key in keys))
 
-    def _retain_raised_conditions(self, isolation: Condition | None) -> dict[str, Condition]:
-        """While the state of the cluster is unknown, only the alarm for `isolation` is raised or cleared."""
+    def _retain_raised_conditions(self, conditions: dict[str, Condition]) -> dict[str, Condition]:
+        """While the state of the cluster is unknown, only the alarms that say why are raised or cleared."""
         raised = [alarm.condition for alarm in self._alarms.values.values() if alarm.cleared_time is None]
-        conditions = {condition.key: condition for condition in raised if condition.key != ISOLATION_KEY}
-        if isolation:
-            conditions[ISOLATION_KEY] = isolation
-        return conditions
+        retained = {condition.key: condition for condition in raised if condition.key not in VISIBILITY_KEYS}
+        return retained | {key: conditions[key] for key in VISIBILITY_KEYS if key in conditions}
 
     async def _reconcile_alarm(self, key: str, condition: Condition | None) -> None:
         now = time.time()

@@ -57,7 +57,7 @@ class ClockHealth:
                 health=Health.HEALTHY,
                 cause=f"the clock of server {clock.server_name} runs {'fast' if gain_ticks > 0 else 'slow'}, by "
                 f"{abs(to_seconds(gain_ticks)):.1f} s so far; the cluster clock and the front-ends are not affected",
-                remedy="run `chronyc tracking` on that server; this ends when its time service has finished a correction",
+                remedy="run `chronyc tracking` on that server; this ends when its time has been corrected",
                 subjects=(clock.server_name,),
             )
         if (step := clock.state.latest_step) and now - step.time < STEP_NOTICE_S:

@@ -179,6 +179,7 @@ class Controller(Router):
     def _sample_cpu_time(self) -> None:
         was_starved = self._starvation.was_recently_starved
         self._starvation.record_sample(asyncio.get_running_loop().time(), self._node.read_cpu_time())
+        self._membership.visibility.is_starved = self._starvation.is_starved
         if self._starvation.is_starved and not was_starved:
             logger.warning("this controller is starved of CPU time, and leaves the term to any that is not")
 

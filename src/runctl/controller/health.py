@@ -5,10 +5,9 @@ from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.visibility import is_cut_off
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
-from runctl.model.alarms import ISOLATION_KEY
+from runctl.model.alarms import ISOLATION_KEY, STARVATION_KEY
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 
@@ -32,21 +31,34 @@ class ClusterHealth:
                 "capture goes on, and survives the loss of one rack",
                 remedy="restore the servers that have the etcd role",
             )
-        if is_cut_off(self._membership):
-            yield Condition(
-                key=ISOLATION_KEY,
-                health=Health.DEGRADED,
-                cause=f"most servers do not answer {self._store.controller_name}, so their state is unknown",
-                remedy="check the network of the controllers, and then the power and network that the racks share",
-            )
+        if self._membership.visibility.is_cut_off:
+            yield self._describe_isolation(live_servers)
             return
-        yield from self._list_server_conditions(live_servers)
+        if self._membership.is_silence_conclusive():
+            yield from self._list_server_conditions(live_servers)
+        elif self._membership.visibility.is_overloaded(self._membership.clock.time):
+            yield Condition(
+                key=STARVATION_KEY,
+                health=Health.HEALTHY,
+                cause=f"{self._store.controller_name} is starved of CPU time, so it cannot tell whether servers fail",
+                remedy="check the load and the CPU limits of the servers that have the controller role",
+            )
         if shortages := dict(self._list_redundancy_shortages(live_servers, unreserved_slots)):
             cause = "; ".join(shortages.values())
             remedy = "restore or undrain servers, or add capacity in another rack"
             yield Condition(
                 key="no_spare_capacity", health=Health.AT_RISK, cause=cause, remedy=remedy, subjects=tuple(shortages)
             )
+
+    def _describe_isolation(self, live_servers: set[str]) -> Condition:
+        servers = self._membership.spec.servers
+        cause = f"most servers do not answer {self._store.controller_name}, so their state is unknown"
+        remedy = "check the network of the controllers, and then the power and network that the racks share"
+        live_sites = {server.site for server in servers if server.name in live_servers}
+        if silent_sites := sorted({server.site for server in servers} - live_sites):
+            cause = f"site {format_names(silent_sites)} is unreachable: {cause}"
+            remedy = f"check the network link to site {format_names(silent_sites)}, and its power"
+        return Condition(key=ISOLATION_KEY, health=Health.DEGRADED, cause=cause, remedy=remedy)
 
     def _list_server_conditions(self, live_servers: set[str]) -> Iterator[Condition]:
         """Yield at most one notice per rack, so that a lost rack raises one alarm. A drained server may be off."""

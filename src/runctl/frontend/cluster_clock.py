@@ -5,7 +5,7 @@ answering front-ends require it, and either a second source confirms them or the
 So no front-end, wall clock or controller can move the clock alone in less than LASTING_S.
 
 The monotonic clock itself can be wrong. While chrony corrects a wall clock, the monotonic clock runs up to 8% fast or
-slow, and every front-end would seem to drift. Two second sources reveal that before any front-end exceeds the tolerance:
+slow, and every front-end would seem to drift. Two second sources reveal that before a front-end exceeds the tolerance:
 the server's oscillator, which chrony does not adjust, and the other controllers, for an oscillator that is wrong too.
 Either one only widens the offset's bounds, and the front-ends then decide where in those bounds the offset is.
 
@@ -216,7 +216,7 @@ class ClusterClock:
         return lead_ticks if abs(lead_ticks) > DRIFT_CHECK_TICKS else 0
 
     def _check_server_drift(self, reference: OffsetBounds, now: float) -> None:
-        """If another controller has moved away from this clock together with most front-ends, this server has drifted."""
+        """If another controller has moved away from this clock with most front-ends, this server has drifted."""
         assert self._bounds
         lead_ticks = reference.measure_lead(self._bounds)
         if abs(lead_ticks) > DRIFT_CHECK_TICKS and lead_ticks * self._measure_frontend_drift() > 0:

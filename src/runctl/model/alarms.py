@@ -17,6 +17,9 @@ CLEARED_RETENTION_S = 86400.0
 RACK_KEY_PREFIX = "rack_down/"
 OUTAGE_KEYS = ("store_unavailable", "controller_unavailable")
 ISOLATION_KEY = "controller_isolated"
+STARVATION_KEY = "controller_starved"
+# Each says why the active controller does not know the state of some servers.
+VISIBILITY_KEYS = (ISOLATION_KEY, STARVATION_KEY)
 CONSEQUENCE_KEYS = (
     "no_spare_capacity",
     "slots_recovering",

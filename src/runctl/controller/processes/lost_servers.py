@@ -3,7 +3,6 @@
 from collections import defaultdict
 
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.servers.visibility import is_cut_off
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import JITTER_S, STALL_TOLERANCE_S
 
@@ -33,7 +32,7 @@ def list_lost_servers(membership: Membership) -> set[str]:
     timing, now = membership.timing, membership.clock.time
     silent_time = now - (STALL_TOLERANCE_S + 3 * timing.agent_heartbeat_interval_s + JITTER_S)
     agents = [agent for agent in membership.list_members(NodeKind.AGENT) if agent.last_heartbeat_time < silent_time]
-    if not agents or is_cut_off(membership):
+    if not agents or not membership.is_silence_conclusive() or membership.is_cut_off():
         return set()
     live_members: defaultdict[str, list[Member]] = defaultdict(list)
     for member in membership.members.values():

@@ -13,11 +13,15 @@ class ObserverClock:
 
     def __init__(self) -> None:
         self.time = 0.0
+        # The part of the latest step that did not count.
+        self.latest_stall_s = 0.0
         self._previous_reading: float | None = None
 
     def advance(self, monotonic_time: float, max_step_s: float) -> None:
         if self._previous_reading is not None:
-            self.time += min(monotonic_time - self._previous_reading, max_step_s)
+            elapsed_s = monotonic_time - self._previous_reading
+            self.time += min(elapsed_s, max_step_s)
+            self.latest_stall_s = max(0.0, elapsed_s - max_step_s)
         self._previous_reading = monotonic_time
 
 

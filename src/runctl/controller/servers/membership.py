@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from statistics import median_low
 
 from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
+from runctl.controller.servers.visibility import Visibility, is_silence_widespread
 from runctl.model.identifiers import Incarnation, NodeKind
 from runctl.model.leases import Writer
 from runctl.model.spec import ClusterSpec, NodeSpec
@@ -56,6 +57,8 @@ class Membership:
 
     def __init__(self, spec: ClusterSpec) -> None:
         self.clock = ObserverClock()
+        self.visibility = Visibility()
+        self._cut_off_check_time = 0.0
         self.members: dict[str, Member] = {}
         self.readmission_backoffs: defaultdict[str, ReadmissionBackoff] = defaultdict(ReadmissionBackoff)
         # Called when a member registers, returns, fails or restarts, or its disk changes state.
@@ -77,6 +80,8 @@ class Membership:
             member.node = spec.nodes_by_name[name]
             self._members_by_kind[member.node.kind].append(member)
             self._members_by_server[member.node.server.name].append(member)
+        data_members = [*self.list_members(NodeKind.READOUT), *self.list_members(NodeKind.STORAGE)]
+        self._data_server_racks = {member.node.server.name: member.node.server.rack for member in data_members}
         # The server of each member that is alive, by the member's name.
         self.alive_nodes = {name: member.node.server.name for name, member in self.members.items() if member.is_alive}
 
@@ -131,6 +136,17 @@ class Membership:
         """If this is false, it may be this controller that is cut off."""
         members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
+
+    def is_silence_conclusive(self) -> bool:
+        """Return whether a member that is not alive has failed. Otherwise this controller may have missed it."""
+        return self.visibility.is_silence_conclusive(self.clock.time)
+
+    def is_cut_off(self) -> bool:
+        """Unlike `visibility.is_cut_off`, this scans the members, and is true before any of them has timed out."""
+        if self.is_majority_reachable():
+            return False
+        members = (member for member in self.members.values() if member.is_alive and not self.is_suspected(member))
+        return is_silence_widespread(self._data_server_racks, {member.node.server.name for member in members})
 
     def is_isolated(self) -> bool:
         """Return whether the members that this controller hears are too few to save anything by themselves."""
@@ -191,6 +207,7 @@ class Membership:
         for kind, detector in self._detectors.items():
             names = detector.expire_senders(self.clock.time, self.timing.get_failure_timeout(kind))
             silent_members += [self.members[name] for name in names if name in self.members]
+        self._update_visibility(has_new_silence=bool(silent_members))
         for member in silent_members:
             if member.is_alive:
                 logger.warning("%s went silent", member.node.name)
@@ -199,6 +216,14 @@ class Membership:
     def notify_change(self, member: Member) -> None:
         for listener in self.change_listeners:
             listener(member)
+
+    def _update_visibility(self, has_new_silence: bool) -> None:
+        """The members are scanned only when some time out, at the start, and periodically while they are cut off."""
+        visibility, now = self.visibility, self.clock.time
+        if has_new_silence or (not self.is_silence_conclusive() and now >= self._cut_off_check_time):
+            self._cut_off_check_time = now + self.timing.heartbeat_interval_s
+            visibility.is_cut_off = self.is_cut_off()
+        visibility.record_check(now, self.clock.latest_stall_s)
 
     def _adopt_incarnation(self, member: Member, incarnation: Incarnation) -> bool:
         """Return False for a delayed message of a process that has ended."""
