@@ -56,6 +56,16 @@ def test_outage_leaves_one_event_and_one_past_alarm(fault):
     run_health_script(play_script)
 
 
+def test_step_of_the_detector_time_is_not_recorded_as_an_outage():
+    async def play_script(cluster, _operator):
+        cluster.inject_frontend_fault("frontend-clock", offset_s=37)
+        await asyncio.sleep(36)
+        assert "clock_step" in read_alarms(cluster)
+        assert "control_plane_outage" not in [event.kind for event in cluster.read_table(EVENTS).values()]
+
+    run_health_script(play_script)
+
+
 def test_event_outlives_the_term_of_its_controller():
     async def play_script(cluster, _operator):
         name = get_active_controller(cluster)

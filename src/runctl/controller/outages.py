@@ -20,6 +20,7 @@ from runctl.model.events import Event
 from runctl.model.formatting import format_duration, format_tick
 from runctl.model.health import Condition, Health
 from runctl.model.ticks import Tick, to_seconds, to_ticks
+from runctl.runs.tables import REBUILD
 
 COMMIT_INTERVAL_S = 1.0
 # Longer than two commit intervals and an ordinary change of controller together.
@@ -33,22 +34,38 @@ class OutageRecorder:
     _membership: Membership
     _clock: DetectorClock
 
-    async def run(self) -> None:
+    def __post_init__(self) -> None:
+        # The latest tick that this term has tried to store, and the monotonic time of that attempt.
+        self._sent_tick: Tick | None = None
+        self._send_time = 0.0
         # Without the detector time, a controller can store no tick, but it is not down.
-        clockless_s = 0.0
+        self._clockless_s = 0.0
+
+    async def run(self) -> None:
         while True:
-            await asyncio.sleep(COMMIT_INTERVAL_S)
             with contextlib.suppress(StoreUnavailableError):
-                (entry,) = (await self._store.etcd.get_keys([CONTROLLER_TICK.prefix])).entries
-                if (tick := self._clock.get_confirmed_tick()) is None:
-                    clockless_s += COMMIT_INTERVAL_S
-                    continue
-                puts = {entry.key: CONTROLLER_TICK.encode(tick)}
-                if entry.value:
-                    puts |= self._build_records(CONTROLLER_TICK.decode(entry.value), Tick(tick - to_ticks(clockless_s)))
-                result = await self._store.commit(Transaction({entry.key: entry.revision}, puts))
-                if result.outcome is Outcome.APPLIED:
-                    clockless_s = 0.0
+                await self._store_tick()
+            await asyncio.sleep(COMMIT_INTERVAL_S)
+
+    async def _store_tick(self) -> None:
+        keys = [CONTROLLER_TICK.prefix, REBUILD.prefix]
+        entry, rebuild_entry = (await self._store.etcd.get_keys(keys)).entries
+        now, tick = asyncio.get_running_loop().time(), self._clock.get_confirmed_tick()
+        if tick is None:
+            self._clockless_s += COMMIT_INTERVAL_S
+            return
+        start_tick = CONTROLLER_TICK.decode(entry.value) if entry.value else tick
+        if start_tick == self._sent_tick:
+            # The monotonic clock does not take a step of the detector time for an outage.
+            start_tick = Tick(tick - to_ticks(now - self._send_time))
+        elif rebuild_entry.value:
+            # The store was rolled back, so its tick gives the age of the copy. The recovery has its own events.
+            start_tick = tick
+        puts = self._build_records(start_tick, Tick(tick - to_ticks(self._clockless_s)))
+        puts[entry.key] = CONTROLLER_TICK.encode(tick)
+        self._sent_tick, self._send_time = tick, now
+        if (await self._store.commit(Transaction({entry.key: entry.revision}, puts))).outcome is Outcome.APPLIED:
+            self._clockless_s = 0.0
 
     def _build_records(self, start_tick: Tick, end_tick: Tick) -> dict[str, bytes]:
         spec, duration_s = self._membership.spec, to_seconds(end_tick - start_tick)
