@@ -55,21 +55,26 @@ class SimulatedApiServer:
     async def commit_change(self, edit, on_commit=lambda: None):
         """Return whether `edit` was committed. Raise OutcomeUnknownError if writers do not confirm its windows."""
         try:
-            change, revision = await prepare_change(self._cluster, self._mirror.store, edit)
+            change, outcome = await commit_edit(self._cluster, self._mirror.store, self._mirror.commit, edit)
         except (TransportError, StoreUnavailableError):
             return False
-        result = build_stored_result(change, {})
-        if (await self._mirror.commit(change.build_transaction(revision))).outcome is not Outcome.APPLIED:
+        if outcome is not Outcome.APPLIED:
             return False
         on_commit()
-        await confirm_opened_windows(self._delivery, result)
+        await confirm_opened_windows(self._delivery, build_stored_result(change, {}))
         return True
 
 
-async def prepare_change(cluster, store, edit):
-    """Return the change that `edit` makes to the control record in `store`, and that record's revision."""
-    [entry], _ = await store.get_keys([CONTROL.prefix])
-    control = CONTROL.decode(entry.value) if entry.value else None
-    change = ControlChange(control, cluster.spec, cluster.get_present_tick(), "operator")
-    edit(change)
-    return change, entry.revision
+async def commit_edit(cluster, store, commit, edit):
+    """Apply `edit` to the control record in `store`, and return the change and the outcome of `commit`.
+
+    Like a real API server, this decides again if the controller has changed the record since it was read.
+    """
+    while True:
+        [entry], _ = await store.get_keys([CONTROL.prefix])
+        control = CONTROL.decode(entry.value) if entry.value else None
+        change = ControlChange(control, cluster.spec, cluster.get_present_tick(), "operator")
+        edit(change)
+        result = await commit(change.build_transaction(entry.revision))
+        if result.outcome is not Outcome.REFUSED:
+            return change, result.outcome

@@ -18,7 +18,7 @@ from runctl.protocol.windows import DeliverWindows
 from runctl.runs import dumps, transitions
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
-from tests.simulation.alert_path import list_relay_nodes, prepare_change
+from tests.simulation.alert_path import commit_edit, list_relay_nodes
 from tests.simulation.store import RemoteStore
 from tests.simulation.virtual_cluster import PARTITION
 
@@ -56,8 +56,7 @@ class Operator:
         await self.record_alert(self.build_alert(trigger_age_s, is_drill))
 
     async def record_alert(self, alert):
-        while await self.commit_change(lambda change: dumps.record_alert(change, alert)) is Outcome.REFUSED:
-            pass
+        await self.commit_change(lambda change: dumps.record_alert(change, alert))
 
     async def deliver_alert(self, alert):
         """Give `alert` to the agents that can be reached, without etcd."""
@@ -119,9 +118,8 @@ class Operator:
 
     async def commit_change(self, edit):
         with contextlib.suppress(TransportError, StoreUnavailableError):
-            change, revision = await prepare_change(self._cluster, self._store, edit)
-            result = await self._store.commit(change.build_transaction(revision))
-            if result.outcome is Outcome.APPLIED and change.control.last_run_number != change.original.last_run_number:
+            change, outcome = await commit_edit(self._cluster, self._store, self._store.commit, edit)
+            if outcome is Outcome.APPLIED and change.control.last_run_number != change.original.last_run_number:
                 self.started_run_numbers.append(change.control.last_run_number)
-            return result.outcome
+            return outcome
         return None

@@ -46,7 +46,7 @@ async def play_dump_on_reserve(cluster, oracle, _faults, _is_tolerated, *, is_ra
     assert set(await count_raw_writers(3)) == run_nodes
 
     await operator.send_alert()
-    assert sorted((await count_raw_writers(0.5)).values()) == sorted(balanced_counts.values())
+    assert await count_raw_writers(0.5) == balanced_counts
     await count_raw_writers(cluster.spec.dump.duration_s)
     assert set(await count_raw_writers(0.5)) == run_nodes
     await asyncio.sleep(cluster.spec.ring_depth_s + 1)
@@ -55,7 +55,7 @@ async def play_dump_on_reserve(cluster, oracle, _faults, _is_tolerated, *, is_ra
         disk.total_bytes = DISK_BYTES
     await asyncio.sleep(2.5)
     await operator.send_alert()
-    assert sorted((await count_raw_writers(0.5)).values()) == sorted(balanced_counts.values())
+    assert await count_raw_writers(0.5) == balanced_counts
     await scenario.settle_runs(cluster, operator)
     await asyncio.sleep(0.5)
     assert await oracle.check_stored_logs(operator) == 0

@@ -102,7 +102,7 @@ def test_rack_that_receives_nothing_loses_its_slots(seed):
         await asyncio.sleep(5)
         assert cluster.daemons[get_active_controller(cluster)].active.membership.alive_nodes.keys() >= set(names)
 
-    scenario.run_script(play_script, seed)
+    scenario.run_script(play_script, seed, max_age_s=1.5)
 
 
 def test_stalled_server_does_not_expire_with_another_rack():
