@@ -144,7 +144,5 @@ def check_deferred_stops(record):
             if alert["body"].get("is_drill"):
                 continue
             is_later = stops and all(alert["end_time"] < stop["start_time"] for stop in stops)
-            # An alert without a number is not in etcd yet, so a stop may legitimately precede it.
-            dump = alert["response"]
-            if is_later and dump["number"] and int(run["stop_tick"]) < int(dump["stop_tick"]):
-                yield f"run={run['number']} stopped before the end of dump={dump['number']}"
+            if is_later and int(run["stop_tick"]) < int(alert["response"]["stop_tick"]):
+                yield f"run={run['number']} stopped before the end of the dump of alert={alert['body']['id']}"

@@ -224,7 +224,7 @@ class Scenario:
 
         self._wait_until("pending_ticks=0", is_settled)
         stop_ticks = {
-            stream: max(int(window["stop_tick"]) for window in self._client.get_json(path))
+            stream: max((int(window["stop_tick"]) for window in self._client.get_json(path)), default=0)
             for stream, path in [("reduced", "/runs"), ("raw", "/dumps")]
         }
         self._wait_until(f"followers at {stop_ticks}", lambda: self.workload.have_followers_reached(stop_ticks))
