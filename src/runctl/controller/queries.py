@@ -15,6 +15,7 @@ from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.controller.throttling import QueryThrottle
 from runctl.frontend.clock import DetectorClock
+from runctl.model.extents import Extent
 from runctl.model.followers import FollowerStatus
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition
@@ -254,8 +255,9 @@ class SlotQueries:
                 exists = (spec and stream in spec.streams) or (record and stream in record.logs)
                 if exists and request.stream in (None, stream):
                     layouts.append(self._build_log_layout(slot, stream, request.start_tick, request.end_tick))
-        nodes = sorted({replica.node for layout in layouts for extent in layout.extents for replica in extent.replicas})
-        members = list(filter(None, map(self._membership.members.get, nodes)))
+        nodes = {replica.node for layout in layouts for extent in layout.extents for replica in extent.replicas}
+        nodes.update(*(layout.fallback_nodes for layout in layouts))
+        members = list(filter(None, map(self._membership.members.get, sorted(nodes))))
         addresses = {member.node.name: member.node.address for member in members}
         unreachable_nodes = list_unreachable_nodes(self._membership)
         down_nodes = [
@@ -276,7 +278,16 @@ class SlotQueries:
             extents=[extent for extent in extents if extent.start_tick < end_tick and start_tick < extent.end_tick],
             losses=self._table.losses.list_losses(slot, stream, start_tick, end_tick),
             pending=pending,
+            fallback_nodes=self._list_fallback_nodes(slot, extents),
         )
+
+    def _list_fallback_nodes(self, slot: SlotId, extents: list[Extent]) -> list[str]:
+        """An extent lists the new copies of ticks that were saved again only after repair has found them."""
+        alive_nodes, copysets = self._membership.alive_nodes.keys(), {extent.replicas for extent in extents}
+        if all(any(replica.node in alive_nodes for replica in copyset) for copyset in copysets):
+            return []
+        nodesets = [lease.nodeset for lease in self._table.get_record(slot).leases]
+        return sorted(alive_nodes & {replica.node for replicas in (*copysets, *nodesets) for replica in replicas})
 
     def _get_log_progress(self, request: GetLogProgress) -> LogProgressList:
         logs = []

@@ -49,14 +49,19 @@ class LogReader:
         if isinstance(record, Gap):
             return [build_gap_chunk(record)]
         request = ReadLog(layout.slot, layout.stream, start_tick, record.end_tick, max_bytes)
-        return [replace(chunk, epoch=record.epoch) for chunk in await self._read_any_replica(layouts, record, request)]
+        chunks = await self._read_any_replica(layouts, record, layout.fallback_nodes, request)
+        return [replace(chunk, epoch=record.epoch) for chunk in chunks]
 
-    async def _read_any_replica(self, layouts: LogLayoutList, extent: Extent, request: ReadLog) -> list[Chunk]:
-        loop = asyncio.get_running_loop()
-        nodes = [replica.node for replica in extent.replicas if replica.node in layouts.storage_addresses]
+    async def _read_any_replica(
+        self, layouts: LogLayoutList, extent: Extent, fallback_nodes: list[str], request: ReadLog
+    ) -> list[Chunk]:
+        """All copies of a tick are equal, so a node that `extent` does not list can answer too."""
+        loop, listed_nodes = asyncio.get_running_loop(), [replica.node for replica in extent.replicas]
+        nodes = [node for node in dict.fromkeys(listed_nodes + fallback_nodes) if node in layouts.storage_addresses]
         nodes.sort(
             key=lambda node: (
                 node in layouts.unavailable_nodes,
+                node not in listed_nodes,
                 self._suspected_until.get(node, 0) > loop.time(),
                 self._read_counts[node],
             )

@@ -102,6 +102,8 @@ class LogLayout(Struct, kw_only=True):
     losses: list[Gap]
     # The ranges before `saved_tick` that are neither saved nor decided as gaps.
     pending: list[TickRange] = []
+    # If all nodes of one of `extents` are down: the nodes to which a writer may have saved its ticks again.
+    fallback_nodes: list[str] = []
 
     def find_readable_end(self, start_tick: Tick) -> Tick:
         """Return the end of the saved range from `start_tick`. It is not after `start_tick` if that is pending."""
@@ -110,7 +112,7 @@ class LogLayout(Struct, kw_only=True):
 
 class LogLayoutList(Message):
     layouts: list[LogLayout]
-    # Both cover only the nodes that the extents of `layouts` list.
+    # Both cover only the nodes that `layouts` list.
     storage_addresses: dict[str, Address]
     unavailable_nodes: list[str]
 

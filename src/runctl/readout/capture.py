@@ -32,6 +32,7 @@ from runctl.model.ticks import (
     to_seconds,
     to_ticks,
 )
+from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.frontend import RingData
 from runctl.protocol.leases import (
     WORKING_STATES,
@@ -93,6 +94,8 @@ class SlotCapture:
         declared_rates = {Stream.RAW: slot.spec.raw_bytes_per_s, Stream.REDUCED: slot.spec.reduced_bytes_per_s}
         self._bytes_per_tick = {stream: max(1, declared_rates[stream]) / TICKS_PER_SECOND for stream in self.writers}
         self._active_streams: set[Stream] = set()
+        # The ring's oldest tick when this writer last did not lack capacity.
+        self._capacity_tick: Tick | None = None
         self._peak_age_ticks, self._min_headroom_ticks = 0, int(MAX_TICK)
 
     def set_assignment(self, slot: AssignedSlot, lease: Lease) -> None:
@@ -239,7 +242,12 @@ class SlotCapture:
 
     def record_overruns(self, oldest_tick: Tick, was_frontend_down: bool = False) -> None:
         """Record the requested ticks that have left the ring. The read that ends an outage reveals the last ones."""
-        if self.is_preceded:
+        if not self.lacks_capacity or self._capacity_tick is None:
+            self._capacity_tick = oldest_tick
+        # After a blackout, a full standby leads for the moment in which its owner has yet to connect. The ticks that
+        # expire then were not lost for lack of capacity, so it leaves their reason to the owner.
+        is_shortage_new = self.lacks_capacity and oldest_tick - self._capacity_tick < to_ticks(STALL_TIMEOUT_S)
+        if self.is_preceded or is_shortage_new:
             return
         state = CaptureState.FRONTEND_UNREACHABLE if was_frontend_down else self.state
         self.merge_peer_reports()

@@ -159,3 +159,12 @@ def test_queued_ticks_are_not_lost_when_they_leave_the_ring():
     owner.record_overruns(to_ticks(102))
     assert owner.writers[STREAM].losses == [Gap(to_ticks(101), to_ticks(102), GapReason.RING_OVERRUN)]
     assert owner.update_statistics(1.0, to_ticks(112)) == (11.5, -2)
+
+
+@pytest.mark.parametrize(("duration_s", "expected_reasons"), [(0.5, []), (1.5, [GapReason.NO_CAPACITY])])
+def test_standby_attributes_losses_to_its_capacity_only_after_lacking_it_for_1_s(duration_s, expected_reasons):
+    _, standby = create_captures()
+    standby.lacks_capacity, standby.state = True, CaptureState.NO_CAPACITY
+    for oldest_s in (102, 102 + duration_s):
+        standby.record_overruns(to_ticks(oldest_s))
+    assert [gap.reason for gap in standby.writers[STREAM].losses] == expected_reasons

@@ -1,5 +1,11 @@
-"""Tells each readout process its leases."""
+"""Tells each readout process its leases, and which of its saved ticks it must save again.
 
+When every node of a copyset is down, the only other copy of its newest ticks is in the ring, for a few more seconds.
+The slot's leases need not change then, because its nodeset may have enough other nodes. So the failure of a storage
+node checks the slots that may have data on it.
+"""
+
+from collections import defaultdict
 from collections.abc import Callable
 
 from runctl.controller.servers.membership import Member, Membership
@@ -8,7 +14,7 @@ from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.model.directives import Directives
-from runctl.model.extents import list_extent_ranges
+from runctl.model.extents import Extent, list_extent_ranges
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord
 from runctl.model.spec import SlotSpec
@@ -33,8 +39,12 @@ class AssignmentPublisher:
         self._membership = membership
         self._get_directives = get_directives
         self._work = work
-        # What the latest assignment of each slot had, if it had any.
+        # The storage nodes of each slot's extents and leases at its latest assignment, and the same by node.
+        self._nodes_by_slot: dict[SlotId, set[str]] = {}
+        self._slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
+        # For each slot of whose nodes `replica_count` are down: the ranges that its latest assignment listed.
         self._unavailable_ranges: dict[SlotId, dict[Stream, list[TickRange]]] = {}
+        membership.change_listeners.append(self._handle_member_change)
         table.record_listeners.append(self._mark_writers)
         progress.listeners.append(self._check_report)
 
@@ -65,12 +75,31 @@ class AssignmentPublisher:
             else:
                 self._work.add_item(self._send_assignment, writer.node, WorkPriority.LEASES)
 
+    def _handle_member_change(self, member: Member) -> None:
+        if member.node.kind is NodeKind.STORAGE and not member.is_alive:
+            self._work.add_item(self._check_failed_node, member.node.name, WorkPriority.LEASES)
+
+    def _check_failed_node(self, node: str) -> None:
+        for slot in sorted(filter(self._may_lack_copyset, self._slots_by_node[node])):
+            self._unavailable_ranges.setdefault(slot, {})
+            self._work.add_item(self._check_slot, slot, WorkPriority.FENCES)
+
     def _check_report(self, report: ReportProgress) -> None:
         """A standby can report its dead owner's last extents after their nodes are known to be down."""
-        for progress in report.slots if self._unavailable_ranges else ():
-            for stream, ranges in self._unavailable_ranges.get(progress.slot, {}).items():
-                if subtract_ranges(self._list_unavailable_ranges(progress.slot, stream), ranges):
-                    self.mark_member(self._membership.members[report.writer.node])
+        for progress in report.slots:
+            if progress.slot in self._unavailable_ranges:
+                self._work.add_item(self._check_slot, progress.slot, WorkPriority.FENCES)
+
+    def _check_slot(self, slot: SlotId) -> None:
+        """Send the slot's writers an assignment if ticks have become unavailable since their last."""
+        record, sent_ranges = self._table.get_record(slot), self._unavailable_ranges.get(slot, {})
+        if any(
+            subtract_ranges(self._list_unavailable_ranges(slot, stream), sent_ranges.get(stream, []))
+            for stream in record.logs
+        ):
+            for lease in record.list_valid_leases():
+                if lease.writer:
+                    self._work.add_item(self._send_assignment, lease.writer.node, WorkPriority.LEASES)
 
     def _build_assignment(self, member: Member) -> Assignment:
         spec = self._membership.spec
@@ -95,16 +124,37 @@ class AssignmentPublisher:
             for stream in spec.streams
         }
         unavailable_ranges = {stream: self._list_unavailable_ranges(slot, stream) for stream in spec.streams}
+        self._index_nodes(spec)
         self._unavailable_ranges.pop(slot, None)
-        if any(unavailable_ranges.values()):
+        if any(unavailable_ranges.values()) or self._may_lack_copyset(slot):
             self._unavailable_ranges[slot] = unavailable_ranges
         losses = {stream: self._progress.losses[slot, stream] for stream in spec.streams}
         return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges, losses)
 
+    def _index_nodes(self, spec: SlotSpec) -> None:
+        """The writers save only to their leases' nodes, so the index is complete until the next assignment."""
+        slot = spec.slot
+        replica_sets = {lease.nodeset for lease in self._table.get_record(slot).leases}
+        replica_sets |= {extent.replicas for stream in spec.streams for extent in self._list_extents(slot, stream)}
+        for node in self._nodes_by_slot.get(slot, ()):
+            self._slots_by_node[node].discard(slot)
+        self._nodes_by_slot[slot] = {replica.node for replicas in replica_sets for replica in replicas}
+        for node in self._nodes_by_slot[slot]:
+            self._slots_by_node[node].add(slot)
+
+    def _may_lack_copyset(self, slot: SlotId) -> bool:
+        unavailable_count = sum(not self._is_available(node) for node in self._nodes_by_slot[slot])
+        return unavailable_count >= self._membership.spec.replica_count
+
+    def _is_available(self, node: str) -> bool:
+        return node in self._membership.alive_nodes and node not in self._get_directives().lost_nodes
+
+    def _list_extents(self, slot: SlotId, stream: Stream) -> list[Extent]:
+        return [*self._table.extents.list_values(slot, stream), *self._progress.extents[slot, stream]]
+
     def _list_unavailable_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
-        alive_nodes, lost_nodes = self._membership.alive_nodes, self._get_directives().lost_nodes
         return list_extent_ranges(
             extent
-            for extent in [*self._table.extents.list_values(slot, stream), *self._progress.extents[slot, stream]]
-            if not any(replica.node in alive_nodes and replica.node not in lost_nodes for replica in extent.replicas)
+            for extent in self._list_extents(slot, stream)
+            if not any(self._is_available(replica.node) for replica in extent.replicas)
         )
