@@ -85,8 +85,8 @@ class RacingClients:
             ],
         )
 
-    def reopen_run(self, closing_command: Command, opening_command: Command, timeout_s: float) -> None:
-        """Stop or pause the first partition's run, and return as soon as a run is running again, or after `timeout_s`.
+    def reopen_run(self, closing_command: Command, opening_command: Command, timeout_s: float) -> bool:
+        """Stop or pause the first partition's run. Return True as soon as a run is running, or False after `timeout_s`.
 
         A command that is unanswered by then is still awaited. The commands are recorded like those of the clients.
         """
@@ -102,7 +102,8 @@ class RacingClients:
                 # The command is refused while the run is stopping, and after a racing client has sent it.
                 run = send_command(opening_command) or send_command(Command.READ)
                 if run and run.state == RunState.RUNNING:
-                    return
+                    return True
+        return False
 
     @contextlib.contextmanager
     def _open_clients(self) -> Iterator[list[Client]]:

@@ -62,8 +62,11 @@ def _inject_fault(cluster: SimulatedCluster, action: Action) -> None:
 def _stop_control_plane(cluster: SimulatedCluster, action: Action) -> None:
     """Agents restart a killed process at once, so `kill` pauses the processes for the outage and then kills them."""
     method, _, roles = action.target.partition("/")
-    kinds = list(map(NodeKind, roles.split(",")))
-    targets = list_process_targets(cluster.spec, *kinds)
+    if roles in cluster.spec.nodes_by_name:
+        kinds, targets = [], [f"process/{roles}"]
+    else:
+        kinds = list(map(NodeKind, roles.split(",")))
+        targets = list_process_targets(cluster.spec, *kinds)
     if method == FaultKind.NETWORK_PARTITION:
         peers = [f"role/{kind}" for kind in kinds]
         cluster.inject_fault(method, ALL_SERVERS, peers=peers, duration_s=action.duration_s)

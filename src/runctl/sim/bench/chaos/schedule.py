@@ -77,7 +77,7 @@ _RESTARTING_KINDS = (
 @dataclass(frozen=True, eq=False)
 class Action:
     kind: ActionKind
-    # As for `sim fault`, "slots/N,N,...", or "FAULT_KIND/ROLE,ROLE" for a control outage.
+    # As for `sim fault`, "slots/N,N,...", or for a control outage "FAULT_KIND/ROLE,ROLE" or "slow-cpu/NODE".
     target: str
     impact: Impact = field(default_factory=Impact)
     duration_s: float = 0.0
@@ -151,7 +151,8 @@ class Scheduler:
                 targets = [
                     f"{method}/{roles}" for method in methods for roles in ("controller", "etcd", "controller,etcd")
                 ]
-                targets += [f"{FaultKind.SLOW_CPU}/controller"] * len(methods)
+                active_nodes = [name for name in leader_nodes if spec.nodes_by_name[name].kind is NodeKind.CONTROLLER]
+                targets += [f"{FaultKind.SLOW_CPU}/{name}" for name in (NodeKind.CONTROLLER, *active_nodes)] * 2
             case "first-rack":
                 targets = [f"rack/{spec.servers[0].rack}"]
             case "snapshot":

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from itertools import cycle, islice
+from typing import Any
 
 from runctl.api.schemas.runs import GapInfo
 from runctl.model.gaps import GapReason
@@ -84,9 +85,10 @@ class ChaosTrial:
         self._monitor = RecoveryMonitor(cluster)
         self._sampler = ResourceSampler(cluster)
         self._executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
-        self._futures: list[Future[None]] = []
+        self._futures: list[Future[Any]] = []
         self._alerts: list[AcknowledgedAlert] = []
         self._reopenings = cycle(REOPENING_COMMANDS)
+        self._reopened_run_count = 0
         self._stopped = threading.Event()
         self._max_load_average = 0.0
         self._max_sync_latency_s = 0.0
@@ -236,6 +238,7 @@ class ChaosTrial:
             reopening = self._executor.submit(self._clients.reopen_run, *next(self._reopenings), REOPENING_TIMEOUT_S)
             self._futures.append(reopening)
             wait([reopening], REOPENING_TIMEOUT_S)
+            self._reopened_run_count += reopening.done() and reopening.result()
         execution.refusal = perform_action(self._cluster, execution.action, self._alerts)
         execution.end_time = time.monotonic()
         if execution.action.kind is FaultKind.SNAPSHOT_DISK:
@@ -271,6 +274,8 @@ class ChaosTrial:
         ]
         return {
             "fault_count": len(faults),
+            "control_outage_count": len(outages),
+            "reopened_run_count": self._reopened_run_count,
             "uncontrolled_rack_fault_count": sum(
                 any(outage.start_time < fault.start_time < outage.end_time for outage in outages)
                 for fault in rack_faults
