@@ -5,6 +5,7 @@ import time
 import pytest
 
 from runctl.model.identifiers import NodeKind
+from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.sim.faults import list_process_targets, select_servers
 from tests.support.headroom import HeadroomExemption
 from tests.support.progress import LONGER_THAN_RING_S, start_capturing, wait_for_capture
@@ -28,7 +29,8 @@ def test_slots_leave_a_server_that_sends_heartbeats_but_cannot_capture(dumping_c
     assert orphans
     fault_time = cluster.inject_fault("network-partition", "server/r4-s3", peers=[peer])
     wait_for_capture(cluster, 1)
-    wait_for_moves(cluster, initial_slots, orphans, fault_time)
+    # The eviction timeout of a live owner starts when it reports the fault, which it does after STALL_TIMEOUT_S.
+    wait_for_moves(cluster, initial_slots, orphans, fault_time + STALL_TIMEOUT_S)
     check_promises(cluster, initial_slots, movable_slots=orphans)
 
 

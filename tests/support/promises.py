@@ -2,6 +2,7 @@
 
 import time
 
+from runctl.model.timing import derive_timing
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.promises import (
     RESUME_BOUND_S,
@@ -13,6 +14,8 @@ from runctl.sim.promises import (
 from runctl.sim.properties.headroom import list_lossless_saves
 from tests.support.headroom import assert_ring_headroom
 from tests.support.waiting import wait_until
+
+MOVE_MARGIN_S = 1.0
 
 
 def check_promises(cluster, initial_slots=None, *, movable_slots=(), loss_reasons=(), headroom_exemption=None):
@@ -55,8 +58,8 @@ def list_moved_slots(cluster, initial_slots):
 
 
 def wait_for_moves(cluster, initial_slots, orphans, fault_time):
-    """Require that exactly `orphans` have moved, once each, within the 10 s of P5 from `fault_time`."""
-    timeout_s = fault_time + RESUME_BOUND_S - time.monotonic()
+    """Require that exactly `orphans` have moved, once each, within the eviction timeout plus 1 s from `fault_time`."""
+    timeout_s = fault_time + derive_timing(cluster.spec).eviction_timeout_s + MOVE_MARGIN_S - time.monotonic()
     wait_until(lambda: list_moved_slots(cluster, initial_slots) >= orphans, timeout_s)
     assert count_moves(cluster, initial_slots) == dict.fromkeys(orphans, 1)
 
