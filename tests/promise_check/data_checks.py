@@ -197,17 +197,16 @@ def check_followers(record):
     followed_blocks = defaultdict(list)
     for slot in record["slots"]:
         for call in list_calls(record, f"/slots/{slot}/log"):
-            if "final_tick" not in call:
+            if "end_tick" not in call["parameters"]:
                 followed_blocks[slot, call["parameters"]["stream"]] += call["response"]
     for (slot, stream), blocks in followed_blocks.items():
         is_contiguous = all(earlier["end_tick"] == later["start_tick"] for earlier, later in pairwise(blocks))
-        if not blocks or not is_contiguous or any(block["corrupt_ticks"] for block in blocks):
+        is_missing = not blocks and any(window_stream == stream for _, window_stream, _ in list_windows(record))
+        if is_missing or not is_contiguous or any(block["corrupt_ticks"] for block in blocks):
             yield f"the follower of slot={slot} stream={stream} received no data, a discontinuity or a corrupt fragment"
             continue
         rows = [row for block in blocks for row in block["fragments"]]
-        if any(later[2] < earlier[2] for earlier, later in pairwise(rows)):
-            yield f"the follower of slot={slot} stream={stream} received a decreasing epoch"
-        # Two writers can save one tick, and until it is committed either's epoch may be shown for it.
+        # Two writers can save one tick, and a read without an end may show either's epoch. See `final_reads`.
         followed = {(*row[:2], *row[3:]) for row in rows}
         for label, log in iterate_logs(record):
             if (log["slot"], log["stream"]) == (slot, stream):
@@ -227,6 +226,11 @@ def check_epochs(record):
     for (slot, epoch), processes in owners.items():
         if len(processes) > 1:
             yield f"slot={slot} epoch={epoch} has several owners={sorted(processes)}"
+    for slot in record["slots"]:
+        for call in list_calls(record, f"/slots/{slot}/log"):
+            page_epochs = [row[2] for block in call["response"] for row in block["fragments"]]
+            if page_epochs != sorted(page_epochs):
+                yield f"the page of slot={slot} with parameters={call['parameters']} has a decreasing epoch"
     for _, log in iterate_logs(record):
         epochs[log["slot"], log["stream"]].update((start_tick, epoch) for start_tick, _, epoch in log["spans"])
     for (slot, stream), spans in epochs.items():

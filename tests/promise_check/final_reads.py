@@ -4,14 +4,13 @@ from tests.promise_check.record import iterate_logs, list_calls
 
 
 def collect_final_fragments(record, slot, stream):
-    """Return the fragments that were read after the API had reported a final tick beyond their end."""
+    """Return the fragments that were read with a final tick as `end_tick`."""
     return {
         tuple(row)
         for call in list_calls(record, f"/slots/{slot}/log")
-        if call["parameters"]["stream"] == stream
+        if call["parameters"]["stream"] == stream and "end_tick" in call["parameters"]
         for block in call["response"]
         for row in block["fragments"]
-        if row[1] <= call.get("final_tick", 0)
     }
 
 

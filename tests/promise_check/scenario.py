@@ -163,11 +163,18 @@ class Scenario:
             )
 
     def starve_all_controllers(self):
-        """The racing operators go on, and a run is stopped first, so that they start one during the fault."""
+        """A run starts during the fault, which then outlasts the ring. The racing operators go on."""
         targets, options = self._list_processes("controller"), ["--cpu-percent=1"]
         with self._inject_fault("slow-cpu", *targets, options=options, hides_progress=True):
+            (run,) = self._client.get_json("/runs", limit=1)
             self._client.send_run_command("stop")
-            time.sleep(2 * LONG_FAULT_S)
+
+            def is_later_run_running():
+                is_running = request_running_state(self._client)
+                return is_running and self._client.get_json("/runs", limit=1)[0]["number"] > run["number"]
+
+            self._wait_until("start with starved controllers", is_later_run_running)
+            time.sleep(LONG_FAULT_S)
 
     def advance_frontend_clock(self):
         """One module's clock is 30 s ahead when an alert arrives."""

@@ -31,8 +31,7 @@ def request_running_state(client):
     return run["state"] == "running" and not run["deferred_action"]
 
 
-def read_log_page(client, slot, stream, start_tick):
-    parameters = {"stream": stream, "start_tick": start_tick, "wait_s": 1}
+def read_log_page(client, slot, **parameters):
     call = client.call_api("GET", f"/slots/{slot}/log", parameters, decode_body=summarize_log_page)
     if call["status"] != 200:
         raise ScenarioError(f"the follower of slot={slot} received {call['response']}")
@@ -110,17 +109,16 @@ class Workload:
 
     def _follow_log(self, client, slot, stream):
         while not self._reads_ended.wait(0.1):
-            call = read_log_page(client, slot, stream, self._follower_ticks[slot, stream])
+            call = read_log_page(client, slot, stream=stream, start_tick=self._follower_ticks[slot, stream], wait_s=1)
             if call["response"]:
                 self._follower_ticks[slot, stream] = call["response"][-1]["end_tick"]
 
     def _follow_final_log(self, client, slot, stream):
-        """This follower stays behind the final tick, where epochs no longer change."""
+        """This follower reads only up to the final tick, below which the log's epochs no longer change."""
         next_tick = 0
         while not self._reads_ended.wait(2 * POLL_INTERVAL_S):
             final_tick = int(client.get_json(f"/slots/{slot}")["final_ticks"][stream])
             if next_tick < final_tick:
-                call = read_log_page(client, slot, stream, next_tick)
-                call["final_tick"] = final_tick
+                call = read_log_page(client, slot, stream=stream, start_tick=next_tick, end_tick=final_tick)
                 if call["response"]:
-                    next_tick = min(final_tick, call["response"][-1]["end_tick"])
+                    next_tick = call["response"][-1]["end_tick"]
