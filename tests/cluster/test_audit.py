@@ -24,7 +24,7 @@ from runctl.sim.frontend.ledger import read_ledgers
 from runctl.sim.profiles import PROFILES, build_profile
 from runctl.storage.offline import list_log_files
 from runctl.transport.errors import AuthenticationError
-from runctl.transport.tcp import TcpNetwork
+from runctl.transport.tcp import FrontendNetwork
 from tests.support import tampering
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.live_keys import read_live_table, update_live_keys
@@ -94,10 +94,12 @@ def test_audit_fails_when_one_grid_cell_is_changed_in_etcd(captured, mutation, e
     cluster, run = captured
     start_tick = run.start_tick + to_ticks(0.5)
     committed = read_live_table(cluster, EXTENTS, *MUTATED_LOG)
-    extents, losses = mutation(list(committed.values()), start_tick, start_tick + cluster.spec.grid_ticks)
+    extents, losses = mutation(
+        [extent for page in committed.values() for extent in page], start_tick, start_tick + cluster.spec.grid_ticks
+    )
     changes = dict.fromkeys(committed)
-    for table, values in [(EXTENTS, extents), (LOSSES, losses)]:
-        changes |= {table.build_key(*MUTATED_LOG, value.start_tick): table.encode(value) for value in values}
+    changes |= {EXTENTS.build_key(*MUTATED_LOG, extent.start_tick): EXTENTS.encode((extent,)) for extent in extents}
+    changes |= {LOSSES.build_key(*MUTATED_LOG, loss.start_tick): LOSSES.encode(loss) for loss in losses}
     previous_values = update_live_keys(cluster, changes)
     try:
         check_audit_failure(cluster, expected_kind)
@@ -180,7 +182,7 @@ def test_standalone_frontend_serves_only_holders_of_its_key(tmp_path):
     arguments = ["sim", "frontend", *options, "--address", str(address)]
 
     async def read_ring(client_key):
-        connection = await TcpNetwork([client_key]).connect(address)
+        connection = await FrontendNetwork([client_key]).connect(address)
         with contextlib.closing(connection):
             return await connection.call(ReadRings([RingRead(3, Stream.RAW, 0, MAX_TICK, 2**26)]), 10)
 

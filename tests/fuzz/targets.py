@@ -29,7 +29,7 @@ from runctl.transport.codec import decode_value, encode_value
 from runctl.transport.datagrams import decode_datagram
 from runctl.transport.errors import FrameError
 from runctl.transport.frames import FrameKind, FrameReader, FrameWriter, compute_mac
-from runctl.transport.handshake import HELLO, negotiate_version
+from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION, HELLO, check_version
 from tests.support.storage_node import LOG_ID, build_chunk
 
 KEY = b"k" * 32
@@ -111,7 +111,7 @@ def check_network_frames(data):
             with suppress(FrameError):
                 receive_frames(stream, receive_size)
         with suppress(FrameError):
-            negotiate_version(content[: HELLO.size].ljust(HELLO.size))
+            check_version(content[: HELLO.size].ljust(HELLO.size), DAEMON_PROTOCOL_VERSION)
         decode_datagram([KEY], content)
         return
     message_type = type(MESSAGES[mode])

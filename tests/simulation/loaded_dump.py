@@ -239,10 +239,11 @@ class LoadedWorld(VirtualCluster):
         present_tick, [dump] = self.get_present_tick(), self.read_table(DUMPS).values()
         sources = index_ledgers([Ledger(self._plan, [read_session(self._session_path)])], present_tick)
         data, losses = defaultdict(list), defaultdict(list)
-        for key, extent in self.read_table(EXTENTS).items():
-            data[parse_log_key(EXTENTS, key)].append(
-                ContentRange(extent.start_tick, extent.end_tick, None, extent.epoch)
-            )
+        for key, page in self.read_table(EXTENTS).items():
+            for extent in page:
+                data[parse_log_key(EXTENTS, key)].append(
+                    ContentRange(extent.start_tick, extent.end_tick, None, extent.epoch)
+                )
         for key, loss in self.read_table(LOSSES).items():
             losses[parse_log_key(LOSSES, key)].append(ContentRange(loss.start_tick, loss.end_tick, loss.reason))
             self.metrics.lost_s[str(loss.reason)] += to_seconds(loss.end_tick - loss.start_tick)

@@ -33,6 +33,16 @@ from tests.simulation.evidence import EvidenceRecorder
 from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
 
 
+def _decode_extents(values):
+    """Return the (log, extent) pairs of the pages among `values`, which are by key."""
+    return {
+        (parse_log_key(EXTENTS, key), extent)
+        for key, value in values.items()
+        if key.startswith(EXTENTS.prefix)
+        for extent in EXTENTS.decode(value)
+    }
+
+
 class Oracle:
     """It patches classes, so each scenario runs in its own process."""
 
@@ -75,7 +85,8 @@ class Oracle:
 
     def _list_values(self, table, log):
         entries = self._cluster.store.entries
-        return [table.decode(entries[key].value) for key in sorted(self._log_keys[table, log] & entries.keys())]
+        values = [table.decode(entries[key].value) for key in sorted(self._log_keys[table, log] & entries.keys())]
+        return [extent for page in values for extent in page] if table is EXTENTS else values
 
     def _get_trimmed_tick(self, log):
         entry = self._cluster.store.entries.get(TRIMS.build_key(*log))
@@ -155,9 +166,13 @@ class Oracle:
         for table, key in product((EXTENTS, LOSSES), transaction.puts):
             if key.startswith(table.prefix):
                 self._log_keys[table, parse_log_key(table, key)].add(key)
+        old_extents = _decode_extents({entry.key: entry.value for entry in old_entries})
+        new_extents = _decode_extents(transaction.puts)
         # Only scripts write without comparing.
-        for entry in old_entries if transaction.compares else ():
-            self._check_replaced_entry(entry)
+        if transaction.compares:
+            self._check_replaced_extents(old_extents - new_extents)
+            for entry in old_entries:
+                self._check_replaced_loss(entry)
         checks = {
             SLOTS: self._check_slot_record,
             DIRECTIVES: lambda _, directives: self._lost_nodes.update(directives.lost_nodes),
@@ -169,16 +184,15 @@ class Oracle:
             for key in sorted(key for key in transaction.puts if key.startswith(table.prefix)):
                 old, self._values[key] = self._values.get(key), table.decode(transaction.puts[key])
                 check(old, self._values[key])
+        for log, extent in sorted(new_extents - old_extents):
+            self._check_copies(log, extent)
         for key, value in transaction.puts.items():
-            if key.startswith(EXTENTS.prefix):
-                self._check_copies(parse_log_key(EXTENTS, key), EXTENTS.decode(value))
-            elif key.startswith(LOSSES.prefix) and (loss := LOSSES.decode(value)).reason is not GapReason.STORAGE_LOST:
+            if key.startswith(LOSSES.prefix) and (loss := LOSSES.decode(value)).reason is not GapReason.STORAGE_LOST:
                 assert not self._is_readable(parse_log_key(LOSSES, key)[0], loss), f"P1: {loss} is still in the ring"
 
-    def _check_replaced_entry(self, entry):
-        """Committed data stays until it is trimmed. A loss keeps its reason, unless a timely window is found later."""
-        if entry.key.startswith(EXTENTS.prefix):
-            log, extent = parse_log_key(EXTENTS, entry.key), EXTENTS.decode(entry.value)
+    def _check_replaced_extents(self, extents):
+        """Committed data stays until it is trimmed."""
+        for log, extent in sorted(extents):
             missing = subtract_ranges(list_extent_ranges([extent]), self._list_committed_data(log))
             assert not missing, f"P4: the committed ticks {missing} of {log} were removed"
             if intersect_gaps(self._list_values(LOSSES, log), list_extent_ranges([extent])):
@@ -187,7 +201,10 @@ class Oracle:
                     *self._cluster.damaged_nodes,
                 }
                 assert not survivors, f"F1: {extent} of {log} became a loss, but {survivors} hold it"
-        elif entry.key.startswith(LOSSES.prefix):
+
+    def _check_replaced_loss(self, entry):
+        """A loss keeps its reason, unless a timely window is found later."""
+        if entry.key.startswith(LOSSES.prefix):
             log, loss = parse_log_key(LOSSES, entry.key), LOSSES.decode(entry.value)
             kept = [gap for gap in self._list_values(LOSSES, log) if loss.reason in (gap.reason, GapReason.ALERT_LATE)]
             assert not subtract_gaps([loss], kept), f"P4: the committed {loss} of {log} was changed"
@@ -313,6 +330,7 @@ class Oracle:
 
         return [
             (key, extent)
-            for key, extent in cluster.read_table(EXTENTS).items()
+            for key, page in cluster.read_table(EXTENTS).items()
+            for extent in page
             if [is_complete(key, extent, replica) for replica in extent.replicas] != [True] * cluster.spec.replica_count
         ]

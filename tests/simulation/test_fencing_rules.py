@@ -159,7 +159,12 @@ async def save_window_that_etcd_never_records(cluster, operator):
         await asyncio.sleep(3)
         await operator.send_alert()
         await asyncio.sleep(2 * cluster.spec.ring_depth_s)
-        assert cluster.read_table(EXTENTS)[EXTENTS.build_key(1, Stream.RAW, tick)]
+        pages = [
+            page
+            for key, page in cluster.read_table(EXTENTS).items()
+            if key.startswith(EXTENTS.build_key(1, Stream.RAW))
+        ]
+        assert tick in [extent.start_tick for page in pages for extent in page]
 
 
 @pytest.mark.parametrize("seed", [1, 5])

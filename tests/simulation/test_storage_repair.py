@@ -31,8 +31,12 @@ def read_values(cluster, table, log=LOG):
     return [value for key, value in cluster.read_table(table).items() if key.startswith(table.build_key(*log))]
 
 
+def read_extents(cluster):
+    return [extent for page in read_values(cluster, EXTENTS) for extent in page]
+
+
 def read_parts(cluster, extent):
-    return clip_extents(read_values(cluster, EXTENTS), extent.start_tick, extent.end_tick)
+    return clip_extents(read_extents(cluster), extent.start_tick, extent.end_tick)
 
 
 def read_listed_nodes(cluster, extent):
@@ -173,12 +177,13 @@ async def raise_replica_count(cluster, operator, extent):
 
 async def keep_unlisted_ticks_until_trimmed(cluster, operator, extent):
     key = EXTENTS.build_key(*LOG, extent.start_tick)
+    page = cluster.store.entries[key].value
     cluster.store.apply_transaction(Transaction({}, deletes=[key]))
     await asyncio.sleep(10)
     for node in list_nodes(extent):
         assert list_held_ranges(cluster, node, extent) == [(extent.start_tick, extent.end_tick)]
 
-    cluster.store.apply_transaction(Transaction({}, {key: EXTENTS.encode(extent)}))
+    cluster.store.apply_transaction(Transaction({}, {key: page}))
     # A node that is down during the trim gets it later.
     late_node = list_nodes(extent)[0]
     cluster.kill_node(late_node)
@@ -277,7 +282,7 @@ def test_storage_scenario(play_script):
             await asyncio.sleep(2)
         await operator.controller.call(MoveSlots([0], None, "operator"))
         await asyncio.sleep(1)
-        await play_script(cluster, operator, read_values(cluster, EXTENTS)[0])
+        await play_script(cluster, operator, read_extents(cluster)[0])
 
     result = scenario.run_seed(
         1,

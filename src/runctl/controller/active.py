@@ -258,7 +258,7 @@ class ActiveTerm:
 
     def _create_archive_reconciler(self) -> ArchiveReconciler:
         archive = ArchiveReconciler(
-            self.store, self.membership, self.slots, self._progress, self._clock, self.router, self.watchdog
+            self.store, self.membership, self.slots, self._progress, self._clock, self.router, self.watchdog, self.work
         )
         self._condition_sources.append(archive.health.list_conditions)
         self._disk_sources.append(archive.health.list_disks)
@@ -305,7 +305,7 @@ class ActiveTerm:
 
     def _create_repair_reconciler(self, archive: ArchiveReconciler) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots
-        repair = RepairReconciler(store, membership, slots, archive.copies.list_archived_ranges)
+        repair = RepairReconciler(store, membership, slots, self.work, archive.copies.list_archived_ranges)
         self._condition_sources.append(repair.list_conditions)
         self._drain_blocker_sources.append(repair.list_drain_blockers)
         self.publisher.senders.append(lambda member: send_data_link_peers(membership.spec, member))

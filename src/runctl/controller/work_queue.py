@@ -12,8 +12,8 @@ queues an item when the result arrives.
 import asyncio
 import heapq
 import itertools
-from collections import OrderedDict
-from collections.abc import Callable, Coroutine, Hashable, Iterator
+from collections import OrderedDict, deque
+from collections.abc import Callable, Coroutine, Hashable, Iterable, Iterator
 from enum import IntEnum
 from typing import Any, NamedTuple, TypeVar
 
@@ -68,7 +68,8 @@ class WorkQueue:
         self._due_times: dict[tuple[WorkItem, WorkPriority], float] = {}
         # A heap. An entry whose time differs from `_due_times` has been replaced by an earlier one.
         self._timers: list[tuple[float, int, WorkItem, WorkPriority]] = []
-        self._failures: dict[WorkItem, str] = {}
+        # By the name of each item whose latest call has failed.
+        self._failures: dict[str, str] = {}
 
     def add_item(self, handler: Callable[[KeyT], None], key: KeyT, priority: WorkPriority) -> None:
         """Call `handler(key)` soon. An item that is already queued keeps the more urgent of its two priorities."""
@@ -85,6 +86,21 @@ class WorkQueue:
                 self._changed.notify()
             self._due_times[item, priority] = due_time
             heapq.heappush(self._timers, (due_time, next(self._sequences), item, priority))
+
+    async def run_for_keys(self, handler: Callable[[KeyT], None], keys: Iterable[KeyT], priority: WorkPriority) -> None:
+        """Call `handler` for each of `keys` in order, and return when all have run. A key that fails is not retried."""
+        remaining, finished = deque(keys), asyncio.Event()
+
+        def handle_next_key(_key: None) -> None:
+            self._call_handler(WorkItem(handler, remaining.popleft()))
+            if remaining:
+                self.add_item(handle_next_key, None, priority)
+            else:
+                finished.set()
+
+        if remaining:
+            self.add_item(handle_next_key, None, priority)
+            await finished.wait()
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         """Run a handler's I/O. The task is cancelled with `run`."""
@@ -144,17 +160,21 @@ class WorkQueue:
         deadline = self._read_clock() + budget_s
         while self._priorities:
             item, _ = select_items().popitem(last=False)
-            self._run_item(item, self._priorities.pop(item))
+            priority = self._priorities.pop(item)
+            if not self._call_handler(item):
+                self.add_delayed_item(item.handler, item.key, priority, FAILURE_RETRY_DELAY_S)
             if self._read_clock() >= deadline:
                 return
 
-    def _run_item(self, item: WorkItem, priority: WorkPriority) -> None:
+    def _call_handler(self, item: WorkItem) -> bool:
+        """Return whether it succeeded."""
         try:
             item.handler(item.key)
         except Exception as error:
             # If one slot's data ended this process, it would end each successor too, and no slot would be served.
             self._loop.call_exception_handler({"message": f"work item {item} failed", "exception": error})
-            self._failures[item] = repr(error)
-            self.add_delayed_item(item.handler, item.key, priority, FAILURE_RETRY_DELAY_S)
-        else:
-            self._failures.pop(item, None)
+            self._failures[str(item)] = repr(error)
+            return False
+        if self._failures:
+            self._failures.pop(str(item), None)
+        return True

@@ -2,5 +2,5 @@
 
 from runctl.etcd.keys import ROOT_PREFIX, Table
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 FORMAT = Table(ROOT_PREFIX + "format", int)

@@ -8,11 +8,11 @@ from typing import Generic, TypeVar
 
 import msgspec
 
+from runctl.etcd.extent_pages import ExtentPage, decode_page, encode_page
 from runctl.etcd.store import compute_prefix_end
 from runctl.model.archive import ArchiveLoss
 from runctl.model.directives import Directives
 from runctl.model.events import Event
-from runctl.model.extents import Extent
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Incarnation, SlotId, Stream
 from runctl.model.leases import SlotRecord
@@ -50,6 +50,14 @@ class Table(Generic[ValueT]):
         return self._decoder.decode(data)
 
 
+class ExtentTable(Table[ExtentPage]):
+    def encode(self, value: ExtentPage) -> bytes:
+        return encode_page(value)
+
+    def decode(self, data: bytes) -> ExtentPage:
+        return decode_page(data)
+
+
 class TermRecord(msgspec.Struct, frozen=True):
     term: int
     node: str
@@ -61,8 +69,8 @@ SPEC = Table(STATE_PREFIX + "spec", ClusterSpec)
 DIRECTIVES = Table(STATE_PREFIX + "directives", Directives)
 # Keyed by slot.
 SLOTS = Table(LIVE_PREFIX + "leases/", SlotRecord)
-# Committed extents and the loss index, both keyed by slot, stream and start tick.
-EXTENTS = Table(LIVE_PREFIX + "extents/", Extent)
+# Pages of committed extents and the loss index, both keyed by slot, stream and start tick.
+EXTENTS = ExtentTable(LIVE_PREFIX + "extents/", ExtentPage)
 LOSSES = Table(LIVE_PREFIX + "losses/", Gap)
 # Keyed by the name of the archive file.
 ARCHIVE_LOSSES = Table(LIVE_PREFIX + "archive_losses/", ArchiveLoss)

@@ -39,7 +39,7 @@ from runctl.model.timing import derive_timing
 from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
 from runctl.node.directories import resolve_disk_path
 from runctl.transport.errors import AuthenticationError, TransportError
-from runctl.transport.tcp import CONNECT_TIMEOUT_S, TcpNetwork
+from runctl.transport.tcp import CONNECT_TIMEOUT_S, FrontendNetwork, TcpNetwork
 
 SYNC_SAMPLE_COUNT = 20
 SYNC_SAMPLE_BYTES = 65536
@@ -97,7 +97,7 @@ def check_api_servers(settings: ClientSettings) -> Iterator[CheckResult]:
 
 
 async def check_frontends(bundle: Bundle, addresses: list[Address]) -> list[CheckResult]:
-    network = TcpNetwork(read_keys(bundle.credentials_directory / FRONTEND_KEY_FILE))
+    network = FrontendNetwork(read_keys(bundle.credentials_directory / FRONTEND_KEY_FILE))
     # For each front-end, the bounds of its clock minus the wall clock. They differ by one round trip.
     offset_bounds: list[tuple[float, float]] = []
 

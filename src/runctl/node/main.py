@@ -20,7 +20,7 @@ from runctl.node.credentials import CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_ke
 from runctl.node.directories import ROOT_DIRECTORY, resolve_node_directory
 from runctl.node.files import raise_descriptor_limit
 from runctl.node.memory import release_freed_memory
-from runctl.transport.tcp import TcpNetwork
+from runctl.transport.tcp import FrontendNetwork, TcpNetwork
 
 DAEMON_MODULES = {
     NodeKind.CONTROLLER: "runctl.controller.daemon",
@@ -60,7 +60,7 @@ def build_context(
         incarnation=Incarnation(secrets.randbits(63)),
         pid=os.getpid(),
         network=TcpNetwork(read_keys(credentials_directory / CLUSTER_KEY_FILE)),
-        frontend_network=TcpNetwork(
+        frontend_network=FrontendNetwork(
             read_keys(credentials_directory / FRONTEND_KEY_FILE), is_relay=node.kind is NodeKind.READOUT
         ),
     )

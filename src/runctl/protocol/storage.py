@@ -8,7 +8,7 @@ from enum import IntEnum, StrEnum
 
 from msgspec import Struct
 
-from runctl.model.blocks import LogId
+from runctl.model.blocks import LogId, LogRange
 from runctl.model.chunks import Chunk
 from runctl.model.identifiers import Address, Epoch, Incarnation, SlotId, Stream
 from runctl.model.leases import EpochRange
@@ -122,6 +122,16 @@ class ReadLog(Request[LogData]):
     max_bytes: int = 4 * 2**20
 
 
+class RangeData(Message):
+    # What ReadLog would return for each of the first ranges, until `max_bytes` is reached.
+    results: list[list[Chunk]]
+
+
+class ReadRanges(Request[RangeData]):
+    ranges: list[LogRange]
+    max_bytes: int
+
+
 class Inventory(Message):
     boot_id: Incarnation
     # For each slot, the highest epoch that any append or fence has named.
@@ -137,20 +147,17 @@ class GetInventory(Request[Inventory]):
 class CopyProgress(Message):
     boot_id: Incarnation
     copied_ticks: int
-    # The untrimmed ticks of the requested range that the node still lacks.
-    missing: list[TickRange]
+    # The untrimmed ticks of the requested ranges that the node still lacks.
+    missing: list[LogRange]
 
 
-class CopyRange(Request[CopyProgress]):
-    """Fetch from `sources` the ticks of the range that the node lacks or knows to be damaged. No fence applies.
+class CopyRanges(Request[CopyProgress]):
+    """Fetch from `sources` the ticks of `ranges` that the node lacks or knows to be damaged. No fence applies.
 
     One request does a bounded amount of work. The controller repeats it while `copied_ticks` is positive.
     """
 
-    slot: SlotId
-    stream: Stream
-    start_tick: Tick
-    end_tick: Tick
+    ranges: list[LogRange]
     sources: list[Address]
     priority: Priority = Priority.RUN
 

@@ -11,14 +11,15 @@ from runctl.node.memory import retain_freed_memory
 from runctl.protocol.membership import DataLinkPeers, StorageReport
 from runctl.protocol.storage import (
     Append,
-    CopyRange,
+    CopyRanges,
     Fence,
     GetInventory,
     GetStorageSettings,
     ReadLog,
+    ReadRanges,
 )
 from runctl.protocol.windows import CheckEpochs
-from runctl.storage.copier import RangeCopier
+from runctl.storage.copier import RangeCopier, read_ranges
 from runctl.storage.disk import Disk
 from runctl.storage.file_disk import FileDisk
 from runctl.storage.group_commit import SLOW_COMMIT_S
@@ -83,7 +84,8 @@ class StorageDaemon:
         router.add(CheckEpochs, lambda _, request: service.check_epochs(request))
         router.add(ReadLog, lambda _, request: service.read_log(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
-        router.add(CopyRange, lambda _, request: copier.copy_range(request))
+        router.add(CopyRanges, lambda _, request: copier.copy_ranges(request))
+        router.add(ReadRanges, lambda _, request: read_ranges(self.service, request))
         router.add(DataLinkPeers, lambda _, peers: self._data_link.set_peers(peers.addresses))
         add_probe_handlers(router, self._context)
         return router

@@ -11,23 +11,26 @@ import msgspec
 from runctl.model.identifiers import Address
 from runctl.protocol.base import MESSAGE_TYPES, Message
 from runctl.transport.frames import MAC_SIZE, compute_mac
+from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION
 from runctl.transport.network import get_address_family
 
 MAX_DATAGRAM_BYTES = 16384
 RECEIVE_BUFFER_BYTES = 4 * 2**20
 MAX_BATCH_SIZE = 10_000
+# It enters each MAC, so that a daemon with another protocol, to which no connection is possible, counts as down.
+_VERSION_PREFIX = bytes([DAEMON_PROTOCOL_VERSION])
 
 
 def encode_datagram(key: bytes, message: Message) -> bytes:
     content = message.type_code.to_bytes(4, "little") + msgspec.msgpack.encode(message)
-    return compute_mac(key, content) + content
+    return compute_mac(key, _VERSION_PREFIX + content) + content
 
 
 def decode_datagram(keys: Sequence[bytes], datagram: bytes) -> Message | None:
     """Return None for a datagram that is malformed or not authentic."""
     content = datagram[MAC_SIZE:]
     for key in keys:
-        if hmac.compare_digest(compute_mac(key, content), datagram[:MAC_SIZE]):
+        if hmac.compare_digest(compute_mac(key, _VERSION_PREFIX + content), datagram[:MAC_SIZE]):
             try:
                 return msgspec.msgpack.decode(content[4:], type=MESSAGE_TYPES[int.from_bytes(content[:4], "little")])
             except (KeyError, msgspec.DecodeError, UnicodeDecodeError, RecursionError):

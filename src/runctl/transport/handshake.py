@@ -15,16 +15,18 @@ from runctl.transport.errors import FrameError
 # magic, min_version, max_version, key_id, nonce
 HELLO = struct.Struct("<4sBB8s16s")
 MAGIC = b"RCTL"
-MIN_PROTOCOL_VERSION = 1
-MAX_PROTOCOL_VERSION = 1
+# The daemons are upgraded together, but the front-ends are not, so the two protocols have separate versions.
+FRONTEND_PROTOCOL_VERSION = 1
+# Releases 0.1.0 and 0.2.0 have version 1.
+DAEMON_PROTOCOL_VERSION = 2
 
 
 def compute_key_id(key: bytes) -> bytes:
     return hmac.digest(key, b"key id", hashlib.sha256)[:8]
 
 
-def build_hello(key: bytes) -> bytes:
-    return HELLO.pack(MAGIC, MIN_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION, compute_key_id(key), os.urandom(16))
+def build_hello(key: bytes, version: int) -> bytes:
+    return HELLO.pack(MAGIC, version, version, compute_key_id(key), os.urandom(16))
 
 
 def find_key(keys: Sequence[bytes], hello: bytes) -> bytes | None:
@@ -32,18 +34,17 @@ def find_key(keys: Sequence[bytes], hello: bytes) -> bytes | None:
     return next((key for key in keys if compute_key_id(key) == key_id), None)
 
 
-def negotiate_version(hello: bytes) -> int:
-    """Return the highest protocol version that both sides support."""
+def check_version(hello: bytes, version: int) -> None:
+    """Raise FrameError unless the sender of `hello` supports protocol `version`."""
     magic, min_version, max_version, _, _ = HELLO.unpack(hello)
     if magic != MAGIC:
         raise FrameError(f"the peer does not speak the runctl protocol: magic={magic!r}")
-    version: int = min(max_version, MAX_PROTOCOL_VERSION)
-    if version < max(min_version, MIN_PROTOCOL_VERSION):
+    if not min_version <= version <= max_version:
+        remedy = "; install the same release of runctl on all servers" if version == DAEMON_PROTOCOL_VERSION else ""
         raise FrameError(
             f"the peer supports protocol versions {min_version} to {max_version}, "
-            f"and this release {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}"
+            f"but this release needs version {version}{remedy}"
         )
-    return version
 
 
 def derive_session_key(key: bytes, sender_hello: bytes, receiver_hello: bytes, *, is_from_client: bool) -> bytes:

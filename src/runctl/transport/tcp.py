@@ -19,7 +19,15 @@ from runctl.transport.connection import Connection, Router
 from runctl.transport.datagrams import UdpListener, UdpSender, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, UnreachableError
 from runctl.transport.frames import MAX_FRAME_BYTES, Frame, FrameKind, FrameReader, FrameWriter
-from runctl.transport.handshake import HELLO, build_hello, derive_session_key, find_key, negotiate_version
+from runctl.transport.handshake import (
+    DAEMON_PROTOCOL_VERSION,
+    FRONTEND_PROTOCOL_VERSION,
+    HELLO,
+    build_hello,
+    check_version,
+    derive_session_key,
+    find_key,
+)
 from runctl.transport.network import get_address_family
 from runctl.transport.threads import ThreadPool
 
@@ -84,12 +92,14 @@ class TcpConnection(Connection):
         *,
         is_client: bool,
         is_relay: bool,
+        protocol_version: int,
     ) -> None:
         super().__init__(router)
         self._keys = list(keys[:1] if is_client else keys)
         self._scratch = scratch
         self._is_client = is_client
         self._is_relay = is_relay
+        self._protocol_version = protocol_version
         self._own_hello = self._peer_hello = b""
         self._reader: FrameReader | None = None
         self._writer: FrameWriter | None = None
@@ -167,7 +177,7 @@ class TcpConnection(Connection):
             self._reader = self._start_session()
 
     def _send_hello(self, key: bytes) -> None:
-        self._own_hello = build_hello(key)
+        self._own_hello = build_hello(key, self._protocol_version)
         self._channel.send_buffers([self._own_hello])
 
     def _start_session(self) -> FrameReader:
@@ -175,7 +185,7 @@ class TcpConnection(Connection):
         if not self._is_client:
             # A client that is about to be refused gets a hello too, so that it can name the cause.
             self._send_hello(key or self._keys[0])
-        negotiate_version(self._peer_hello)
+        check_version(self._peer_hello, self._protocol_version)
         if key is None:
             raise FrameError("the peer has the credentials of another cluster")
         own, peer = self._own_hello, self._peer_hello
@@ -259,6 +269,8 @@ class TcpListener:
 class TcpNetwork:
     """Dials with the first of `keys` and accepts any of them, which allows a rotation without downtime."""
 
+    protocol_version = DAEMON_PROTOCOL_VERSION
+
     def __init__(self, keys: Sequence[bytes], *, is_relay: bool = False) -> None:
         """A relay passes bulk data on: it receives into memory files, which it sends without a copy or pacing."""
         self._keys = list(keys)
@@ -296,6 +308,7 @@ class TcpNetwork:
             self._threads,
             is_client=is_client,
             is_relay=self._is_relay,
+            protocol_version=self.protocol_version,
         )
         # The peer may have reset the connection already.
         with contextlib.suppress(OSError):
@@ -311,3 +324,9 @@ class TcpNetwork:
             if address not in self._senders:
                 self._senders[address] = UdpSender(address)
             self._senders[address].send_datagram(datagram)
+
+
+class FrontendNetwork(TcpNetwork):
+    """For the connections to and of front-ends."""
+
+    protocol_version = FRONTEND_PROTOCOL_VERSION

@@ -29,7 +29,7 @@ def test_refusal_ahead_of_the_watch_turns_no_saved_tick_into_a_gap():
         record = SlotRecord(0, version=1, logs={Stream.REDUCED: LogState(final_tick=EXTENT.end_tick)})
         extent_key = EXTENTS.build_key(0, Stream.REDUCED, 0)
         await store.commit(
-            Transaction({}, {SLOTS.build_key(0): SLOTS.encode(record), extent_key: EXTENTS.encode(EXTENT)})
+            Transaction({}, {SLOTS.build_key(0): SLOTS.encode(record), extent_key: EXTENTS.encode((EXTENT,))})
         )
         tasks = [asyncio.create_task(batches.run())]
         assert await table.commit_change(table.get_record(0)) is Outcome.REFUSED

@@ -63,7 +63,7 @@ def test_slot_is_rebuilt_from_its_trimmed_tick_on_all_storage_nodes():
         node.name for node in CLUSTER_SPEC.list_nodes(NodeKind.STORAGE)
     ]
     assert {stream: state.final_tick for stream, state in record.logs.items()} == {Stream.RAW: 5}
-    assert FORMAT.decode(values.pop(FORMAT.prefix)) == 2
+    assert FORMAT.decode(values.pop(FORMAT.prefix)) == 3
     assert not any(map(migration.is_obsolete_key, values))
     kept_keys = [key for key in VALUES if not migration.is_obsolete_key(key) and key != FORMAT.prefix]
     assert [values[key].decode() for key in kept_keys] == [VALUES[key] for key in kept_keys]

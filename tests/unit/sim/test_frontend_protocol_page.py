@@ -11,7 +11,7 @@ from runctl.model.identifiers import Stream
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
 from runctl.transport.codec import encode_value
 from runctl.transport.frames import FrameKind, FrameWriter
-from runctl.transport.handshake import derive_session_key, find_key, negotiate_version
+from runctl.transport.handshake import FRONTEND_PROTOCOL_VERSION, check_version, derive_session_key, find_key
 
 PAGE_PATH = Path(__file__).parents[3] / "docs" / "frontend-protocol.md"
 KEY = bytes(range(32))
@@ -28,7 +28,8 @@ def test_documented_vector_matches_the_transport(sender, receiver, kind, message
     block = PAGE_PATH.read_text().split("## Test vector")[1].split("```")[1]
     vector = {name: bytes.fromhex(digits) for name, digits in re.findall(r"^(\w+)((?: .*\n)+)", block, re.MULTILINE)}
     hello = vector[f"{sender}_hello"]
-    assert (find_key([KEY], hello), negotiate_version(hello)) == (KEY, 1)
+    assert find_key([KEY], hello) == KEY
+    check_version(hello, FRONTEND_PROTOCOL_VERSION)
     session_key = derive_session_key(KEY, hello, vector[f"{receiver}_hello"], is_from_client=sender == "client")
     assert session_key == vector[f"{sender}_key"]
     writer = FrameWriter(session_key)

@@ -57,7 +57,8 @@ async def test_malformed_or_oversized_input_ends_only_its_own_connection(tmp_pat
     context = build_context(tmp_path)
     random_bytes = random.Random(1).randbytes(100_000)
     oversized_prefix = PREFIX.pack(2**32 - 1, 2**32 - 1, Append.type_code, 1, FrameKind.REQUEST)
-    inputs = [random_bytes, build_hello(KEY) + random_bytes, build_hello(KEY) + oversized_prefix]
+    hello = build_hello(KEY, TcpNetwork.protocol_version)
+    inputs = [random_bytes, hello + random_bytes, hello + oversized_prefix]
     async with asyncio.timeout(30), asyncio.TaskGroup() as group:
         daemon = group.create_task(StorageDaemon(context, MemoryDisk()).run())
         with closing(await connect_when_listening(context)) as connection:

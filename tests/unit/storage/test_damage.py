@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
-from runctl.protocol.storage import AppendResult, CopyRange, GetInventory, HeldRange, Priority
-from runctl.storage.copier import RangeCopier
+from runctl.model.blocks import LogRange
+from runctl.protocol.storage import AppendResult, CopyRanges, GetInventory, HeldRange, Priority
+from runctl.storage.copier import RangeCopier, read_ranges
 from runctl.storage.disk import BLOCK_SIZE
 from runctl.transport.errors import RefusedError
 from tests.support.storage_node import (
@@ -22,8 +23,9 @@ class LocalPeers:
     """A PeerPool whose addresses are harnesses."""
 
     async def call(self, node, request, timeout_s):
-        handler = node.service.get_inventory if isinstance(request, GetInventory) else node.service.read_log
-        return await handler(request)
+        if isinstance(request, GetInventory):
+            return await node.service.get_inventory(request)
+        return await read_ranges(node.service, request)
 
 
 async def start_replica():
@@ -36,9 +38,11 @@ async def start_replica():
 async def copy_until_done(target, sources, priority=Priority.RUN):
     """Return the ticks that `target` still lacks."""
     copier = RangeCopier(target.service, LocalPeers())
-    while (progress := await copier.copy_range(CopyRange(*LOG_ID, 0, 10, sources, priority))).copied_ticks:
+    while (
+        progress := await copier.copy_ranges(CopyRanges([LogRange(*LOG_ID, 0, 10)], sources, priority))
+    ).copied_ticks:
         pass
-    return progress.missing
+    return [(missing.start_tick, missing.end_tick) for missing in progress.missing]
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import socket
 import struct
 
@@ -221,9 +222,23 @@ async def test_pool_redials_a_restarted_server():
 
 
 def test_highest_common_version_is_negotiated():
-    assert handshake.negotiate_version(handshake.HELLO.pack(handshake.MAGIC, 1, 9, b"", b"")) == 1
+    handshake.check_version(handshake.HELLO.pack(handshake.MAGIC, 1, 9, b"", b""), 1)
     with pytest.raises(FrameError, match="versions 8 to 9"):
-        handshake.negotiate_version(handshake.HELLO.pack(handshake.MAGIC, 8, 9, b"", b""))
+        handshake.check_version(handshake.HELLO.pack(handshake.MAGIC, 8, 9, b"", b""), 1)
+
+
+def test_daemons_of_different_releases_refuse_each_other():
+    class OldNetwork(TcpNetwork):
+        protocol_version = 1
+
+    async def connect_networks(client_class, server_class):
+        with contextlib.closing(await server_class([KEY]).listen(Address("127.0.0.1", 0), Router())) as listener:
+            await client_class([KEY]).connect(listener.address)
+
+    with pytest.raises(AuthenticationError, match=r"versions 1 to 1, .* install the same release"):
+        asyncio.run(connect_networks(TcpNetwork, OldNetwork))
+    with pytest.raises(AuthenticationError, match="versions 2 to 2"):
+        asyncio.run(connect_networks(OldNetwork, TcpNetwork))
 
 
 def test_datagram_needs_the_key_and_every_byte():

@@ -27,6 +27,7 @@ from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.health import classify_disk
 from runctl.controller.term_store import TermStore
 from runctl.controller.watchdog import Watchdog
+from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
@@ -34,7 +35,6 @@ from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
-from runctl.node.pacing import SLICE_INTERVAL_S, FailoverPacer
 from runctl.protocol.archive import WriteTask
 from runctl.protocol.maintenance import DiskState
 from runctl.protocol.membership import StorageReport
@@ -47,10 +47,8 @@ _PASS_INTERVAL_S = 1.0
 _HOLE_CLOSING_TIMEOUT_S = 5.0
 # The first pass examines the whole catalogue.
 _PASS_TIMEOUT_S = 600.0
+# Files are due by time and span many logs, so each pass plans all logs with untrimmed data. This limits its cost.
 _PLANNED_LOGS_PER_S = 1200
-_LOGS_PER_STEP = 100
-# Planning more logs than this takes much of a second, so a failover or a dump cancels the pass.
-_MAX_UNINTERRUPTED_LOG_COUNT = 3600
 # A file is at most this fraction of the underground's or one archiver's capacity, so small disks are freed in time.
 _CAPACITY_FRACTION_PER_FILE = 1 / 32
 _MIN_FILE_BYTES = 2**18
@@ -71,6 +69,7 @@ class ArchiveReconciler:
     _clock: DetectorClock
     _router: Router
     _watchdog: Watchdog
+    _work: WorkQueue
 
     def __post_init__(self) -> None:
         store, membership, table, progress = self._store, self._membership, self._table, self._progress
@@ -84,9 +83,7 @@ class ArchiveReconciler:
         lookup = FileLookup(self._catalogue, self._history, self._pool, self._losses)
         lookup.add_handlers(self._router)
         ReleaseService(store, membership, table, progress, self._clock, lookup, self._losses).add_handlers(self._router)
-        self._pacer = FailoverPacer()
         self._gate = FinalityGate(lambda slot, stream: self._table.get_log_state(slot, stream).final_tick)
-        self._table.lease_listeners.append(lambda *_: self._pacer.record_failover())
         # The last non-zero rate of each log that declares none.
         self._measured_rates: dict[LogId, float] = {}
 
@@ -136,20 +133,12 @@ class ArchiveReconciler:
         assigned = collect_log_ranges(self._list_assigned())
         untrimmed_files = self._catalogue.untrimmed_files.values()
         protected = collect_log_ranges(file for file in untrimmed_files if self.copies.is_protected(file))
-        trims = {}
-        is_yielding = self._is_yielding_to_dump()
-        logs = [(slot, stream) for slot in self._table.records for stream in Stream]
-        for index, log in enumerate(logs):
-            if index % _LOGS_PER_STEP == 0:
-                await asyncio.sleep(SLICE_INTERVAL_S)
-                if len(logs) > _MAX_UNINTERRUPTED_LOG_COUNT and (is_yielding or self._pacer.compute_deferral()):
-                    return {}
-            trimmed_tick, saved_tick = (
-                self.copies.trimmed_ticks.get(log, MIN_TICK),
-                self._progress.get_saved_tick(*log),
-            )
+        trims: dict[LogId, Tick] = {}
+
+        def plan_log(log: LogId) -> None:
+            trimmed_tick, saved_tick = self.copies.trimmed_ticks.get(log, MIN_TICK), self._progress.get_saved_tick(*log)
             if saved_tick <= trimmed_tick:
-                continue
+                return
             state = self._table.get_log_state(*log)
             unprotected = subtract_ranges([(trimmed_tick, saved_tick)], protected.get(log, ()))
             protected_tick = min(state.final_tick, unprotected[0][0] if unprotected else saved_tick)
@@ -160,6 +149,9 @@ class ArchiveReconciler:
                     unprotected, [*assigned.get(log, ()), *self._gate.list_stalled_ranges(log)]
                 )
                 planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, state.skipped))
+
+        logs = [(slot, stream) for slot, record in self._table.records.items() for stream in record.logs]
+        await self._work.run_for_keys(plan_log, logs, WorkPriority.ARCHIVE)
         archiver_count = sum(view.is_current and not view.is_draining for view in self._pool.views.values())
         due_files = planner.list_due_files(archiver_count)
         self._assigner.planned_files, awaited_ranges = self._gate.select_final_files(due_files)

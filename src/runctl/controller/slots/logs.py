@@ -15,7 +15,7 @@ time at which the slot's first unsaved tick leaves the ring.
 import asyncio
 import logging
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
@@ -31,7 +31,8 @@ from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.work_queue import WorkPriority
 from runctl.etcd.store import Outcome
-from runctl.log.commit import SlotDecision, decide_slot
+from runctl.log.commit import MAX_CHANGE_COUNT, SlotDecision, decide_slot
+from runctl.model.blocks import LogRange
 from runctl.model.directives import Directives
 from runctl.model.extents import Extent, StorageReplica
 from runctl.model.health import Condition, Health, format_names, format_slots
@@ -41,7 +42,7 @@ from runctl.model.schedule import Schedule
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, intersect_ranges, to_seconds
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.leases import ReportProgress
-from runctl.protocol.storage import CopyRange, Priority
+from runctl.protocol.storage import CopyRanges, Priority
 from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
@@ -242,9 +243,13 @@ class LogReconciler:
             self._fences.discard_answers(slot)
 
     async def _copy_extents(self, slot: SlotId, copies: list[tuple[Stream, Extent]]) -> None:
+        """Complete the copysets of data that a fence has found on too few nodes (F7)."""
+        groups: defaultdict[tuple[Stream, tuple[StorageReplica, ...]], list[Extent]] = defaultdict(list)
+        for stream, extent in copies[:MAX_CHANGE_COUNT]:
+            groups[stream, extent.replicas].append(extent)
         try:
-            for stream, extent in copies:
-                await self._copy_extent(slot, stream, extent)
+            for (stream, _), extents in groups.items():
+                await self._copy_group(slot, stream, extents)
             self._table.request_commit([slot])
         except TransportError as error:
             # New answers show a source that has failed or found its copy damaged.
@@ -253,10 +258,11 @@ class LogReconciler:
         finally:
             self._copying_slots.remove(slot)
 
-    async def _copy_extent(self, slot: SlotId, stream: Stream, extent: Extent) -> None:
+    async def _copy_group(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
+        """All `extents` have the same replicas."""
         count, nodes = self._membership.spec.replica_count, list_storage_nodes(self._membership, self._get_directives())
         selector = NodesetSelector(nodes, count)
-        sources = list({node.rack: node for node in selector.list_working_nodes(extent.replicas)}.values())
+        sources = list({node.rack: node for node in selector.list_working_nodes(extents[0].replicas)}.values())
         # A node of the slot's own nodesets may have the data already.
         leases = self._table.get_record(slot).leases
         loads = Counter({replica.node: -1 for lease in leases for replica in lease.nodeset})
@@ -264,12 +270,13 @@ class LogReconciler:
         if not sources or len(copyset) < count:
             raise TransportError(f"no source works, or storage works in fewer than {count} racks")
         addresses = [node.address for node in sources]
-        request = CopyRange(slot, stream, extent.start_tick, extent.end_tick, addresses, Priority.ESSENTIAL)
+        ranges = [LogRange(slot, stream, extent.start_tick, extent.end_tick) for extent in extents]
+        request = CopyRanges(ranges, addresses, Priority.ESSENTIAL)
         replicas = [node.replica for node in sources]
         for node in copyset[len(sources) :]:
             while (reply := await self._membership.call_member(node.name, request, DISK_CALL_TIMEOUT_S)).missing:
                 if not reply.copied_ticks:
-                    raise TransportError(f"{node.name} could not read ticks {reply.missing[0]} from any source")
+                    raise TransportError(f"{node.name} could not read {reply.missing[0]} from any source")
             replicas.append(StorageReplica(node.name, reply.boot_id, node.rack))
-        copied = Extent(extent.start_tick, extent.end_tick, extent.epoch, tuple(sorted(replicas)))
-        self._progress.add_extents(slot, stream, [copied])
+        holders = tuple(sorted(replicas))
+        self._progress.add_extents(slot, stream, [replace(extent, replicas=holders) for extent in extents])

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from runctl.controller.batching import BatchCommitter, merge_transactions
-from runctl.controller.slots.log_index import LogIndex, LossIndex
+from runctl.controller.slots.log_index import ExtentIndex, LossIndex
 from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TRIMS, parse_log_key
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, Transaction
@@ -42,7 +42,7 @@ class SlotTable:
         # The slots for which a readout node has a valid lease, in any role and any of its incarnations.
         self.slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
         self.slots_by_owner: dict[Writer | None, set[SlotId]] = {}
-        self.extents = LogIndex(mirror.get_view(EXTENTS), lambda slot: self._uncommitted_ranges[slot].clear())
+        self.extents = ExtentIndex(mirror.get_view(EXTENTS), lambda slot: self._uncommitted_ranges[slot].clear())
         self.losses = LossIndex(mirror.get_view(LOSSES), lambda slot: self._uncommitted_ranges[slot].clear())
         # A final tick without its extents would show saved ticks as `not_requested`.
         self._view.refused_revisions, self.extents.view.refused_revisions = {}, {}

@@ -6,32 +6,32 @@ A node's answers count only for the boot that gave them, so a wiped or rolled-ba
 import asyncio
 import logging
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Collection, Iterable
+from collections.abc import Collection, Iterable
 
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.replication import NodeAnswer, Replication, StorageSnapshot
 from runctl.controller.term_store import TermStore
+from runctl.controller.work_queue import WorkPriority, WorkQueue
+from runctl.etcd.extent_pages import ExtentPage
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, SPEC, parse_log_key
 from runctl.model.blocks import LogId
 from runctl.model.extents import Extent, StorageReplica, list_extent_ranges, select_extents
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MIN_TICK, TickRange, merge_ranges, subtract_ranges
-from runctl.node.pacing import SLICE_INTERVAL_S
 from runctl.protocol.storage import GetInventory
 from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
 
 INVENTORY_TIMEOUT_S = 2.0
-# The logs assessed in one iteration of the event loop.
-SLICE_SIZE = 32
 
 
 class InventoryTracker:
-    def __init__(self, store: TermStore, membership: Membership, slots: SlotTable) -> None:
+    def __init__(self, store: TermStore, membership: Membership, slots: SlotTable, work: WorkQueue) -> None:
+        self._work = work
         self._store = store
         self._membership = membership
         self._slots = slots
@@ -44,9 +44,9 @@ class InventoryTracker:
         self._refreshing_copysets: set[tuple[StorageReplica, ...]] = set()
         # What needed attention at the latest `refresh_replications`.
         self.unsettled: dict[LogId, list[Replication]] = {}
-        for key, extent in slots.extents.view.values.items():
-            self._index_extent(key, None, extent)
-        slots.extents.view.listeners.append(self._index_extent)
+        for key, page in slots.extents.view.values.items():
+            self._index_page(key, None, page)
+        slots.extents.view.listeners.append(self._index_page)
         membership.change_listeners.append(self._check_member)
         store.mirror.get_view(SPEC).listeners.append(self._check_all_copysets)
         store.mirror.get_view(DIRECTIVES).listeners.append(self._check_all_copysets)
@@ -60,14 +60,14 @@ class InventoryTracker:
             self._snapshot = StorageSnapshot(responding_nodes, membership.spec.replica_count)
         return self._snapshot
 
-    def assess_log(self, log: LogId) -> list[Replication]:
+    def find_unsettled_parts(self, log: LogId) -> list[Replication]:
         snapshot, members = self.snapshot, self._membership.members
         answers = {
             node: answer
             for node, answer in self._answers.get(log, {}).items()
             if node in snapshot.nodes and members[node].incarnation == answer.replica.boot_id
         }
-        return [part for extent in self._list_required_extents(log) for part in snapshot.assess_extent(extent, answers)]
+        return snapshot.find_unsettled_parts(self._list_required_extents(log), answers)
 
     def record_copy(self, log: LogId, replica: StorageReplica, ranges: list[TickRange]) -> None:
         answers = self._answers.setdefault(log, {})
@@ -92,25 +92,38 @@ class InventoryTracker:
             for log in self._logs_by_copyset.get(copyset, ())
         ]
 
-    async def refresh_replications(self) -> None:
+    async def refresh_replications(self, copying_logs: Collection[LogId]) -> None:
+        """Update `unsettled`. The `copying_logs` are assessed again only if their nodes or extents have changed."""
         self._refreshing_copysets, self._unchecked_copysets, self._copied = self._unchecked_copysets, set(), set()
         invalid = [copyset for copyset in self._refreshing_copysets if not self.snapshot.is_valid_copyset(copyset)]
         reports = [self._membership.members[node].storage_report for node in self.snapshot.nodes]
-        logs = self._collect_logs(invalid).union(self.unsettled, *(report.damaged_logs for report in reports if report))
-        await self._fetch_inventories({log: self._collect_known_holders(log) async for log in _iterate_in_slices(logs)})
+        logs = self._collect_logs(invalid).union(*(report.damaged_logs for report in reports if report))
+        logs.update(log for log in self.unsettled if log not in copying_logs)
+        holders: dict[LogId, Collection[str]] = {}
+
+        def collect_holders(log: LogId) -> None:
+            listed = {replica.node for extent in self._slots.extents.list_values(*log) for replica in extent.replicas}
+            holders[log] = listed.union(self._answers.get(log, ()))
+
+        await self._work.run_for_keys(collect_holders, sorted(logs), WorkPriority.REPAIR)
+        await self._fetch_inventories(holders)
         unsettled = await self._find_unsettled(logs)
         # A replica that was replaced while it was down still has its copy, and another node may have a duplicate.
         unreadable_logs = [log for log, parts in unsettled.items() if any(part.is_unreadable for part in parts)]
         await self._fetch_inventories(dict.fromkeys(unreadable_logs, self.snapshot.nodes))
         unsettled |= await self._find_unsettled(unreadable_logs)
-        self.unsettled, self._refreshing_copysets = {log: parts for log, parts in unsettled.items() if parts}, set()
+        self.unsettled = {log: parts for log, parts in (self.unsettled | unsettled).items() if parts}
+        self._refreshing_copysets = set()
         self._answers = {log: answers for log, answers in self._answers.items() if log in self.unsettled}
 
     async def _find_unsettled(self, logs: Iterable[LogId]) -> dict[LogId, list[Replication]]:
-        return {
-            log: [part for part in self.assess_log(log) if not part.is_settled]
-            async for log in _iterate_in_slices(logs)
-        }
+        unsettled: dict[LogId, list[Replication]] = {}
+
+        def assess_log(log: LogId) -> None:
+            unsettled[log] = self.find_unsettled_parts(log)
+
+        await self._work.run_for_keys(assess_log, sorted(logs), WorkPriority.REPAIR)
+        return unsettled
 
     async def _fetch_inventories(self, nodes_by_log: dict[LogId, Collection[str]]) -> None:
         logs_by_node: defaultdict[str, list[LogId]] = defaultdict(list)
@@ -152,27 +165,23 @@ class InventoryTracker:
         slots = self._slots
         losses = [gap for gap in slots.losses.list_values(*log) if gap.reason is GapReason.STORAGE_LOST]
         excluded = [(MIN_TICK, slots.get_trimmed_tick(*log)), *((gap.start_tick, gap.end_tick) for gap in losses)]
-        return [part for extent in slots.extents.list_values(*log) for part in select_extents([extent], excluded)]
-
-    def _collect_known_holders(self, log: LogId) -> Collection[str]:
-        listed = {replica.node for extent in self._slots.extents.list_values(*log) for replica in extent.replicas}
-        return listed.union(self._answers.get(log, ()))
+        return select_extents(slots.extents.list_values(*log), excluded)
 
     def _collect_logs(self, copysets: Iterable[tuple[StorageReplica, ...]]) -> set[LogId]:
         return {log for copyset in copysets for log in self._logs_by_copyset.get(copyset, ())}
 
-    def _index_extent(self, key: str, old: Extent | None, new: Extent | None) -> None:
-        log = parse_log_key(EXTENTS, key)
-        if new:
-            self._logs_by_copyset.setdefault(new.replicas, Counter())[log] += 1
-            self._unchecked_copysets.add(new.replicas)
-        if old:
-            counts = self._logs_by_copyset[old.replicas]
+    def _index_page(self, key: str, old_page: ExtentPage | None, new_page: ExtentPage | None) -> None:
+        log, old_extents, new_extents = parse_log_key(EXTENTS, key), set(old_page or ()), set(new_page or ())
+        for extent in sorted(new_extents - old_extents):
+            self._logs_by_copyset.setdefault(extent.replicas, Counter())[log] += 1
+            self._unchecked_copysets.add(extent.replicas)
+        for extent in old_extents - new_extents:
+            counts = self._logs_by_copyset[extent.replicas]
             counts[log] -= 1
             if not counts[log]:
                 del counts[log]
             if not counts:
-                del self._logs_by_copyset[old.replicas]
+                del self._logs_by_copyset[extent.replicas]
 
     def _check_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.STORAGE:
@@ -181,10 +190,3 @@ class InventoryTracker:
     def _check_all_copysets(self, *_: object) -> None:
         self._snapshot = None
         self._unchecked_copysets.update(self._logs_by_copyset)
-
-
-async def _iterate_in_slices(logs: Iterable[LogId]) -> AsyncIterator[LogId]:
-    for index, log in enumerate(sorted(logs)):
-        if index % SLICE_SIZE == 0:
-            await asyncio.sleep(SLICE_INTERVAL_S)
-        yield log

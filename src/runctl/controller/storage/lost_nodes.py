@@ -13,6 +13,7 @@ from runctl.controller.storage.replication import count_writable_domains
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, Transaction
+from runctl.log.commit import MAX_CHANGE_COUNT
 from runctl.model.extents import select_extents
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names, format_slots
@@ -77,7 +78,7 @@ class LostNodeHandler:
         for (slot, stream), parts in self._tracker.unsettled.items():
             lost = [(part.extent.start_tick, part.extent.end_tick) for part in parts if part.is_lost(lost_nodes)]
             archived = self._list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK)) if lost else []
-            if lost := subtract_ranges(lost, archived or []):
+            if lost := subtract_ranges(lost, archived or [])[:MAX_CHANGE_COUNT]:
                 is_complete = False
             if lost and archived is not None and not slots.is_busy(slot):
                 extents = select_extents(slots.extents.list_values(slot, stream), lost)

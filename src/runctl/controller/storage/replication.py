@@ -5,7 +5,7 @@ Invariant: a node becomes a replica only for ticks that it has reported to hold,
 """
 
 import hashlib
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import NamedTuple
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from runctl.controller.slots.nodesets import StorageNode
 from runctl.model.extents import Extent, StorageReplica
-from runctl.model.ticks import Tick, TickRange, clip_ranges
+from runctl.model.ticks import Tick, TickRange, TickSet, clip_ranges
 from runctl.protocol.storage import Priority
 
 
@@ -144,6 +144,28 @@ class StorageSnapshot:
         nodes = [self.nodes[replica.node] for replica in replicas if self.is_working(replica)]
         domains = {get_failure_domain(node, self._separates_rows) for node in nodes if can_keep_copies(node)}
         return len(domains) == len(replicas) == self._replica_count
+
+    def find_unsettled_parts(self, extents: Sequence[Extent], answers: Mapping[str, NodeAnswer]) -> list[Replication]:
+        """Return the parts of one log's `extents` that need a copy, or other replicas in etcd."""
+        held = {node: TickSet(answer.held) for node, answer in answers.items()}
+        missing = {node: TickSet(answer.missing) for node, answer in answers.items()}
+        valid_copysets = set(filter(self.is_valid_copyset, {extent.replicas for extent in extents}))
+        parts = []
+        for extent in extents:
+            bounds = extent.start_tick, extent.end_tick
+            if extent.replicas in valid_copysets and all(
+                replica.node in held and not held[replica.node].list_missing_ranges(*bounds)
+                for replica in extent.replicas
+            ):
+                continue
+            clipped_answers = {
+                node: NodeAnswer(
+                    answer.replica, held[node].list_present_ranges(*bounds), missing[node].list_present_ranges(*bounds)
+                )
+                for node, answer in answers.items()
+            }
+            parts += [part for part in self.assess_extent(extent, clipped_answers) if not part.is_settled]
+        return parts
 
     def assess_extent(self, extent: Extent, answers: Mapping[str, NodeAnswer]) -> list[Replication]:
         """Split `extent` wherever its holders change. `answers` must be from the current boots of responding nodes."""

@@ -72,7 +72,9 @@ async def read_cluster_state(store: Store, controller: ControllerClient) -> Clus
     return ClusterState(
         spec=spec,
         slot_records={record.slot: record for record in _decode_table(entries, SLOTS).values()},
-        extents=_group_by_log(entries, EXTENTS),
+        extents={
+            log: [extent for page in pages for extent in page] for log, pages in _group_by_log(entries, EXTENTS).items()
+        },
         losses=_group_by_log(entries, LOSSES),
         trimmed_ticks={parse_log_key(TRIMS, key): tick for key, tick in _decode_table(entries, TRIMS).items()},
         catalogue=list((await read_table(store, CATALOGUE)).values()),

@@ -24,7 +24,7 @@ from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, StreamKey, Str
 from runctl.transport.buffers import BULK_BYTES, acquire_buffer
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.frames import MAX_FRAME_BYTES
-from runctl.transport.tcp import TcpNetwork
+from runctl.transport.tcp import FrontendNetwork
 from runctl.transport.threads import ThreadPool
 
 # Reads after this many bytes of a reply get no chunks, so the reply always fits in a frame.
@@ -129,7 +129,9 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
     clock = open_clock(frontend_directory.parent)
     router = Router()
     # A process that cannot bind must leave no session in the ledger.
-    await TcpNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE), is_relay=True).listen(plan.address, router)
+    await FrontendNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE), is_relay=True).listen(
+        plan.address, router
+    )
     # The detector runs before the cluster does, so only a restart begins with empty rings.
     history_ticks = 0 if list_session_files(frontend_directory) else plan.ring_depth_ticks
     start_tick = floor_to_grid(clock.get_present_tick() - history_ticks, plan.grid_ticks)
