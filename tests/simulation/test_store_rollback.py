@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from runctl.controller.daemon import Controller
 from runctl.controller.slots.fences import FenceSender
+from runctl.controller.store.recovery import RECOVERY
 from runctl.controller.store.rollback_detector import ObservedState
 from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TERM
-from runctl.etcd.store import Snapshot
+from runctl.etcd.store import MAX_OPERATION_COUNT, Snapshot, Transaction
 from runctl.model.control import RunState
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import to_ticks
@@ -175,6 +177,33 @@ async def play_rollback_after_late_alert(cluster, oracle, _faults, _is_tolerated
     assert cluster.read_table(LOSSES) == expected_losses
     await asyncio.sleep(3)
     assert not cluster.read_table(REBUILD)
+
+
+async def play_rollback_after_many_losses(cluster, oracle, _faults, _is_tolerated):
+    """The controllers remember more losses of one log than fit in a transaction. All precede the first run."""
+    operator = Operator(cluster)
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
+    snapshot = cluster.store.take_snapshot()
+    oracle.is_store_rolled_back = True
+    gaps = [Gap(tick, tick + 1, GapReason.FRONTEND_DOWN) for tick in range(2, 2 + 2 * MAX_OPERATION_COUNT, 2)]
+    expected_losses = {LOSSES.build_key(0, Stream.RAW, gap.start_tick): gap for gap in gaps}
+    cluster.store.apply_transaction(Transaction({}, {key: LOSSES.encode(gap) for key, gap in expected_losses.items()}))
+    await operator.start_run()
+    await asyncio.sleep(1)
+
+    roll_back_store(cluster, oracle, snapshot)
+    async with asyncio.timeout(30):
+        while not cluster.read_table(RUNS) or cluster.read_table(RECOVERY):
+            await asyncio.sleep(0.5)
+    assert cluster.read_table(LOSSES) == expected_losses
+    await scenario.wait_until_capturing(cluster, operator)
+
+
+def test_recovery_restores_more_losses_than_one_transaction_holds(monkeypatch):
+    monkeypatch.setattr(scenario, "play_scenario", play_rollback_after_many_losses)
+    result = scenario.run_seed(0, is_tolerated=True)
+    assert not result.failure, result.failure
 
 
 def test_settled_dump_keeps_its_late_ticks_when_the_controllers_forget_them(monkeypatch):

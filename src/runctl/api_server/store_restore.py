@@ -27,7 +27,7 @@ from runctl.etcd.store import ABSENT_REVISION, Store, Transaction
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
-from runctl.model.ticks import Tick, TickRange, subtract_ranges
+from runctl.model.ticks import Tick, TickRange, TickSet
 from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, settle_record
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS
 
@@ -100,9 +100,10 @@ async def _plan_losses(store: Store, losses: Mapping[str, Gap]) -> dict[str, byt
     for key, value, _ in (await store.get_range(LOSSES.prefix, LOSSES.prefix_end)).entries:
         loss = LOSSES.decode(value or b"")
         indexed[parse_log_key(LOSSES, key)].append((loss.start_tick, loss.end_tick))
+    indexed_ticks = defaultdict(TickSet, {log: TickSet(ranges) for log, ranges in indexed.items()})
     puts = {}
     for key, loss in losses.items():
         log = parse_log_key(LOSSES, key)
-        for start_tick, end_tick in subtract_ranges([(loss.start_tick, loss.end_tick)], indexed[log]):
+        for start_tick, end_tick in indexed_ticks[log].list_missing_ranges(loss.start_tick, loss.end_tick):
             puts[LOSSES.build_key(*log, start_tick)] = LOSSES.encode(Gap(start_tick, end_tick, loss.reason))
     return puts

@@ -22,6 +22,7 @@ from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.formats import check_format_version
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import find_first_overlap
 
 # h5py locks each call, so two threads that open logs would switch at almost every one. This lock covers the sequence.
 _OPEN_LOG_LOCK = threading.Lock()
@@ -89,7 +90,7 @@ class Hdf5Reader:
         slot, stream, start_tick, end_tick = log_range
         log = self._open_log(slot, stream)
         fragments = log.fragments
-        for gap in clip_gaps(log.gaps, start_tick, end_tick)[:1]:
+        for gap in clip_gaps(log.gaps[find_first_overlap(log.gaps, start_tick, end_tick)], start_tick, end_tick):
             if gap.start_tick == start_tick:
                 return build_gap_block(slot, stream, gap)
             end_tick = gap.start_tick

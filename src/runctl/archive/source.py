@@ -14,7 +14,7 @@ from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, Unre
 from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, compute_blocks_checksum, mark_overruns
 from runctl.model.gaps import Gap, GapReason, clip_gaps
-from runctl.model.ticks import Tick, TickRange
+from runctl.model.ticks import Tick, TickRange, find_first_overlap, find_overlap
 from runctl.protocol.archive import FileLocation, LocateArchivedTick, ReadArchivedBlocks
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
@@ -144,9 +144,9 @@ class SavedLog:
 
     def has_available_replica(self, tick: Tick) -> bool:
         """Return False only if the controller reported every replica of the extent at `tick` as unavailable."""
-        if any(gap.start_tick <= tick < gap.end_tick for gap in self.layout.losses):
+        if self.layout.losses[find_overlap(self.layout.losses, tick, tick + 1)]:
             return True
-        extents = [extent for extent in self.layout.extents if extent.start_tick <= tick < extent.end_tick]
+        extents = self.layout.extents[find_overlap(self.layout.extents, tick, tick + 1)]
         nodes = {replica.node for extent in extents for replica in extent.replicas}
         return not nodes or not nodes.issubset(self._layouts.unavailable_nodes)
 
@@ -195,7 +195,8 @@ class SavedLog:
 
     def _find_first_gap(self, start_tick: Tick, end_tick: Tick) -> Gap:
         """In a range that was lost with its file, ticks that had been lost earlier keep their reason."""
-        for gap in clip_gaps(self.layout.losses, start_tick, end_tick):
+        losses = self.layout.losses
+        for gap in clip_gaps(losses[find_first_overlap(losses, start_tick, end_tick)], start_tick, end_tick):
             if gap.start_tick == start_tick:
                 return gap
             end_tick = min(end_tick, gap.start_tick)

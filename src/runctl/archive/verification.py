@@ -9,7 +9,7 @@ from runctl.archive.tables import get_fragment_table
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import FRAGMENT_ROW, Block, find_corrupt_fragment, mark_requested
 from runctl.model.gaps import Gap, GapReason, clip_gaps
-from runctl.model.ticks import Tick, TickRange, subtract_ranges
+from runctl.model.ticks import Tick, TickRange, find_overlap, subtract_ranges
 
 _MAX_VIOLATIONS_PER_LOG = 10
 
@@ -61,7 +61,8 @@ def check_block(block: Block, expected_start_tick: Tick, grid_ticks: int, indexe
     problems = []
     if block.start_tick != expected_start_tick:
         problems.append(f"the record after tick={expected_start_tick} starts at tick={block.start_tick}")
-    losses = clip_gaps(indexed_losses, block.start_tick, block.end_tick)
+    bounds = block.start_tick, block.end_tick
+    losses = clip_gaps(indexed_losses[find_overlap(indexed_losses, *bounds)], *bounds)
     if block.gap_reason is None:
         # The archive can hold data whose underground replicas were declared lost afterwards.
         for loss in losses:
@@ -70,7 +71,7 @@ def check_block(block: Block, expected_start_tick: Tick, grid_ticks: int, indexe
         problems += _check_fragments(block, grid_ticks)
     elif block.gap_reason.is_loss:
         indexed_ranges = [(loss.start_tick, loss.end_tick) for loss in losses]
-        for start_tick, _ in subtract_ranges([(block.start_tick, block.end_tick)], indexed_ranges):
+        for start_tick, _ in subtract_ranges([bounds], indexed_ranges):
             problems.append(f"the {block.gap_reason} record at tick={start_tick} is missing from the loss index")
     return problems
 

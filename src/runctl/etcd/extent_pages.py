@@ -4,9 +4,10 @@ Writers that share a slot make about one extent per second, on a few copysets. A
 stores ticks as differences, so an extent takes about 20 bytes instead of a key and a value of 250 bytes together.
 """
 
-from bisect import bisect_right
-from collections.abc import Iterable, Sequence
-from itertools import groupby
+from bisect import bisect_left
+from collections.abc import Sequence
+from itertools import pairwise
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -63,12 +64,11 @@ def decode_page(data: bytes) -> ExtentPage:
     return tuple(extents)
 
 
-def build_pages(extents: Iterable[Extent], old_start_ticks: Sequence[Tick]) -> list[ExtentPage]:
+def build_pages(extents: Sequence[Extent], old_start_ticks: Sequence[Tick]) -> list[ExtentPage]:
     """Divide the sorted `extents` where the log's pages start now, so that a change rewrites only its own page."""
-    pages: list[ExtentPage] = []
-    for _, group in groupby(extents, key=lambda extent: max(1, bisect_right(old_start_ticks, extent.start_tick))):
-        members = tuple(group)
-        pages += [
-            members[index : index + MAX_PAGE_EXTENT_COUNT] for index in range(0, len(members), MAX_PAGE_EXTENT_COUNT)
-        ]
-    return pages
+    boundaries = [bisect_left(extents, tick, key=attrgetter("start_tick")) for tick in old_start_ticks[1:]]
+    return [
+        tuple(extents[index : min(index + MAX_PAGE_EXTENT_COUNT, end_index)])
+        for start_index, end_index in pairwise([0, *boundaries, len(extents)])
+        for index in range(start_index, end_index, MAX_PAGE_EXTENT_COUNT)
+    ]

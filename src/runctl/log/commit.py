@@ -18,7 +18,7 @@ from runctl.model.extents import (
     accumulate_epochs,
     count_racks,
     list_extent_ranges,
-    merge_extents,
+    replace_extents,
     select_extents,
 )
 from runctl.model.gaps import Gap, GapReason, clip_gaps, intersect_gaps, list_gap_ranges, merge_gaps, select_gaps
@@ -30,6 +30,7 @@ from runctl.model.ticks import (
     Tick,
     TickRange,
     clip_ranges,
+    find_overlap,
     intersect_ranges,
     merge_ranges,
     subtract_ranges,
@@ -47,6 +48,7 @@ class LogFacts(Struct, kw_only=True):
     """What is known about one log besides its LogState."""
 
     trimmed_tick: Tick = MIN_TICK
+    # Both are sorted and disjoint.
     committed_extents: list[Extent] = []
     committed_losses: list[Gap] = []
     reported_extents: list[Extent] = []
@@ -127,7 +129,12 @@ def _add_extents(
     decision.is_partial |= trimmed_count > MAX_CHANGE_COUNT
     extents = facts.committed_extents[min(trimmed_count, MAX_CHANGE_COUNT) :]
     final_tick = max(decision.record.logs[stream].final_tick, trimmed_tick)
-    covered = [(MIN_TICK, final_tick), *list_extent_ranges(extents), *list_gap_ranges(facts.committed_losses)]
+    # While the archive is down, the final part of a log grows without limit, so a decision does not iterate over it.
+    covered = [
+        (MIN_TICK, final_tick),
+        *list_extent_ranges(extents[find_overlap(extents, final_tick, MAX_TICK)]),
+        *list_gap_ranges(facts.committed_losses[find_overlap(facts.committed_losses, final_tick, MAX_TICK)]),
+    ]
     added = select_extents(facts.reported_extents, covered)
     covered += list_extent_ranges(facts.reported_extents)
     # No hole is closed from `queued_tick` on, and a copy of an append that is still in flight would only add load.
@@ -141,11 +148,25 @@ def _add_extents(
         else:
             decision.copies.append((stream, extent))
     added.sort()
-    if len(added) > MAX_CHANGE_COUNT:
-        decision.is_partial, decision.omitted_ticks[stream] = True, added[MAX_CHANGE_COUNT].start_tick
-    if (extents := merge_extents(extents + added[:MAX_CHANGE_COUNT])) != facts.committed_extents:
+    included = limit_extent_changes(extents, added)
+    if len(included) < len(added):
+        decision.is_partial, decision.omitted_ticks[stream] = True, added[len(included)].start_tick
+    if (extents := replace_extents(extents, [], included)) != facts.committed_extents:
         decision.extents[stream] = extents
     return subtract_ranges([(MIN_TICK, MAX_TICK)], covered)
+
+
+def limit_extent_changes(committed: list[Extent], changes: list[Extent]) -> list[Extent]:
+    """Return the prefix of the sorted `changes` that one transaction can apply to the `committed` extents.
+
+    A change rewrites its whole page of extents. So changes that are far apart would exceed etcd's limit on bytes, even
+    if they are few, and the prefix also ends MAX_CHANGE_COUNT committed extents after the first change.
+    """
+    if not changes:
+        return []
+    limit_index = find_overlap(committed, changes[0].start_tick, MAX_TICK).start + MAX_CHANGE_COUNT
+    limit_tick = committed[limit_index].start_tick if limit_index < len(committed) else MAX_TICK
+    return [change for change in changes[:MAX_CHANGE_COUNT] if change.start_tick < limit_tick]
 
 
 def list_closable_holes(facts: LogFacts, holes: list[TickRange]) -> list[TickRange]:
@@ -235,7 +256,9 @@ def _list_finalized_extents(decision: SlotDecision, stream: Stream, facts: LogFa
     """Return the untrimmed extents that `final_tick` would make final."""
     start_tick = max(decision.record.logs[stream].final_tick, decision.trimmed_ticks.get(stream, facts.trimmed_tick))
     extents = decision.extents.get(stream, facts.committed_extents)
-    return [extent for extent in extents if start_tick < extent.end_tick <= final_tick]
+    return [
+        extent for extent in extents[find_overlap(extents, start_tick, final_tick)] if extent.end_tick <= final_tick
+    ]
 
 
 def _finalize_epochs(decision: SlotDecision, stream: Stream, facts: LogFacts, final_tick: Tick) -> Epoch:
@@ -244,7 +267,7 @@ def _finalize_epochs(decision: SlotDecision, stream: Stream, facts: LogFacts, fi
     finalized = _list_finalized_extents(decision, stream, facts, final_tick)
     shown = accumulate_epochs(finalized, state.final_epoch)
     if shown != finalized:
-        decision.extents[stream] = merge_extents([*set(extents).difference(finalized), *shown])
+        decision.extents[stream] = replace_extents(extents, list_extent_ranges(finalized), shown)
     return shown[-1].epoch if shown else state.final_epoch
 
 

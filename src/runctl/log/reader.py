@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from runctl.model.chunks import Chunk, build_gap_chunk, is_chunk_intact
 from runctl.model.extents import Extent, clip_extents
 from runctl.model.gaps import Gap, GapReason, clip_gaps
-from runctl.model.ticks import Tick
+from runctl.model.ticks import Tick, find_first_overlap
 from runctl.protocol.queries import LogLayout, LogLayoutList
 from runctl.protocol.storage import ReadLog
 from runctl.transport.errors import TransportError
@@ -93,11 +93,12 @@ def find_first_record(layout: LogLayout, start_tick: Tick, end_tick: Tick) -> Ex
     if not layout.trimmed_tick <= start_tick < end_tick:
         state = "trimmed" if start_tick < layout.trimmed_tick else "pending"
         raise UnreadableRangeError(f"slot={layout.slot} stream={layout.stream} tick={start_tick} is {state}")
-    losses = clip_gaps(layout.losses, start_tick, end_tick)
+    losses = clip_gaps(layout.losses[find_first_overlap(layout.losses, start_tick, end_tick)], start_tick, end_tick)
+    extents = layout.extents[find_first_overlap(layout.extents, start_tick, end_tick)]
     # In order of precedence.
     records: list[Extent | Gap] = [
         *(gap for gap in losses if gap.reason is GapReason.STORAGE_LOST),
-        *clip_extents(layout.extents, start_tick, end_tick),
+        *clip_extents(extents, start_tick, end_tick),
         *losses,
     ]
     for record in records:

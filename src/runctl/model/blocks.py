@@ -1,7 +1,7 @@
 """The unit in which saved data is read: consecutive fragments of one log in the HDF5 row format, or one gap record."""
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from crc32c import crc32c
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from runctl.model.chunks import Blob
 from runctl.model.gaps import Gap, GapReason, clip_gaps, subtract_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
-from runctl.model.ticks import Tick
+from runctl.model.ticks import Tick, find_overlap
 
 # start_tick, end_tick, epoch, offset in the payload, size, crc32c
 FRAGMENT_ROW = struct.Struct("<QQQQII")
@@ -62,10 +62,14 @@ def mark_requested(block: Block) -> Block:
     return replace(block, gap_reason=GapReason.ALERT_LATE) if block.gap_reason is GapReason.NOT_REQUESTED else block
 
 
-def mark_overruns(block: Block, losses: Iterable[Gap]) -> list[Block]:
-    """Split a `not_requested` or `alert_late` block where a timely request reached the owner too late."""
+def mark_overruns(block: Block, losses: Sequence[Gap]) -> list[Block]:
+    """Split a `not_requested` or `alert_late` block where a timely request reached the owner too late.
+
+    `losses` must be sorted and disjoint.
+    """
     if block.gap_reason is None or not block.gap_reason.may_be_overrun:
         return [block]
+    losses = losses[find_overlap(losses, block.start_tick, block.end_tick)]
     overruns = clip_gaps(
         [gap for gap in losses if gap.reason is GapReason.RING_OVERRUN], block.start_tick, block.end_tick
     )

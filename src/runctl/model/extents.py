@@ -1,11 +1,11 @@
 """Extents: where consecutive saved fragments of one log are stored."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
 from runctl.model.identifiers import Epoch, Incarnation
-from runctl.model.ticks import Tick, TickRange, merge_ranges, resolve_overlaps
+from runctl.model.ticks import Tick, TickRange, find_overlap, merge_ranges, resolve_overlaps
 
 
 class StorageReplica(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
@@ -90,6 +90,19 @@ def select_extents(candidates: Iterable[Extent], excluded: Iterable[TickRange]) 
             extent = preferred[index - excluded_count]
             selected.append(Extent(start_tick, end_tick, extent.epoch, extent.replicas))
     return merge_extents(selected)
+
+
+def replace_extents(extents: list[Extent], removed: Sequence[TickRange], added: Sequence[Extent]) -> list[Extent]:
+    """Return the merged, disjoint `extents` without the ticks of `removed`, and with `added`.
+
+    Only the extents from the first change to the last, and their neighbours, are examined.
+    """
+    changed = merge_ranges([*removed, *list_extent_ranges(added)])
+    if not changed:
+        return extents
+    window = find_overlap(extents, changed[0][0] - 1, changed[-1][1] + 1)
+    replacement = merge_extents([*select_extents(extents[window], removed), *added])
+    return extents[: window.start] + replacement + extents[window.stop :]
 
 
 def accumulate_epochs(extents: Iterable[Extent], epoch: Epoch) -> list[Extent]:

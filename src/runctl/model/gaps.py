@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from enum import StrEnum
+from itertools import pairwise
 
 from msgspec import Struct
 
@@ -104,6 +105,8 @@ def subtract_overruns(losses: Sequence[Gap], gaps: Iterable[Gap]) -> list[Gap]:
 
 def remove_overlaps(gaps: Sequence[Gap]) -> list[Gap]:
     """Return merged, disjoint gaps. `ring_overrun` replaces `alert_late`; otherwise the earlier start applies."""
+    if all(previous.end_tick <= gap.start_tick < gap.end_tick for previous, gap in pairwise(gaps)):
+        return merge_gaps(gaps)
     disjoint: list[Gap] = []
     for gap in sorted(subtract_overruns(gaps, gaps)):
         disjoint += clip_gaps([gap], disjoint[-1].end_tick, gap.end_tick) if disjoint else [gap]

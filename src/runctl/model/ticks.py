@@ -1,15 +1,15 @@
 """Detector time, and set operations on half-open tick ranges.
 
 A log can have 100,000 ranges, so each operation here sorts its arguments once and then passes over them once. Calling
-one of them for each element of another long list is quadratic: build a `TickSet` first, and query that in the loop.
+one of them for each element of another long list is quadratic: in such a loop, query a `TickSet` or use `find_overlap`.
 """
 
 import heapq
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
-from operator import itemgetter
-from typing import NewType
+from operator import attrgetter, itemgetter
+from typing import NewType, Protocol
 
 Tick = NewType("Tick", int)
 TickRange = tuple[Tick, Tick]
@@ -100,6 +100,26 @@ def count_ticks(ranges: Iterable[TickRange]) -> int:
     return sum(end - start for start, end in ranges)
 
 
+class TickInterval(Protocol):
+    @property
+    def start_tick(self) -> Tick: ...
+
+    @property
+    def end_tick(self) -> Tick: ...
+
+
+def find_overlap(intervals: Sequence[TickInterval], start_tick: int, end_tick: int) -> slice:
+    """Return the slice of the sorted, disjoint `intervals` that overlaps [start_tick, end_tick), by binary search."""
+    first_index = bisect_right(intervals, start_tick, key=attrgetter("end_tick"))
+    return slice(first_index, bisect_left(intervals, end_tick, first_index, key=attrgetter("start_tick")))
+
+
+def find_first_overlap(intervals: Sequence[TickInterval], start_tick: int, end_tick: int) -> slice:
+    """Like `find_overlap`, but the slice has at most one element."""
+    overlap = find_overlap(intervals, start_tick, end_tick)
+    return slice(overlap.start, min(overlap.stop, overlap.start + 1))
+
+
 class TickSet:
     """An immutable set of ticks. A query costs a binary search, plus the ranges that it overlaps."""
 
@@ -110,7 +130,8 @@ class TickSet:
         return bool(self.ranges)
 
     def __contains__(self, tick: Tick) -> bool:
-        return bool(self._list_overlapping(tick, Tick(tick + 1)))
+        index = bisect_right(self.ranges, tick, key=itemgetter(1))
+        return index < len(self.ranges) and self.ranges[index][0] <= tick
 
     def list_present_ranges(self, start_tick: Tick, end_tick: Tick) -> list[TickRange]:
         """Return the parts of [start_tick, end_tick) that are in this set."""

@@ -1,6 +1,8 @@
 """Requests to the active controller about slots, servers and logs."""
 
+from bisect import bisect_right
 from enum import StrEnum
+from operator import itemgetter
 
 from msgspec import Struct
 
@@ -98,16 +100,18 @@ class LogLayout(Struct, kw_only=True):
     # The committed and the reported extents that overlap the requested range: disjoint, in order, and with the epochs
     # that readers show.
     extents: list[Extent]
-    # The losses in the requested range. A `storage_lost` one can overlap an extent, and then applies.
+    # The losses in the requested range: disjoint and in order. A `storage_lost` one can overlap an extent, and then
+    # applies.
     losses: list[Gap]
-    # The ranges before `saved_tick` that are neither saved nor decided as gaps.
+    # The ranges before `saved_tick` that are neither saved nor decided as gaps, in order.
     pending: list[TickRange] = []
     # If all nodes of one of `extents` are down: the nodes to which a writer may have saved its ticks again.
     fallback_nodes: list[str] = []
 
     def find_readable_end(self, start_tick: Tick) -> Tick:
         """Return the end of the saved range from `start_tick`. It is not after `start_tick` if that is pending."""
-        return min([self.saved_tick, *(start for start, end in self.pending if end > start_tick)])
+        index = bisect_right(self.pending, start_tick, key=itemgetter(1))
+        return min(self.saved_tick, self.pending[index][0]) if index < len(self.pending) else self.saved_tick
 
 
 class LogLayoutList(Message):

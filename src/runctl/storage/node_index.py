@@ -1,15 +1,23 @@
 """What a node holds: slot epochs, trims, and the files of each log's ticks. It lists only synced ticks."""
 
-from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Iterable
-from operator import attrgetter
 
 from msgspec import Struct
 
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import Epoch, SlotId
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges, subtract_ranges
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    Tick,
+    TickRange,
+    TickSet,
+    clip_ranges,
+    find_overlap,
+    merge_ranges,
+    subtract_ranges,
+)
 from runctl.protocol.storage import HeldRange, LogInventory
 from runctl.storage.file_index import ChunkSequence
 from runctl.storage.records import EpochRecord, Record, TrimRecord
@@ -21,12 +29,6 @@ class Location(Struct, gc=False):
     start_tick: Tick
     end_tick: Tick
     sequence: ChunkSequence
-
-
-def find_overlap(locations: list[Location], start_tick: Tick, end_tick: Tick) -> slice:
-    """Return the slice of `locations` that overlaps [start_tick, end_tick)."""
-    first = bisect_right(locations, start_tick, key=attrgetter("end_tick"))
-    return slice(first, bisect_left(locations, end_tick, first, key=attrgetter("start_tick")))
 
 
 class NodeIndex:
@@ -123,11 +125,11 @@ class NodeIndex:
         """The result may omit ranges that end at or before `start_tick`."""
         damaged = self.damaged_ranges.get(log_id, [])
         trimmed_tick = self.get_trimmed_tick(log_id)
-        excluded = [(MIN_TICK, trimmed_tick), *damaged]
+        excluded = TickSet([(MIN_TICK, trimmed_tick), *damaged])
         held: list[HeldRange] = []
         for location in self._list_locations(log_id, start_tick, MAX_TICK):
             epoch = location.sequence.epoch
-            for start, end in subtract_ranges([(location.start_tick, location.end_tick)], excluded):
+            for start, end in excluded.list_missing_ranges(location.start_tick, location.end_tick):
                 if held and (held[-1].end_tick, held[-1].epoch) == (start, epoch):
                     start = held.pop().start_tick
                 held.append(HeldRange(start, end, epoch))

@@ -7,6 +7,7 @@ from runctl.controller.slots.nodesets import StorageNode
 from runctl.controller.storage.replication import Copy, NodeAnswer, Replication, StorageSnapshot
 from runctl.model.extents import Extent, StorageReplica
 from runctl.model.identifiers import Address
+from runctl.model.ticks import TickSet
 from runctl.protocol.storage import Priority
 
 
@@ -33,7 +34,9 @@ def build_replication(*copies, separates_rows=True):
 def assess_extent(nodes, **answers):
     """The extent lists a1x and b1x. Each answer is the held and the missing ranges."""
     extent = Extent(0, 10, 1, (build_replica("a1x"), build_replica("b1x")))
-    answers = {node.name: NodeAnswer(node.replica, *answers[node.name]) for node in nodes if node.name in answers}
+    answers = {
+        node.name: NodeAnswer(node.replica, *map(TickSet, answers[node.name])) for node in nodes if node.name in answers
+    }
     return StorageSnapshot(nodes, 2).assess_extent(extent, answers)
 
 

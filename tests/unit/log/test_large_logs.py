@@ -1,22 +1,37 @@
 """A log with very many extents and gaps is decided in linear time, and committed in transactions that etcd accepts."""
 
 import asyncio
+import math
 import sys
+import time
 
 import pytest
+from msgspec.structs import replace
 
+from runctl.archive.following import iterate_readable_ranges
+from runctl.archive.source import SavedLog
+from runctl.archive.verification import check_block
 from runctl.controller.batching import BatchCommitter
 from runctl.controller.slots.table import SlotTable
+from runctl.controller.storage.replication import NodeAnswer, StorageSnapshot
+from runctl.etcd.extent_pages import MAX_PAGE_EXTENT_COUNT
 from runctl.etcd.keys import LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import MAX_OPERATION_COUNT, Outcome
-from runctl.log.commit import LogFacts, decide_slot
+from runctl.log.commit import MAX_CHANGE_COUNT, LogFacts, decide_slot, limit_extent_changes
+from runctl.log.reader import find_first_record
+from runctl.model.blocks import LogRange, build_gap_block, mark_overruns
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import Gap, GapReason, list_gap_ranges, merge_observed_losses
-from runctl.model.ticks import MAX_TICK
+from runctl.model.leases import LogState
+from runctl.model.ticks import MAX_TICK, TickSet
+from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
 from runctl.runs.coverage import Coverage, compute_gaps
+from runctl.storage.file_index import ChunkSequence
+from runctl.storage.node_index import NodeIndex
 from tests.support.leases import SLOT, STREAM, build_answers, build_extent
 from tests.support.memory_store import MemoryStore
+from tests.unit.controller.test_replication import build_node
 from tests.unit.log.test_commit import HANDOVER
 
 ALL_TICKS = [(0, MAX_TICK)]
@@ -64,10 +79,88 @@ def prepare_gap_listing(gap_count):
     return lambda: compute_gaps(Coverage(ALL_TICKS, []), merge_observed_losses(losses), [], MAX_TICK, MAX_TICK)
 
 
-@pytest.mark.parametrize("prepare_function", [prepare_decision, prepare_gap_listing])
+def build_saved_log(flap_count):
+    extents = [build_extent(20 * index, 20 * index + 10) for index in range(flap_count)]
+    losses = [Gap(extent.end_tick, extent.end_tick + 10, REASONS[index % 3]) for index, extent in enumerate(extents)]
+    layout = LogLayout(
+        slot=SLOT, stream=STREAM, trimmed_tick=0, saved_tick=20 * flap_count, extents=extents, losses=losses
+    )
+    return SavedLog(None, GetLogLayouts(), LogLayoutList([layout], {}, []), layout)
+
+
+def prepare_sequential_read(flap_count):
+    """An export, a verification and an archiver make these calls for each record."""
+    layout = build_saved_log(flap_count).layout
+
+    def read_records():
+        tick = 0
+        while tick < layout.saved_tick:
+            record = find_first_record(layout, tick, MAX_TICK)
+            assert (record.start_tick, record.end_tick) == (tick, tick + 10)
+            if isinstance(record, Gap):
+                [block] = mark_overruns(build_gap_block(SLOT, STREAM, record), layout.losses)
+                assert check_block(block, tick, 10, layout.losses) == []
+            tick = record.end_tick
+
+    return read_records
+
+
+def prepare_follower_poll(flap_count):
+    logs = {(SLOT, STREAM): build_saved_log(flap_count)}
+    return lambda: list(iterate_readable_ranges(logs, [LogRange(SLOT, STREAM, 0, MAX_TICK)]))
+
+
+def prepare_inventory(damage_count):
+    index = NodeIndex()
+    for tick in range(0, 20 * damage_count, 20):
+        index.add_location(ChunkSequence(0, 0, (SLOT, STREAM), 1, tick, tick + 10), tick, tick + 10)
+    index.damaged_ranges[SLOT, STREAM] = [(tick, tick + 5) for tick in range(0, 20 * damage_count, 20)]
+    return lambda: index.describe_log((SLOT, STREAM))
+
+
+def prepare_assessment(range_count):
+    """Node a holds every second range of `range_count` short extents and of one long one. Node b is down."""
+    extents = [*build_saved_log(range_count).layout.extents, build_extent(20 * range_count, 40 * range_count)]
+    node = build_node("a1x")
+    held = TickSet((tick, tick + 10) for tick in range(0, 40 * range_count, 20))
+    answer = NodeAnswer(node.replica, held, TickSet(held.list_missing_ranges(0, MAX_TICK)))
+    return lambda: StorageSnapshot([node], 2).find_unsettled_parts(extents, {node.name: answer})
+
+
+LINEAR_OPERATIONS = [prepare_gap_listing, prepare_sequential_read, prepare_follower_poll]
+LINEAR_OPERATIONS += [prepare_inventory, prepare_assessment]
+
+
+@pytest.mark.parametrize("prepare_function", [prepare_decision, *LINEAR_OPERATIONS])
 def test_work_is_linear_in_the_number_of_extents_and_gaps(prepare_function):
     line_count = count_executed_lines(prepare_function(100), sys.maxsize)
     count_executed_lines(prepare_function(3000), 1.1 * 30 * line_count)
+
+
+@pytest.mark.parametrize("prepare_function", LINEAR_OPERATIONS)
+def test_operation_returns_on_100000_extents_and_gaps(prepare_function):
+    """Line counts miss a quadratic loop in C, such as a copy of the list for each element. That times out here."""
+    function = prepare_function(100_000)
+    start_time_s = time.process_time()
+    function()
+    assert time.process_time() - start_time_s < 30
+
+
+def test_decision_does_not_iterate_over_final_extents():
+    def prepare_append(extent_count):
+        extents, final_tick = build_saved_log(extent_count).layout.extents, 20 * extent_count
+        record = replace(HANDOVER, leases=HANDOVER.leases[1:], logs={STREAM: LogState(final_tick)})
+        facts = LogFacts(committed_extents=extents, reported_extents=[build_extent(final_tick, final_tick + 10)])
+        return lambda: decide_slot(record, {STREAM: facts}, {}, (), 2)
+
+    count_executed_lines(prepare_append(100_000), 1.1 * count_executed_lines(prepare_append(10), sys.maxsize))
+
+
+def test_changes_that_are_far_apart_rewrite_a_bounded_number_of_pages():
+    extents = build_saved_log(100_000).layout.extents
+    changes = [replace(extent, epoch=99) for extent in extents[::MAX_PAGE_EXTENT_COUNT]]
+    assert len(changes) < MAX_CHANGE_COUNT
+    assert limit_extent_changes(extents, changes) == changes[: math.ceil(MAX_CHANGE_COUNT / MAX_PAGE_EXTENT_COUNT)]
 
 
 def test_decision_on_100000_extents_and_gaps_commits_a_prefix_and_keeps_the_retired_lease():

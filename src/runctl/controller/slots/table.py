@@ -20,7 +20,7 @@ from runctl.model.extents import Extent, list_extent_ranges
 from runctl.model.gaps import Gap, list_gap_ranges
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import LogState, SlotRecord, Writer
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, intersect_ranges, subtract_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, find_overlap, intersect_ranges, subtract_ranges
 
 _EMPTY_LOG = LogState()
 
@@ -79,9 +79,10 @@ class SlotTable:
         """Return the ticks for which etcd has neither an extent nor a gap. The last range ends at MAX_TICK."""
         cached = self._uncommitted_ranges[slot]
         if stream not in cached:
-            decided = list_extent_ranges(self.extents.list_values(slot, stream))
-            decided += list_gap_ranges(self.losses.list_values(slot, stream))
-            cached[stream] = subtract_ranges([(self.get_log_state(slot, stream).final_tick, MAX_TICK)], decided)
+            final_tick, extents = self.get_log_state(slot, stream).final_tick, self.extents.list_values(slot, stream)
+            decided = list_extent_ranges(extents[find_overlap(extents, final_tick, MAX_TICK)])
+            decided += list_gap_ranges(self.losses.list_losses(slot, stream, final_tick))
+            cached[stream] = subtract_ranges([(final_tick, MAX_TICK)], decided)
         return cached[stream]
 
     def request_commit(self, slots: Iterable[SlotId]) -> None:

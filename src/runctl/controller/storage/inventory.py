@@ -20,7 +20,7 @@ from runctl.model.blocks import LogId
 from runctl.model.extents import Extent, StorageReplica, list_extent_ranges, select_extents
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
-from runctl.model.ticks import MIN_TICK, TickRange, merge_ranges, subtract_ranges
+from runctl.model.ticks import MIN_TICK, TickRange, TickSet, merge_ranges, subtract_ranges
 from runctl.protocol.storage import GetInventory
 from runctl.transport.errors import TransportError
 
@@ -72,8 +72,10 @@ class InventoryTracker:
     def record_copy(self, log: LogId, replica: StorageReplica, ranges: list[TickRange]) -> None:
         answers = self._answers.setdefault(log, {})
         old = answers.get(replica.node)
-        _, held, missing = old if old and old.replica == replica else NodeAnswer(replica, [], [])
-        answers[replica.node] = NodeAnswer(replica, merge_ranges(held + ranges), subtract_ranges(missing, ranges))
+        _, held, missing = old if old and old.replica == replica else NodeAnswer(replica, TickSet(), TickSet())
+        answers[replica.node] = NodeAnswer(
+            replica, TickSet(held.ranges + ranges), TickSet(subtract_ranges(missing.ranges, ranges))
+        )
         self._copied.add((log, replica.node))
 
     def count_required_extents(self, node: str) -> int:
@@ -158,7 +160,7 @@ class InventoryTracker:
         replica = StorageReplica(node, reply.boot_id, member.node.server.rack)
         for log in logs:
             if (log, node) not in self._copied:
-                answer = NodeAnswer(replica, held[log], subtract_ranges(committed[log], held[log]))
+                answer = NodeAnswer(replica, TickSet(held[log]), TickSet(subtract_ranges(committed[log], held[log])))
                 self._answers.setdefault(log, {})[node] = answer
 
     def _list_required_extents(self, log: LogId) -> list[Extent]:

@@ -13,14 +13,14 @@ from runctl.controller.storage.replication import count_writable_domains
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, Transaction
-from runctl.log.commit import MAX_CHANGE_COUNT
-from runctl.model.extents import select_extents
+from runctl.log.commit import limit_extent_changes
+from runctl.model.extents import list_extent_ranges, replace_extents, select_extents
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.spec import parse_storage_node
-from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
@@ -76,13 +76,15 @@ class LostNodeHandler:
         slots, is_complete = self._slots, True
         commits: dict[SlotId, asyncio.Future[Outcome]] = {}
         for (slot, stream), parts in self._tracker.unsettled.items():
-            lost = [(part.extent.start_tick, part.extent.end_tick) for part in parts if part.is_lost(lost_nodes)]
+            lost = [part.extent for part in parts if part.is_lost(lost_nodes)]
             archived = self._list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK)) if lost else []
-            if lost := subtract_ranges(lost, archived or [])[:MAX_CHANGE_COUNT]:
+            if lost := select_extents(lost, archived or []):
                 is_complete = False
             if lost and archived is not None and not slots.is_busy(slot):
-                extents = select_extents(slots.extents.list_values(slot, stream), lost)
-                gaps = [Gap(*lost_range, GapReason.STORAGE_LOST) for lost_range in lost]
+                committed = slots.extents.list_values(slot, stream)
+                lost_ranges = list_extent_ranges(limit_extent_changes(committed, lost))
+                extents = replace_extents(committed, lost_ranges, [])
+                gaps = [Gap(*lost_range, GapReason.STORAGE_LOST) for lost_range in lost_ranges]
                 commits[slot] = slots.commit_change(slots.get_record(slot), {stream: extents}, {stream: gaps})
         if applied := [slot for slot, commit in commits.items() if await commit is Outcome.APPLIED]:
             message = f"saved data of slots {format_slots(applied)} was lost with {format_names(lost_nodes)}"

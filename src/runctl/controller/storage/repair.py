@@ -15,11 +15,11 @@ from runctl.controller.storage.replication import Replication, StorageSnapshot
 from runctl.controller.storage.transfers import Route, TransferScheduler
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
-from runctl.log.commit import MAX_CHANGE_COUNT
+from runctl.log.commit import limit_extent_changes
 from runctl.model.blocks import LogId
-from runctl.model.extents import StorageReplica, list_extent_ranges, merge_extents, select_extents
+from runctl.model.extents import StorageReplica, list_extent_ranges, replace_extents
 from runctl.model.formatting import format_count
-from runctl.model.health import format_names, format_slots
+from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import list_server_nodes
 from runctl.model.timing import SCAN_INTERVAL_S
@@ -108,10 +108,12 @@ class RepairReconciler:
     def _commit_replicas(self, log: LogId, parts: list[Replication]) -> None:
         """List the present holders of `parts` in etcd. What is left stays unsettled, so the next pass commits it."""
         slot, stream = log
-        changed = [extent for part in parts if (extent := part.build_extent()) != part.extent][:MAX_CHANGE_COUNT]
+        changed = sorted(extent for part in parts if (extent := part.build_extent()) != part.extent)
         if changed and not self._slots.is_busy(slot):
-            unchanged = select_extents(self._slots.extents.list_values(slot, stream), list_extent_ranges(changed))
-            self._slots.commit_change(self._slots.get_record(slot), {stream: merge_extents(unchanged + changed)})
+            committed = self._slots.extents.list_values(slot, stream)
+            changed = limit_extent_changes(committed, changed)
+            extents = replace_extents(committed, list_extent_ranges(changed), changed)
+            self._slots.commit_change(self._slots.get_record(slot), {stream: extents})
 
     def _select_target(self, log: LogId, part: Replication) -> StorageNode | None:
         is_evacuation = not part.is_copy_missing

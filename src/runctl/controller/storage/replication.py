@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from runctl.controller.slots.nodesets import StorageNode
 from runctl.model.extents import Extent, StorageReplica
-from runctl.model.ticks import Tick, TickRange, TickSet, clip_ranges
+from runctl.model.ticks import Tick, TickSet
 from runctl.protocol.storage import Priority
 
 
@@ -38,8 +38,8 @@ class NodeAnswer(NamedTuple):
     """What one boot of a node has reported about one log. It says nothing about other ticks."""
 
     replica: StorageReplica
-    held: list[TickRange]
-    missing: list[TickRange]
+    held: TickSet
+    missing: TickSet
 
 
 class Copy(NamedTuple):
@@ -147,30 +147,23 @@ class StorageSnapshot:
 
     def find_unsettled_parts(self, extents: Sequence[Extent], answers: Mapping[str, NodeAnswer]) -> list[Replication]:
         """Return the parts of one log's `extents` that need a copy, or other replicas in etcd."""
-        held = {node: TickSet(answer.held) for node, answer in answers.items()}
-        missing = {node: TickSet(answer.missing) for node, answer in answers.items()}
         valid_copysets = set(filter(self.is_valid_copyset, {extent.replicas for extent in extents}))
         parts = []
         for extent in extents:
             bounds = extent.start_tick, extent.end_tick
             if extent.replicas in valid_copysets and all(
-                replica.node in held and not held[replica.node].list_missing_ranges(*bounds)
+                replica.node in answers and not answers[replica.node].held.list_missing_ranges(*bounds)
                 for replica in extent.replicas
             ):
                 continue
-            clipped_answers = {
-                node: NodeAnswer(
-                    answer.replica, held[node].list_present_ranges(*bounds), missing[node].list_present_ranges(*bounds)
-                )
-                for node, answer in answers.items()
-            }
-            parts += [part for part in self.assess_extent(extent, clipped_answers) if not part.is_settled]
+            parts += [part for part in self.assess_extent(extent, answers) if not part.is_settled]
         return parts
 
     def assess_extent(self, extent: Extent, answers: Mapping[str, NodeAnswer]) -> list[Replication]:
         """Split `extent` wherever its holders change. `answers` must be from the current boots of responding nodes."""
         bounds = extent.start_tick, extent.end_tick
-        ranges = clip_ranges((part for answer in answers.values() for part in answer.held + answer.missing), *bounds)
+        tick_sets = [ticks for answer in answers.values() for ticks in (answer.held, answer.missing)]
+        ranges = [part for ticks in tick_sets for part in ticks.list_present_ranges(*bounds)]
         return [
             Replication(
                 replace(extent, start_tick=start_tick, end_tick=end_tick),
@@ -184,8 +177,8 @@ class StorageSnapshot:
     def _list_copies(self, extent: Extent, tick: Tick, answers: Mapping[str, NodeAnswer]) -> list[Copy]:
         copies = {replica.node: Copy(replica, self.nodes.get(replica.node), None) for replica in extent.replicas}
         for name, answer in answers.items():
-            if any(start <= tick < end for start, end in answer.held):
+            if tick in answer.held:
                 copies[name] = Copy(answer.replica, self.nodes[name], True)
-            elif name in copies and any(start <= tick < end for start, end in answer.missing):
+            elif name in copies and tick in answer.missing:
                 copies[name] = copies[name]._replace(is_held=False)
         return list(copies.values())

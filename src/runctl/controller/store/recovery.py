@@ -32,6 +32,7 @@ from runctl.etcd.store import (
     StoreUnavailableError,
     Transaction,
 )
+from runctl.log.commit import MAX_CHANGE_COUNT
 from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
@@ -109,6 +110,7 @@ class StoreRecovery:
             deadline = asyncio.get_running_loop().time() + ABSENT_STORAGE_TIMEOUT_S
             while not await self._retire_leases(deadline):
                 await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+            await self._restore_losses()
             while self._marker.get():
                 await self._store.commit(
                     Transaction({RECOVERY.prefix: self._marker.get_revision()}, deletes=[RECOVERY.prefix])
@@ -247,10 +249,6 @@ class StoreRecovery:
             epochs |= {slot: max(epoch, epochs.get(slot, epoch)) for slot, epoch in inventory.epochs.items()}
         if not self._intersects_every_copyset(inventories) or any(map(slots.is_busy, epochs)):
             return False
-        losses: defaultdict[SlotId, dict[Stream, list[Gap]]] = defaultdict(dict)
-        for key, loss in seen.losses.items():
-            slot, stream = parse_log_key(LOSSES, key)
-            losses[slot].setdefault(stream, []).append(loss)
         version_deficit = seen.marks.slot_version - sum(record.version for record in slots.records.values())
         commits = []
         for slot, epoch in sorted(epochs.items()):
@@ -261,10 +259,30 @@ class StoreRecovery:
             record = build_recovered_record(replace(record, version=version, last_epoch=epoch), spec)
             # The archive may show a forgotten epoch that is higher than those of the stored ticks after it.
             logs = {stream: replace(state, final_epoch=record.last_epoch) for stream, state in logs.items()}
-            commits.append(slots.commit_change(replace(record, logs=logs), losses=losses[slot]))
+            commits.append(slots.commit_change(replace(record, logs=logs)))
             await asyncio.sleep(0)
         slots.request_commit(epochs)
         return all(outcome is Outcome.APPLIED for outcome in await asyncio.gather(*commits))
+
+    async def _restore_losses(self) -> None:
+        """Write the remembered losses that the store lacks, so that the rebuilt logs keep their reasons."""
+        losses: defaultdict[SlotId, dict[Stream, list[Gap]]] = defaultdict(dict)
+        for key, loss in self._detector.state.losses.items():
+            slot, stream = parse_log_key(LOSSES, key)
+            losses[slot].setdefault(stream, []).append(loss)
+        slots = sorted(losses.keys() & self._table.records.keys())
+        await asyncio.gather(*(self._restore_slot_losses(slot, losses[slot]) for slot in slots))
+
+    async def _restore_slot_losses(self, slot: SlotId, losses: dict[Stream, list[Gap]]) -> None:
+        """One slot can have more losses than fit in a transaction."""
+        table = self._table
+        for stream, gaps in losses.items():
+            while missing := table.losses.list_unindexed_losses(slot, stream, gaps)[:MAX_CHANGE_COUNT]:
+                commit = (
+                    None if table.is_busy(slot) else table.commit_change(table.records[slot], {}, {stream: missing})
+                )
+                if commit is None or await commit is not Outcome.APPLIED:
+                    await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
     def list_conditions(self) -> list[Condition]:
         if not self._is_in_progress:
