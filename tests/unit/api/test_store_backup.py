@@ -106,7 +106,7 @@ def add_invalid_run(content):
         (lambda content: content[:-5], 2, "not an intact file"),
         (lambda content: content[:50] + bytes([content[50] ^ 1]) + content[51:], 2, "not an intact file"),
         (lambda content: b"", 2, "not an intact file"),
-        (lambda content: gzip.compress(b'{"format_version": 3}'), 2, "format_version=3"),
+        (lambda content: gzip.compress(b'{"format_version": 4}'), 2, "format_version=4"),
         (replace_fields(cluster="other"), 1, "cluster 'other'"),
         (add_invalid_run, 2, "is invalid"),
     ],

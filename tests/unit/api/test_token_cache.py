@@ -13,6 +13,6 @@ def test_version_1_sample_opens():
 
 
 def test_newer_format_is_refused(tmp_path):
-    (tmp_path / "tokens.json").write_text('{"format_version": 3, "tokens": []}')
-    with pytest.raises(UnsupportedFormatError, match=r"format_version=3.*upgrade runctl"):
+    (tmp_path / "tokens.json").write_text('{"format_version": 4, "tokens": []}')
+    with pytest.raises(UnsupportedFormatError, match=r"format_version=4.*upgrade runctl"):
         read_cached_tokens(tmp_path / "tokens.json")

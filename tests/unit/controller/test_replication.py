@@ -28,7 +28,7 @@ def build_silent_copy(name):
 
 
 def build_replication(*copies, separates_rows=True):
-    return Replication(Extent(0, 10, 1, tuple(copy.replica for copy in copies)), list(copies), 2, separates_rows)
+    return Replication([Extent(0, 10, 1, tuple(copy.replica for copy in copies))], list(copies), 2, separates_rows)
 
 
 def assess_extent(nodes, **answers):
@@ -37,12 +37,12 @@ def assess_extent(nodes, **answers):
     answers = {
         node.name: NodeAnswer(node.replica, *map(TickSet, answers[node.name])) for node in nodes if node.name in answers
     }
-    return StorageSnapshot(nodes, 2).assess_extent(extent, answers)
+    return StorageSnapshot(nodes, 2).assess_extents([extent], answers)
 
 
 def describe_extent(part):
-    extent = part.build_extent()
-    return extent.start_tick, extent.end_tick, [replica.node for replica in extent.replicas]
+    [extent] = part.extents
+    return extent.start_tick, extent.end_tick, [replica.node for replica in part.select_replicas()]
 
 
 def test_new_copy_goes_to_a_writable_node_in_another_row():
@@ -67,7 +67,7 @@ def test_restarted_node_does_not_count_until_it_has_answered():
     assert assess_extent(restarted, a1x=complete)[0].is_copy_missing
     [part] = assess_extent(restarted, a1x=complete, b1x=complete)
     assert not part.is_copy_missing
-    assert part.build_extent().replicas == (build_replica("a1x"), build_replica("b1x", 2))
+    assert part.select_replicas() == (build_replica("a1x"), build_replica("b1x", 2))
 
 
 def test_partial_copy_is_a_replica_only_for_the_ticks_that_it_holds():
@@ -113,7 +113,7 @@ copies = st.builds(build_silent_copy, names) | st.builds(
 
 @given(st.lists(copies, min_size=1, unique_by=lambda copy: copy.replica.node))
 def test_replica_is_dropped_only_for_enough_verified_copies_in_distinct_rows(copies):
-    replicas = build_replication(*copies).build_extent().replicas
+    replicas = build_replication(*copies).select_replicas()
     kept = [copy for copy in copies if copy.replica in replicas]
     if len(kept) < len(copies):
         assert all(copy.is_held and copy.node.boot_id and not copy.node.is_draining for copy in kept)

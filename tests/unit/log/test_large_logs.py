@@ -124,7 +124,7 @@ def prepare_assessment(range_count):
     node = build_node("a1x")
     held = TickSet((tick, tick + 10) for tick in range(0, 40 * range_count, 20))
     answer = NodeAnswer(node.replica, held, TickSet(held.list_missing_ranges(0, MAX_TICK)))
-    return lambda: StorageSnapshot([node], 2).find_unsettled_parts(extents, {node.name: answer})
+    return lambda: StorageSnapshot([node], 2).assess_extents(extents, {node.name: answer})
 
 
 LINEAR_OPERATIONS = [prepare_gap_listing, prepare_sequential_read, prepare_follower_poll]

@@ -7,6 +7,7 @@ import asyncio
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
+from itertools import chain, pairwise
 
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
@@ -16,11 +17,12 @@ from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.etcd.extent_pages import ExtentPage
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, SPEC, parse_log_key
-from runctl.model.blocks import LogId
-from runctl.model.extents import Extent, StorageReplica, list_extent_ranges, select_extents
-from runctl.model.gaps import GapReason
+from runctl.log.commit import MAX_CHANGE_COUNT
+from runctl.model.blocks import LogId, LogRange
+from runctl.model.extents import Extent, StorageReplica, clip_extents, list_extent_ranges, select_extents
+from runctl.model.gaps import GapReason, list_gap_ranges
 from runctl.model.identifiers import NodeKind
-from runctl.model.ticks import MIN_TICK, TickRange, TickSet, merge_ranges, subtract_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, TickSet, find_overlap, merge_ranges, subtract_ranges
 from runctl.protocol.storage import GetInventory
 from runctl.transport.errors import TransportError
 
@@ -60,14 +62,23 @@ class InventoryTracker:
             self._snapshot = StorageSnapshot(responding_nodes, membership.spec.replica_count)
         return self._snapshot
 
-    def find_unsettled_parts(self, log: LogId) -> list[Replication]:
+    def list_windows(self, log: LogId, start_tick: Tick = MIN_TICK) -> list[LogRange]:
+        """Divide the ticks of `log` from `start_tick` on into ranges that one work item can assess and commit."""
+        extents = self._slots.extents.list_values(*log)
+        first_index = find_overlap(extents, start_tick, MAX_TICK).start + MAX_CHANGE_COUNT
+        boundaries = [extent.start_tick for extent in extents[first_index::MAX_CHANGE_COUNT]]
+        return [LogRange(*log, *bounds) for bounds in pairwise([start_tick, *boundaries, MAX_TICK])]
+
+    def find_unsettled_parts(self, window: LogRange) -> list[Replication]:
+        """Return the parts of the extents in `window` that need a copy, or other replicas in etcd."""
         snapshot, members = self.snapshot, self._membership.members
         answers = {
             node: answer
-            for node, answer in self._answers.get(log, {}).items()
+            for node, answer in self._answers.get((window.slot, window.stream), {}).items()
             if node in snapshot.nodes and members[node].incarnation == answer.replica.boot_id
         }
-        return snapshot.find_unsettled_parts(self._list_required_extents(log), answers)
+        parts = snapshot.assess_extents(self._list_required_extents(window), answers)
+        return [part for part in parts if not part.is_settled]
 
     def record_copy(self, log: LogId, replica: StorageReplica, ranges: list[TickRange]) -> None:
         answers = self._answers.setdefault(log, {})
@@ -82,7 +93,8 @@ class InventoryTracker:
         """Count the committed extents that list `node` and are neither trimmed nor lost."""
         copysets = {copyset for copyset in self._logs_by_copyset if any(replica.node == node for replica in copyset)}
         logs = self._collect_logs(copysets)
-        return sum(extent.replicas in copysets for log in logs for extent in self._list_required_extents(log))
+        extents = (self._list_required_extents(LogRange(*log, MIN_TICK, MAX_TICK)) for log in logs)
+        return sum(extent.replicas in copysets for extent in chain.from_iterable(extents))
 
     def list_unverified_copies(self) -> list[tuple[LogId, str]]:
         """Return the copies on failed or restarted nodes that no refresh has assessed yet, so health need not wait."""
@@ -119,12 +131,13 @@ class InventoryTracker:
         self._answers = {log: answers for log, answers in self._answers.items() if log in self.unsettled}
 
     async def _find_unsettled(self, logs: Iterable[LogId]) -> dict[LogId, list[Replication]]:
-        unsettled: dict[LogId, list[Replication]] = {}
+        unsettled: dict[LogId, list[Replication]] = {log: [] for log in sorted(logs)}
 
-        def assess_log(log: LogId) -> None:
-            unsettled[log] = self.find_unsettled_parts(log)
+        def assess_window(window: LogRange) -> None:
+            unsettled[window.slot, window.stream] += self.find_unsettled_parts(window)
 
-        await self._work.run_for_keys(assess_log, sorted(logs), WorkPriority.REPAIR)
+        windows = [window for log in unsettled for window in self.list_windows(log)]
+        await self._work.run_for_keys(assess_window, windows, WorkPriority.REPAIR)
         return unsettled
 
     async def _fetch_inventories(self, nodes_by_log: dict[LogId, Collection[str]]) -> None:
@@ -132,14 +145,14 @@ class InventoryTracker:
         for log, nodes in nodes_by_log.items():
             for node in sorted(nodes):
                 logs_by_node[node].append(log)
-        await asyncio.gather(*(self._fetch_inventory(node, logs) for node, logs in logs_by_node.items()))
+        # Ticks that are committed during a call may have been synced after the node answered.
+        committed = {log: list_extent_ranges(self._slots.extents.list_values(*log)) for log in nodes_by_log}
+        await asyncio.gather(*(self._fetch_inventory(node, logs, committed) for node, logs in logs_by_node.items()))
 
-    async def _fetch_inventory(self, node: str, logs: list[LogId]) -> None:
+    async def _fetch_inventory(self, node: str, logs: list[LogId], committed: dict[LogId, list[TickRange]]) -> None:
         member = self._membership.members.get(node)
         if not (member and member.connection and member.is_reachable):
             return
-        # Ticks that are committed during the call may have been synced after the node answered.
-        committed = {log: list_extent_ranges(self._slots.extents.list_values(*log)) for log in logs}
         try:
             reply = await member.connection.call(GetInventory(logs), INVENTORY_TIMEOUT_S)
         except TransportError as error:
@@ -155,7 +168,7 @@ class InventoryTracker:
             ]
             held[log] = merge_ranges(ranges)
             final_range = MIN_TICK, self._slots.get_log_state(*log).final_tick
-            if subtract_ranges(inventory.damaged, [final_range, *committed[log]]):
+            if inventory.damaged and subtract_ranges(inventory.damaged, [final_range, *committed[log]]):
                 self._slots.request_commit([inventory.slot])
         replica = StorageReplica(node, reply.boot_id, member.node.server.rack)
         for log in logs:
@@ -163,11 +176,14 @@ class InventoryTracker:
                 answer = NodeAnswer(replica, TickSet(held[log]), TickSet(subtract_ranges(committed[log], held[log])))
                 self._answers.setdefault(log, {})[node] = answer
 
-    def _list_required_extents(self, log: LogId) -> list[Extent]:
-        slots = self._slots
-        losses = [gap for gap in slots.losses.list_values(*log) if gap.reason is GapReason.STORAGE_LOST]
-        excluded = [(MIN_TICK, slots.get_trimmed_tick(*log)), *((gap.start_tick, gap.end_tick) for gap in losses)]
-        return select_extents(slots.extents.list_values(*log), excluded)
+    def _list_required_extents(self, window: LogRange) -> list[Extent]:
+        slot, stream, start_tick, end_tick = window
+        start_tick = max(start_tick, self._slots.get_trimmed_tick(slot, stream))
+        committed = self._slots.extents.list_values(slot, stream)
+        extents = clip_extents(committed[find_overlap(committed, start_tick, end_tick)], start_tick, end_tick)
+        losses = self._slots.losses.list_losses(slot, stream, start_tick, end_tick)
+        lost_ranges = list_gap_ranges(gap for gap in losses if gap.reason is GapReason.STORAGE_LOST)
+        return select_extents(extents, lost_ranges) if lost_ranges else extents
 
     def _collect_logs(self, copysets: Iterable[tuple[StorageReplica, ...]]) -> set[LogId]:
         return {log for copyset in copysets for log in self._logs_by_copyset.get(copyset, ())}

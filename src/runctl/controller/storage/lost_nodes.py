@@ -76,7 +76,7 @@ class LostNodeHandler:
         slots, is_complete = self._slots, True
         commits: dict[SlotId, asyncio.Future[Outcome]] = {}
         for (slot, stream), parts in self._tracker.unsettled.items():
-            lost = [part.extent for part in parts if part.is_lost(lost_nodes)]
+            lost = [extent for part in parts if part.is_lost(lost_nodes) for extent in part.extents]
             archived = self._list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK)) if lost else []
             if lost := select_extents(lost, archived or []):
                 is_complete = False

@@ -1,9 +1,11 @@
 """The repair reconciler: every committed tick has `replica_count` copies, or a `storage_lost` record."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.nodesets import StorageNode
@@ -16,12 +18,13 @@ from runctl.controller.storage.transfers import Route, TransferScheduler
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.log.commit import limit_extent_changes
-from runctl.model.blocks import LogId
-from runctl.model.extents import StorageReplica, list_extent_ranges, replace_extents
+from runctl.model.blocks import LogId, LogRange
+from runctl.model.extents import Extent, StorageReplica, list_extent_ranges, replace_extents
 from runctl.model.formatting import format_count
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import list_server_nodes
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.model.timing import SCAN_INTERVAL_S
 
 # A node that restarts within this time keeps its extents.
@@ -84,36 +87,49 @@ class RepairReconciler:
         self._transfers.record_repairs()
         logs = [log for log in unsettled if log not in self._transfers.range_counts]
         logs.sort(key=lambda log: min(len(part.intact_copies) for part in unsettled[log]))
-        await self._work.run_for_keys(self._plan_copies, logs, WorkPriority.REPAIR)
+        windows = [window for log in logs for window in self._tracker.list_windows(log)]
+        await self._work.run_for_keys(self._plan_copies, windows, WorkPriority.REPAIR)
 
-    def _plan_copies(self, log: LogId) -> None:
-        """Queue one more copy of each part that needs one. Parts with the same holders get the same target."""
-        groups: defaultdict[tuple[tuple[StorageReplica, bool | None], ...], list[Replication]] = defaultdict(list)
-        for part in self._tracker.find_unsettled_parts(log):
-            groups[tuple((copy.replica, copy.is_held) for copy in part.copies)].append(part)
-        for parts in groups.values():
-            if target := self._select_target(log, parts[0]):
-                route = Route(target.name, tuple(source.name for source in parts[0].list_sources()))
-                self._transfers.add_ranges(route, log, list_extent_ranges(part.extent for part in parts))
-        if log not in self._transfers.range_counts:
-            self._commit_replicas(log, [part for parts in groups.values() for part in parts])
+    def _plan_copies(self, window: LogRange) -> None:
+        """Queue one more copy of each part that needs one."""
+        log = window.slot, window.stream
+        for part in self._tracker.find_unsettled_parts(window):
+            if target := self._select_target(log, part):
+                route = Route(target.name, tuple(source.name for source in part.list_sources()))
+                self._transfers.add_ranges(route, log, list_extent_ranges(part.extents))
+        if window.end_tick == MAX_TICK and log not in self._transfers.range_counts:
+            self._queue_commit(log, MIN_TICK)
 
     def _finish_copies(self, log: LogId, has_failed: bool) -> None:
         self._failure_counts[log] += has_failed
-        self._work.add_item(self._commit_copies, log, WorkPriority.REPAIR)
+        self._queue_commit(log, MIN_TICK)
 
-    def _commit_copies(self, log: LogId) -> None:
-        self._commit_replicas(log, self._tracker.find_unsettled_parts(log))
+    def _queue_commit(self, log: LogId, start_tick: Tick) -> None:
+        if start_tick < MAX_TICK:
+            self._work.add_item(self._commit_replicas, LogRange(*log, start_tick, MAX_TICK), WorkPriority.REPAIR)
 
-    def _commit_replicas(self, log: LogId, parts: list[Replication]) -> None:
-        """List the present holders of `parts` in etcd. What is left stays unsettled, so the next pass commits it."""
-        slot, stream = log
-        changed = sorted(extent for part in parts if (extent := part.build_extent()) != part.extent)
-        if changed and not self._slots.is_busy(slot):
-            committed = self._slots.extents.list_values(slot, stream)
-            changed = limit_extent_changes(committed, changed)
-            extents = replace_extents(committed, list_extent_ranges(changed), changed)
-            self._slots.commit_change(self._slots.get_record(slot), {stream: extents})
+    def _commit_replicas(self, remaining: LogRange) -> None:
+        """List in etcd the present holders of the first window of `remaining`, and then continue with the rest.
+
+        What a busy slot or a refused commit leaves stays unsettled, so the next pass commits it.
+        """
+        log = slot, stream = remaining.slot, remaining.stream
+        if self._slots.is_busy(slot):
+            return
+        window = self._tracker.list_windows(log, remaining.start_tick)[0]
+        changes: list[Extent] = []
+        for part in self._tracker.find_unsettled_parts(window):
+            if (replicas := part.select_replicas()) != part.extents[0].replicas:
+                changes += [replace(extent, replicas=replicas) for extent in part.extents]
+        if not changes:
+            self._queue_commit(log, window.end_tick)
+            return
+        committed = self._slots.extents.list_values(slot, stream)
+        included = limit_extent_changes(committed, sorted(changes))
+        extents = replace_extents(committed, list_extent_ranges(included), included)
+        next_tick = window.end_tick if len(included) == len(changes) else included[-1].end_tick
+        commit = self._slots.commit_change(self._slots.get_record(slot), {stream: extents})
+        commit.add_done_callback(lambda _: self._queue_commit(log, next_tick))
 
     def _select_target(self, log: LogId, part: Replication) -> StorageNode | None:
         is_evacuation = not part.is_copy_missing

@@ -5,12 +5,12 @@ Invariant: a node becomes a replica only for ticks that it has reported to hold,
 """
 
 import hashlib
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import NamedTuple
-
-from msgspec.structs import replace
 
 from runctl.controller.slots.nodesets import StorageNode
 from runctl.model.extents import Extent, StorageReplica
@@ -41,6 +41,12 @@ class NodeAnswer(NamedTuple):
     held: TickSet
     missing: TickSet
 
+    def check_tick(self, tick: Tick) -> bool | None:
+        """Return whether the node holds `tick`, or None if it has not said."""
+        if tick in self.held:
+            return True
+        return False if tick in self.missing else None
+
 
 class Copy(NamedTuple):
     replica: StorageReplica
@@ -52,9 +58,10 @@ class Copy(NamedTuple):
 
 @dataclass(frozen=True)
 class Replication:
-    """A part of an extent, of which each node holds all or nothing."""
+    """Parts of one log's extents that list the same replicas, and of which each node holds all or nothing."""
 
-    extent: Extent
+    # In tick order.
+    extents: list[Extent]
     copies: list[Copy]
     replica_count: int
     # False while too few power rows have storage. Copies are then only in distinct racks.
@@ -84,7 +91,7 @@ class Replication:
 
     @property
     def is_settled(self) -> bool:
-        return self.is_replicated and self.build_extent() == self.extent
+        return self.is_replicated and self.select_replicas() == self.extents[0].replicas
 
     def list_sources(self) -> list[StorageNode]:
         return [copy.node for copy in self.copies if copy.node and copy.is_held]
@@ -111,10 +118,9 @@ class Replication:
             default=None,
         )
 
-    def build_extent(self) -> Extent:
-        """Return the extent with the replicas that etcd should list."""
-        replicas = self._select_final_replicas() if self.is_replicated else [copy.replica for copy in self.copies]
-        return replace(self.extent, replicas=tuple(replicas))
+    def select_replicas(self) -> tuple[StorageReplica, ...]:
+        """Return the replicas that etcd should list for `extents`."""
+        return tuple(self._select_final_replicas() if self.is_replicated else [copy.replica for copy in self.copies])
 
     def is_lost(self, lost_nodes: Collection[str]) -> bool:
         """Ticks are lost only by an operator's declaration, and only once no silent or failed node could hold them."""
@@ -145,40 +151,44 @@ class StorageSnapshot:
         domains = {get_failure_domain(node, self._separates_rows) for node in nodes if can_keep_copies(node)}
         return len(domains) == len(replicas) == self._replica_count
 
-    def find_unsettled_parts(self, extents: Sequence[Extent], answers: Mapping[str, NodeAnswer]) -> list[Replication]:
-        """Return the parts of one log's `extents` that need a copy, or other replicas in etcd."""
-        valid_copysets = set(filter(self.is_valid_copyset, {extent.replicas for extent in extents}))
-        parts = []
-        for extent in extents:
-            bounds = extent.start_tick, extent.end_tick
-            if extent.replicas in valid_copysets and all(
-                replica.node in answers and not answers[replica.node].held.list_missing_ranges(*bounds)
-                for replica in extent.replicas
-            ):
-                continue
-            parts += [part for part in self.assess_extent(extent, answers) if not part.is_settled]
-        return parts
+    def assess_extents(self, extents: Sequence[Extent], answers: Mapping[str, NodeAnswer]) -> list[Replication]:
+        """Split one log's sorted `extents` wherever their holders change, and group the parts by their holders.
 
-    def assess_extent(self, extent: Extent, answers: Mapping[str, NodeAnswer]) -> list[Replication]:
-        """Split `extent` wherever its holders change. `answers` must be from the current boots of responding nodes."""
-        bounds = extent.start_tick, extent.end_tick
+        `answers` must be from the current boots of responding nodes.
+        """
+        if not extents:
+            return []
+        bounds = extents[0].start_tick, extents[-1].end_tick
         tick_sets = [ticks for answer in answers.values() for ticks in (answer.held, answer.missing)]
-        ranges = [part for ticks in tick_sets for part in ticks.list_present_ranges(*bounds)]
+        boundaries = sorted(
+            {tick for ticks in tick_sets for part in ticks.list_present_ranges(*bounds) for tick in part}
+        )
+        groups: defaultdict[tuple[tuple[StorageReplica, ...], tuple[bool | None, ...]], list[Extent]] = defaultdict(
+            list
+        )
+        for extent in extents:
+            inner = boundaries[bisect_right(boundaries, extent.start_tick) : bisect_left(boundaries, extent.end_tick)]
+            for start_tick, end_tick in pairwise([extent.start_tick, *inner, extent.end_tick]):
+                states = tuple([answer.check_tick(start_tick) for answer in answers.values()])
+                groups[extent.replicas, states].append(Extent(start_tick, end_tick, extent.epoch, extent.replicas))
         return [
             Replication(
-                replace(extent, start_tick=start_tick, end_tick=end_tick),
-                self._list_copies(extent, start_tick, answers),
+                parts,
+                self._list_copies(replicas, parts[0].start_tick, answers),
                 self._replica_count,
                 self._separates_rows,
             )
-            for start_tick, end_tick in pairwise(sorted({*bounds}.union(*ranges)))
+            for (replicas, _), parts in groups.items()
         ]
 
-    def _list_copies(self, extent: Extent, tick: Tick, answers: Mapping[str, NodeAnswer]) -> list[Copy]:
-        copies = {replica.node: Copy(replica, self.nodes.get(replica.node), None) for replica in extent.replicas}
+    def _list_copies(
+        self, replicas: Iterable[StorageReplica], tick: Tick, answers: Mapping[str, NodeAnswer]
+    ) -> list[Copy]:
+        copies = {replica.node: Copy(replica, self.nodes.get(replica.node), None) for replica in replicas}
         for name, answer in answers.items():
-            if tick in answer.held:
+            is_held = answer.check_tick(tick)
+            if is_held:
                 copies[name] = Copy(answer.replica, self.nodes[name], True)
-            elif name in copies and tick in answer.missing:
-                copies[name] = copies[name]._replace(is_held=False)
+            elif name in copies:
+                copies[name] = copies[name]._replace(is_held=is_held)
         return list(copies.values())
