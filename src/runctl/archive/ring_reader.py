@@ -98,7 +98,7 @@ class RingReader:
 
     async def _send_reads(self, route: Address, reads: list[RingRead], timeout_s: float) -> RingData:
         if route == self._frontend:
-            return await self._frontend_peers.call(route, ReadRings(reads), timeout_s)
+            return await self._frontend_peers.call(route, ReadRings(reads, is_live=True), timeout_s)
         return await self._relay_peers.call(route, RelayRingReads(self._frontend, reads), timeout_s)
 
     async def _wait_for_route(self) -> Address | None:

@@ -1,6 +1,6 @@
 """What a front-end offers. It keeps no state about its readers, and never waits for them."""
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from runctl.model.chunks import Chunk
 from runctl.model.identifiers import SlotId, Stream
@@ -39,3 +39,5 @@ class ReadRings(Request[RingData]):
     """With no reads, this asks for the clock alone."""
 
     reads: list[RingRead] = []
+    # The reply goes to a live follower and is not saved. A front-end may ignore this. Writers omit it.
+    is_live: bool | UnsetType = UNSET

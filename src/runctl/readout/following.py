@@ -85,8 +85,9 @@ class FollowerService:
     async def _relay_reads(self, _: Connection, request: RelayRingReads) -> RingData:
         if self._has_backlog():
             raise RefusedError("this process relays no live read while it is behind with its saves")
+        live_read = ReadRings(request.reads, is_live=True)
         try:
-            return await self._frontend_peers.call(request.frontend, ReadRings(request.reads), RELAY_TIMEOUT_S)
+            return await self._frontend_peers.call(request.frontend, live_read, RELAY_TIMEOUT_S)
         except TransportError as error:
             raise RefusedError(f"front-end {request.frontend} did not answer: {error}") from error
 

@@ -302,6 +302,16 @@ def test_only_a_fault_excuses_the_loss_of_a_concurrent_read_that_was_served(
     assert scenario.list_violation_kinds() == expected_kinds
 
 
+def test_live_followers_read_excuses_no_skipped_ticks(scenario):
+    live_reads = [RingRead(*LOG, to_tick(3), to_tick(4), 2**30)]
+    scenario.rings.read_rings(live_reads, to_tick(4), OTHER_CONNECTION, is_live=True)
+    scenario.append_gap(4, GapReason.RING_OVERRUN)
+    for end_s in (5, 14, 20):
+        scenario.capture_until(end_s)
+    append_fault_ticks(scenario.directory / "frontends", {OTHER_CONNECTION.peer_host: to_tick(5)})
+    assert scenario.list_violation_kinds() == {"hidden"}
+
+
 def test_first_read_after_an_outage_is_not_concurrent_with_the_last_one_before_it(scenario):
     scenario.rings.read_rings([RingRead(*LOG, to_tick(2), to_tick(3), 2**20)], to_tick(3), OTHER_CONNECTION)
     scenario.read_ring(to_tick(3), 30, 1)

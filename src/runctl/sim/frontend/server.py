@@ -72,7 +72,10 @@ class Rings:
                     return True
         return False
 
-    def read_rings(self, reads: list[RingRead], present_tick: Tick, connection: Connection | None = None) -> RingData:
+    def read_rings(
+        self, reads: list[RingRead], present_tick: Tick, connection: Connection | None = None, is_live: bool = False
+    ) -> RingData:
+        """The ledger omits probes and live followers' reads, because the audit judges what the writers could save."""
         newest_tick = floor_to_grid(present_tick - self._plan.latency_ticks, self._plan.grid_ticks)
         oldest_tick = Tick(newest_tick - self._plan.ring_depth_ticks)
         self._session.record_production(newest_tick)
@@ -81,11 +84,20 @@ class Rings:
         for read in reads:
             chunks = self._read_ring(read, oldest_tick, newest_tick, free_bytes, allocate)
             results.append(chunks)
-            if chunks is not None and read.max_bytes > PROBE_BYTES:
+            if chunks is not None and read.max_bytes > PROBE_BYTES and not is_live:
+                self._record_seek(read, chunks, oldest_tick)
                 self._record_concurrency(read, chunks, newest_tick, connection)
             for chunk in chunks or ():
                 free_bytes -= len(chunk.data.view)
         return RingData(present_tick, oldest_tick, newest_tick, results, self._plan.latency_ticks)
+
+    def _record_seek(self, read: RingRead, chunks: list[Chunk], oldest_tick: Tick) -> None:
+        if data_chunks := [chunk for chunk in chunks if not chunk.gap_reason]:
+            key = read.slot, read.stream
+            served_tick, readable_tick = data_chunks[0].start_tick, max(oldest_tick, self._session.start_tick)
+            if served_tick != self._served_ticks.get(key) or served_tick == readable_tick:
+                self._session.record_seek(Seek(read.slot, read.stream.code, served_tick, readable_tick))
+            self._served_ticks[key] = data_chunks[-1].end_tick
 
     def _record_concurrency(
         self, read: RingRead, chunks: list[Chunk], newest_tick: Tick, connection: Connection | None
@@ -105,8 +117,7 @@ class Rings:
     def _read_ring(
         self, read: RingRead, oldest_tick: Tick, newest_tick: Tick, free_bytes: int, allocate: Allocator
     ) -> list[Chunk] | None:
-        key = read.slot, read.stream
-        generator = self._generators.get(key)
+        generator = self._generators.get((read.slot, read.stream))
         if generator is None:
             return None
         start_tick, end_tick = max(read.start_tick, oldest_tick), min(read.end_tick, newest_tick)
@@ -114,11 +125,6 @@ class Rings:
             return []
         boot_tick = self._session.start_tick
         chunks = generator.build_chunks(max(start_tick, boot_tick), end_tick, min(read.max_bytes, free_bytes), allocate)
-        if chunks and read.max_bytes > PROBE_BYTES:
-            served_tick, readable_tick = chunks[0].start_tick, max(oldest_tick, boot_tick)
-            if served_tick != self._served_ticks.get(key) or served_tick == readable_tick:
-                self._session.record_seek(Seek(read.slot, read.stream.code, served_tick, readable_tick))
-            self._served_ticks[key] = chunks[-1].end_tick
         if start_tick < boot_tick:
             chunks.insert(0, build_gap_chunk(Gap(start_tick, min(end_tick, boot_tick), GapReason.FRONTEND_DOWN)))
         return chunks
@@ -153,7 +159,7 @@ async def serve_frontend(frontend_directory: Path, credentials_directory: Path) 
         load_plan(plan_status.st_ino, plan_status.st_mtime_ns)
         status = os.stat(faults_path) if os.access(faults_path, os.F_OK) else None
         periods = read_periods(status.st_ino, status.st_mtime_ns) if status else []
-        read_rings = partial(rings.read_rings, connection=connection)
+        read_rings = partial(rings.read_rings, connection=connection, is_live=request.is_live is True)
         build_reply = partial(build_faulty_reply, read_rings, request.reads, periods, present_tick)
         return threads.submit_call(build_reply) if rings.has_bulk_read(request.reads, present_tick) else build_reply()
 
