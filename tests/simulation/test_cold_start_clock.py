@@ -5,10 +5,15 @@ from unittest.mock import patch
 
 import pytest
 
+from runctl.controller.daemon import Controller
 from runctl.frontend.clock import ProcessClock
 from runctl.model.health import Health
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import to_seconds
+from runctl.protocol.clock import GetClusterTime
+from runctl.protocol.queries import GetSlots
 from tests.simulation.faults import lose_all_power
-from tests.simulation.health_checks import sample_health
+from tests.simulation.health_checks import run_health_script, sample_health
 from tests.simulation.scenario import hold_fault, run_script, settle_runs
 
 
@@ -47,3 +52,34 @@ def test_writer_without_the_time_does_not_hide_the_overrun_of_a_lookback():
         assert {sample.health for sample in samples} == {Health.DEGRADED}
 
     run_script(play_script, is_tolerated=False)
+
+
+@pytest.mark.parametrize(("reply_delay_s", "resume_limit_s"), [(0.7, 1.0), (60, 3.0)])
+def test_writers_that_start_while_the_frontend_is_wrong_resume_although_controllers_are_slow(
+    monkeypatch, reply_delay_s, resume_limit_s
+):
+    """`resume_limit_s` counts from the end of the front-end's error."""
+    dispatch_message = Controller.dispatch_message
+
+    async def reply_late(*arguments):
+        await asyncio.sleep(reply_delay_s)
+        return dispatch_message(*arguments)
+
+    def delay_clock_replies(controller, connection, message):
+        handle_message = reply_late if isinstance(message, GetClusterTime) else dispatch_message
+        return handle_message(controller, connection, message)
+
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        monkeypatch.setattr(Controller, "dispatch_message", delay_clock_replies)
+        cluster.inject_frontend_fault("frontend-clock", offset_s=-30, duration_s=5)
+        for name in cluster.list_names(NodeKind.READOUT):
+            cluster.kill_node(name)
+            cluster.start_node(name)
+        await asyncio.sleep(5 + resume_limit_s)
+        slots = (await operator.controller.call(GetSlots())).slots
+        saved_tick = min(max(slot.saved_ticks.values()) for slot in slots[1:])
+        assert to_seconds(cluster.get_present_tick() - saved_tick) < 1
+
+    run_health_script(play_script)

@@ -40,6 +40,7 @@ class Follower:
             network=network,
             frontend_network=network,
             read_wall_clock=lambda: cluster.spec.convert_tick_to_time(cluster.get_present_tick()),
+            read_clock_slew=lambda: 0.0,
         )
         self.context = ApiContext(node_context, cluster.store)
         self.unread = {slot: [(floor_to_grid(cluster.get_present_tick(), GRID_TICKS), MAX_TICK)] for slot in SLOTS}

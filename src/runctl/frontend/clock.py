@@ -23,6 +23,9 @@ from runctl.transport.peers import PeerPool
 
 POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 0.5
+# A late reference only has wider bounds. If it were dropped, a process that starts while its front-end is wrong and the
+# controllers are slow would keep that front-end's time.
+REFERENCE_TIMEOUT_S = 4.0
 
 ControllerCall = Callable[[GetClusterTime, float], Awaitable[ClusterTime]]
 
@@ -55,18 +58,20 @@ class ProcessClock:
         return self.state.get_passed_tick(get_monotonic_time())
 
     async def follow_controller(self, call_controller: ControllerCall) -> None:
-        while True:
-            await asyncio.gather(self._fetch_reference(call_controller), asyncio.sleep(POLL_INTERVAL_S))
-            if self.get_present_tick():
-                # One wrong front-end makes hundreds of processes ask, and the answer changes no faster than this.
-                await asyncio.sleep(CONFIRMED_S - POLL_INTERVAL_S)
+        async with asyncio.TaskGroup() as group:
+            while True:
+                group.create_task(self._fetch_reference(call_controller))
+                await asyncio.sleep(POLL_INTERVAL_S)
+                if self.get_present_tick():
+                    # One wrong front-end makes hundreds of processes ask, and the answer changes no faster than this.
+                    await asyncio.sleep(CONFIRMED_S - POLL_INTERVAL_S)
 
     async def _fetch_reference(self, call_controller: ControllerCall) -> None:
         self._read_clock_slew()
         if self.state.needs_reference(request_time := get_monotonic_time()):
             self._read_wall_clock()
             with contextlib.suppress(TransportError):
-                reference = await call_controller(GetClusterTime(), POLL_TIMEOUT_S)
+                reference = await call_controller(GetClusterTime(), REFERENCE_TIMEOUT_S)
                 self.state.add_reference(reference, request_time, get_monotonic_time())
                 self.updated.notify()
 
@@ -111,7 +116,8 @@ class DetectorClock(ProcessClock):
         with contextlib.closing(self._frontend_peers), contextlib.closing(self._controller_peers):
             async with asyncio.TaskGroup() as group:
                 # The first vote waits for the controllers, so that a new process joins the time already agreed.
-                await asyncio.gather(self._poll_controllers(), self._poll_frontends())
+                first_references = group.create_task(self._poll_controllers())
+                await asyncio.gather(asyncio.wait([first_references], timeout=POLL_TIMEOUT_S), self._poll_frontends())
                 while True:
                     self._update_clock()
                     await asyncio.sleep(POLL_INTERVAL_S)

@@ -239,7 +239,7 @@ class ClusterClock:
         agreeing = [sample.latest for sample in self._samples.values() if self._agrees_with(sample.latest)]
         if agreeing:
             self._narrow_bounds(self._select_median(agreeing), now)
-        self._had_majority |= 2 * len(agreeing) > self.frontend_count
+        self._had_majority |= 2 * len(agreeing) > self.frontend_count > 0
         self._is_outvoted = False
         if len(agreeing) == len(self._samples) or self._agrees_with((candidate := self._find_candidate()).bounds):
             return
@@ -258,12 +258,14 @@ class ClusterClock:
     def _should_adopt(self, candidate: OffsetCandidate, agreeing_count: int) -> bool:
         if self._bounds is None:
             return self.frontend_count > 0 or candidate.constant_s >= CONFIRMED_S
-        if not self.frontend_count:
+        # A process that takes no vote leaves steps to the controllers. Until one has answered, its time is only that of
+        # a front-end, which the wall clock may overrule.
+        if not self.frontend_count and self._has_reference:
             return False
         if self._is_preferred_by_wall_clock(candidate.bounds):
             # A time that a majority once agreed on has one vote of its own.
             return candidate.constant_s >= CONFIRMED_S and candidate.vote_count >= agreeing_count + self._had_majority
-        return candidate.constant_s >= LASTING_S and 2 * candidate.vote_count > self.frontend_count
+        return candidate.constant_s >= LASTING_S and 2 * candidate.vote_count > self.frontend_count > 0
 
     def _agrees_with(self, bounds: OffsetBounds) -> bool:
         return self._bounds is not None and self._bounds.extrapolate_to(bounds.time).agrees_with(bounds)
