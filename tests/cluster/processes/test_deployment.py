@@ -179,12 +179,14 @@ def test_rotating_the_credentials_locks_out_the_old_ones(deployment):
             assert "still on earlier credentials: agent-s1, agent-s2" in deployment.read_rotation_refusal()
         assert run_cli_json(deployment, "restart", "cluster", timeout_s=180)["skipped_servers"] == []
         if phase == "prepare":
-            assert run_cli_json(deployment, "describe", "run", run["number"])["lost_ticks"] == "0"
+            # The front-end's restart loses ticks, so the run that saw the rolling restart must end before it.
+            assert run_cli_json(deployment, "run", "stop")["lost_ticks"] == "0"
+            assert run_cli_json(deployment, "verify", "--run", run["number"])["ok"]
             assert f"reject the new key: {deployment.frontend_address}" in deployment.read_rotation_refusal()
             kill_processes([deployment.frontend.pid])
             deployment.frontend = deployment.start_frontend()
             wait_until(lambda: deployment.get_health() == "healthy")
-            run = run_cli_json(deployment, "run", "next")
+            run = run_cli_json(deployment, "run", "start")
     assert run_cli_json(deployment, "run", "stop")["lost_ticks"] == "0"
     assert run_cli_json(deployment, "verify", "--run", run["number"])["ok"]
     assert all(agent.poll() is None for agent in deployment.agents.values())

@@ -1,4 +1,5 @@
 import os
+import signal
 import socket
 import subprocess
 from contextlib import ExitStack
@@ -51,3 +52,24 @@ def test_connection_counts_only_if_it_has_no_peer_in_two_scans():
             del processes[1:]
 
     assert [usage.open_file_count - STANDARD_STREAM_COUNT for usage in sampler.samples[client]] == [0, 1]
+
+
+def test_connection_that_a_paused_process_cannot_close_counts_only_after_it_resumes():
+    with ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        client = start_holder(stack, "client", [stack.enter_context(socket.create_connection(listener.getsockname()))])
+        processes = [client, start_holder(stack, "peer", [stack.enter_context(listener.accept()[0])])]
+        sampler = ResourceSampler(SimpleNamespace(list_processes=lambda: processes))
+        for _ in range(2):
+            sampler.sample_processes()
+        os.kill(client.pid, signal.SIGSTOP)
+        stack.callback(os.kill, client.pid, signal.SIGCONT)
+        os.waitpid(client.pid, os.WUNTRACED)
+        del processes[1:]
+        for _ in range(2):
+            sampler.sample_processes()
+        os.kill(client.pid, signal.SIGCONT)
+        os.waitpid(client.pid, os.WCONTINUED)
+        sampler.sample_processes()
+
+    assert [usage.open_file_count - STANDARD_STREAM_COUNT for usage in sampler.samples[client]] == [0, 0, 0, 1]

@@ -59,7 +59,11 @@ class ResourceSampler:
             file_count = (self._files[entry] & previous_files[entry]).total()
             if entry.kind in list(NodeKind):
                 with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
-                    usage = Usage(psutil.Process(entry.pid).memory_info().rss, file_count)
+                    process = psutil.Process(entry.pid)
+                    usage = Usage(process.memory_info().rss, file_count)
+                    # A paused process opens nothing, but cannot close the connections that its peers have given up.
+                    if process.status() == psutil.STATUS_STOPPED and entry in self.samples:
+                        usage = self.samples[entry][-1]
                     # A process that is exiting has released both.
                     if all(usage):
                         self.samples[entry].append(usage)
