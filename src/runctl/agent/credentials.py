@@ -10,7 +10,7 @@ from runctl.node.credentials import FRONTEND_KEY_FILE, compute_credentials_id, r
 from runctl.protocol.credentials import CheckCredentials, CredentialsReport
 from runctl.transport.connection import Connection
 from runctl.transport.errors import AuthenticationError, UnreachableError
-from runctl.transport.tcp import TcpNetwork
+from runctl.transport.tcp import FrontendNetwork
 
 
 class CredentialsChecker:
@@ -19,7 +19,7 @@ class CredentialsChecker:
         self._list_processes = list_processes
         # Both are read now, because a bundle that is copied later has no effect until the agent restarts.
         self._credentials_id = compute_credentials_id(context.credentials_directory)
-        self._newest_key_network = TcpNetwork(read_keys(context.credentials_directory / FRONTEND_KEY_FILE)[-1:])
+        self._newest_key_network = FrontendNetwork(read_keys(context.credentials_directory / FRONTEND_KEY_FILE)[-1:])
 
     async def check_credentials(self, _: Connection, request: CheckCredentials) -> CredentialsReport:
         report = CredentialsReport({self._context.node.name: self._credentials_id}, [], [])
