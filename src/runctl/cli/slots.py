@@ -56,8 +56,9 @@ def describe_server(name: str) -> None:
 def describe_slot(number: int) -> None:
     """Show a slot with the latest decisions about it and their reasons."""
     slot = create_client().describe_slot(number)
-    fields = slot.model_dump(exclude={"events", "saved_tick", "saved_ticks", "bytes_per_s"})
+    fields = slot.model_dump(exclude={"events", "saved_tick", "saved_ticks", "final_ticks", "bytes_per_s"})
     fields |= {f"{stream}_saved_tick": tick for stream, tick in slot.saved_ticks.items()}
+    fields |= {f"{stream}_final_tick": tick for stream, tick in slot.final_ticks.items()}
     fields["rate"] = _format_rate(slot)
     print_result(slot, f"{format_fields(fields)}\n\n{format_table(slot.events, EVENT_COLUMNS)}")
 

@@ -238,6 +238,7 @@ class SlotQueries:
             move_count=record.move_count,
             storage_servers=sorted({node.server.name for node in nodes if node}),
             saved_ticks={stream: self._progress.get_saved_tick(slot, stream) for stream in spec.streams},
+            final_ticks={stream: self._table.get_log_state(slot, stream).final_tick for stream in spec.streams},
             bytes_per_s={
                 progress.stream: progress.bytes_per_s for progress in streams if progress.stream in spec.streams
             },

@@ -45,6 +45,7 @@ class SlotStatus(Struct, kw_only=True):
     move_count: int
     storage_servers: list[str]
     saved_ticks: dict[Stream, Tick]
+    final_ticks: dict[Stream, Tick] = {}
     bytes_per_s: dict[Stream, float]
     unsaved_age_s: float
     ring_headroom_s: float

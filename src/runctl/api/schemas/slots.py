@@ -33,7 +33,10 @@ class ServerDescription(ServerInfo):
 
 
 class SlotInfo(ResponseModel):
-    """`saved_tick` is the highest of `saved_ticks`. `server`, `process` and `pid` are null while it is unowned."""
+    """`saved_tick` is the highest of `saved_ticks`. `server`, `process` and `pid` are null while it is unowned.
+
+    Below a stream's entry in `final_ticks`, no range is pending and no fragment's epoch changes.
+    """
 
     slot: SlotId
     module: str
@@ -47,6 +50,7 @@ class SlotInfo(ResponseModel):
     storage_servers: list[str]
     saved_tick: JsonTick
     saved_ticks: dict[Stream, JsonTick]
+    final_ticks: dict[Stream, JsonTick]
     bytes_per_s: dict[Stream, float]
     unsaved_age_s: float
     ring_headroom_s: float
