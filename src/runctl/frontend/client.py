@@ -15,7 +15,10 @@ from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError, UnreachableError
 from runctl.transport.peers import PeerPool
 
+# A read fails after this much silence. While its reply keeps arriving, it may take MAX_READ_DURATION_S: on a slow link,
+# giving up would discard ticks that may have left the ring since.
 READ_TIMEOUT_S = 5.0
+MAX_READ_DURATION_S = 30.0
 OVERDUE_S = 1.0
 # Longer than one TCP retransmission.
 QUICK_READ_S = 0.3
@@ -58,6 +61,10 @@ class FrontendClient:
             return FrontendFault.UNREACHABLE
         return self._checker.get_slot_fault(slot, now)
 
+    def measure_silence(self) -> float:
+        """Return the time since the front-end last sent a reply, or a part of one."""
+        return get_monotonic_time() - max(self.reply_time, self._peers.get_partial_frame_time(self._address))
+
     def get_present_tick(self) -> Tick:
         """Return the cluster clock, never this front-end's own. It is MIN_TICK while unknown."""
         return self._clock.get_present_tick() or MIN_TICK
@@ -84,8 +91,8 @@ class FrontendClient:
         all_reads = reads + self._checker.plan_probes(monitored_slots, reads, geometry, request_time)
         try:
             if connection_index:
-                peers = self._peers.get_parallel_pool(connection_index)
-                reply = await peers.call(self._address, ReadRings(all_reads), READ_TIMEOUT_S)
+                connection = await self._peers.get_parallel_pool(connection_index).connect(self._address, READ_TIMEOUT_S)
+                reply = await _call_unless_silent(connection, ReadRings(all_reads), READ_TIMEOUT_S)
             else:
                 reply = await self._send_request(ReadRings(all_reads))
         except TransportError:
@@ -113,27 +120,30 @@ class FrontendClient:
         start_time = loop.time()
         if was_read_quick and (connection := self._peers.get_connection(self._address)):
             try:
-                data = await self._call_unless_stalled(connection, request)
+                data = await _call_unless_silent(connection, request, self._stall_timeout_s)
             except UnreachableError:
                 return await self._send_request(request)
         else:
-            data = await self._peers.call(self._address, request, READ_TIMEOUT_S)
+            connection = await self._peers.connect(self._address, READ_TIMEOUT_S)
+            data = await _call_unless_silent(connection, request, READ_TIMEOUT_S)
         self._was_read_quick = loop.time() - start_time < QUICK_READ_S
         return data
 
-    async def _call_unless_stalled(self, connection: Connection, request: ReadRings) -> RingData:
-        loop = asyncio.get_running_loop()
-        timer: asyncio.TimerHandle
 
-        def close_if_silent() -> None:
-            nonlocal timer
-            if (delay_s := connection.partial_frame_time + self._stall_timeout_s - loop.time()) > JITTER_S:
-                timer = loop.call_later(delay_s, close_if_silent)
-            else:
-                connection.close("a read stalled")
+async def _call_unless_silent(connection: Connection, request: ReadRings, timeout_s: float) -> RingData:
+    """Close `connection` if no part of the reply arrives for `timeout_s`."""
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
 
-        timer = loop.call_later(self._stall_timeout_s, close_if_silent)
-        try:
-            return await connection.call(request, READ_TIMEOUT_S)
-        finally:
-            timer.cancel()
+    def close_if_silent() -> None:
+        nonlocal timer
+        if (delay_s := connection.partial_frame_time + timeout_s - loop.time()) > JITTER_S:
+            timer = loop.call_later(delay_s, close_if_silent)
+        else:
+            connection.close("a read stalled")
+
+    timer = loop.call_later(timeout_s, close_if_silent)
+    try:
+        return await connection.call(request, MAX_READ_DURATION_S)
+    finally:
+        timer.cancel()
