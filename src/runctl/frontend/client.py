@@ -91,7 +91,9 @@ class FrontendClient:
         all_reads = reads + self._checker.plan_probes(monitored_slots, reads, geometry, request_time)
         try:
             if connection_index:
-                connection = await self._peers.get_parallel_pool(connection_index).connect(self._address, READ_TIMEOUT_S)
+                connection = await self._peers.get_parallel_pool(connection_index).connect(
+                    self._address, READ_TIMEOUT_S
+                )
                 reply = await _call_unless_silent(connection, ReadRings(all_reads), READ_TIMEOUT_S)
             else:
                 reply = await self._send_request(ReadRings(all_reads))

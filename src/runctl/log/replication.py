@@ -200,19 +200,23 @@ class Replicator:
             self._send_append(replica, message)
 
     def _list_sendable_batches(self, batches: list[Batch], window_bytes: float) -> list[Batch]:
-        """Return the first `window_bytes` of the queued `batches` that have a copyset.
+        """Return, for each nodeset, the first `window_bytes` of the queued `batches` that have a copyset.
 
         The queues exceed the window after an outage of storage. The rest waits here, where urgent data can overtake it.
+        Each nodeset has its own limit, so that the queue of a slow one does not delay the others.
         """
         batches = sorted(batches, key=lambda batch: (not self._is_urgent(batch), batch.tick_range[0], -batch.priority))
         awaited_ranges = self._list_awaited_ranges()
         sendable = []
+        preceding_bytes: defaultdict[Nodeset, int] = defaultdict(int)
         for batch in batches:
-            is_admitted = window_bytes > 0 and (batch.writer, batch.tick_range) not in awaited_ranges
-            if is_admitted or batch in self._pending_by_batch:
+            fits_window = preceding_bytes[batch.lease.nodeset] < window_bytes
+            if (
+                fits_window and (batch.writer, batch.tick_range) not in awaited_ranges
+            ) or batch in self._pending_by_batch:
                 sendable.append(batch)
             if self._choices[batch.lease.nodeset, batch.priority].copyset:
-                window_bytes -= batch.byte_count
+                preceding_bytes[batch.lease.nodeset] += batch.byte_count
         self._has_unsent_batches = len(sendable) < len(batches)
         return sendable
 

@@ -69,8 +69,10 @@ class SlotCapture:
         self.spec = slot.spec
         self.lease = lease
         self.writers = {stream: LogWriter(slot.spec.slot, stream, lease) for stream in slot.spec.streams}
-        # The process keeps these five current.
+        # The process keeps these six current.
         self.frontend_fault: FrontendFault | None = None
+        # The longest time for which the front-end has sent nothing, since `frontend_fault` began.
+        self.frontend_silence_s = 0.0
         self.state = CaptureState.CAPTURING
         self.min_priority = Priority.RUN
         # If no working writer precedes this one: whether the process has capacity for the slot, or lacks it.
@@ -253,9 +255,10 @@ class SlotCapture:
         self.merge_peer_reports()
         for stream, writer in self.writers.items():
             expired = writer.list_unsaved_ranges(clip_ranges(self._requests[stream].ranges, MIN_TICK, oldest_tick))
-            if expired:
-                lost = subtract_ranges(expired, writer.list_queued_ranges())
+            if expired and (lost := subtract_ranges(expired, writer.list_queued_ranges())):
                 unsavable = self._requests[stream].list_unsavable_ranges(state, self.min_priority)
+                if self._is_silence_incidental(stream, lost[0][0]):
+                    unsavable = []
                 overruns = subtract_gaps([Gap(*tick_range, GapReason.RING_OVERRUN) for tick_range in lost], unsavable)
                 writer.add_losses(intersect_gaps(unsavable, lost) + overruns)
 
@@ -298,6 +301,19 @@ class SlotCapture:
             saved_share=self.statistics.get_saved_share(now),
             claim_age_s=self.measure_claim_age(now),
         )
+
+    def _is_silence_incidental(self, stream: Stream, lost_tick: Tick) -> bool:
+        """Return whether the front-end seems unreachable, but that does not explain the loss of `lost_tick`.
+
+        A writer on a lossy link is ten seconds behind, and its front-end is then silent for one of them. The ticks that
+        expire in that second are overruns. So are those that another writer could read, but did not save in time.
+        """
+        if self.frontend_fault is not FrontendFault.UNREACHABLE:
+            return False
+        if any(report.frontend_fault is None for report in self._peer_reports.values()):
+            return True
+        expiry_tick = Tick(lost_tick + self._ring_depth_ticks)
+        return self.frontend_silence_s < self._measure_age(stream, lost_tick, expiry_tick) / 2
 
     def _has_queued_data(self) -> bool:
         return any(writer.queue for writer in self.writers.values())
@@ -356,6 +372,8 @@ class SlotCapture:
         first_tick = max(start_tick, present_tick - self._ring_depth_ticks)
         end_tick = min(unclaimed[1], ceil_to_grid(first_tick + step_ticks, self._grid_ticks))
         tick_count = max(0, min(end_tick, present_tick) - first_tick)
+        # This size cuts the long range of an outage short, or it would saturate a link that only seemed to be down.
+        byte_count = min(tick_count * bytes_per_tick, step_bytes if is_unreadable else MAX_READ_STEP_BYTES)
         has_low_headroom = start_tick <= self.get_urgent_tick(present_tick)
         claimed_bytes = self._count_log_claims(writer)
         can_buffer = self.state is CaptureState.STORAGE_UNREACHABLE or claimed_bytes < MAX_RESCUED_BYTES
@@ -364,7 +382,7 @@ class SlotCapture:
             stream,
             start_tick,
             end_tick,
-            min(tick_count * bytes_per_tick, MAX_READ_STEP_BYTES),
+            byte_count,
             tick_count,
             is_help=self.is_preceded,
             is_urgent=has_low_headroom and self._requests[stream].get_priority(start_tick, end_tick) is Priority.DUMP,

@@ -55,9 +55,14 @@ def select_help(
     moments, because a server that took turns among slots would in effect save more of them than its capacity.
     """
     older = [demand for demand in demands if demand.start_tick < own_backlog_tick - to_ticks(HELP_DELAY_S)]
-    older.sort(key=lambda demand: demand.start_tick)
-    slots = list(dict.fromkeys([*helped_slots, *(demand.slot for demand in older)]))[:slot_count]
-    return [demand for demand in older if demand.slot in slots]
+    return limit_slots(older, helped_slots, slot_count)
+
+
+def limit_slots(demands: Iterable[Demand], busy_slots: Collection[SlotId], slot_count: int) -> list[Demand]:
+    """Return the `demands` of at most `slot_count` slots. The `busy_slots` count first, and then the oldest ticks."""
+    demands = sorted(demands, key=lambda demand: demand.start_tick)
+    slots = list(dict.fromkeys([*busy_slots, *(demand.slot for demand in demands)]))[:slot_count]
+    return [demand for demand in demands if demand.slot in slots]
 
 
 def grant_demands(demands: list[Demand], window_bytes: float, claimed_bytes: float, grid_ticks: int) -> list[Demand]:

@@ -22,7 +22,7 @@ from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingData, RingRead
 from runctl.protocol.leases import Bottleneck
 from runctl.readout.capture import MAX_READ_STEP_BYTES, MIN_READ_STEP_BYTES, SlotCapture
-from runctl.readout.claims import HELP_DELAY_S, Demand, Pace, grant_demands, select_help
+from runctl.readout.claims import HELP_DELAY_S, Demand, Pace, grant_demands, limit_slots, select_help
 
 MAX_REPLY_BYTES = MAX_READ_STEP_BYTES
 # While every request in flight to a front-end is at least this large, a backlog gets one more connection.
@@ -37,6 +37,8 @@ STANDBY_PROBE_INTERVAL_S = 1.25
 HELP_MEMORY_S = 5.0
 # A writer takes over a claim only if that is this many times as old as its own claims become.
 CLAIM_TAKEOVER_FACTOR = 2
+# A slot is stalled while its oldest claim is older than this multiple of the time in which the window should be saved.
+STALLED_CLAIM_FACTOR = 2
 # For this long, the duration of the last saved claim is evidence of the process's speed.
 CLAIM_SAMPLE_LIFETIME_S = 2.0
 
@@ -213,23 +215,49 @@ class ReadScheduler:
         return max([*ages_s, self._claim_s if now - self._save_time < CLAIM_SAMPLE_LIFETIME_S else 0.0])
 
     def _grant_demands(self, demands: list[Demand], now: float) -> defaultdict[Address, list[Demand]]:
-        """Return the reads to start, by front-end. The claims of a blocked slot wait without using the link."""
+        """Return the reads to start, by front-end.
+
+        A stalled slot gets only what the others leave of the window, and its claims do not count against theirs. Its
+        ticks are the oldest, so one slot with slow storage nodes would otherwise hold back all slots of the process.
+        """
         grants: defaultdict[Address, list[Demand]] = defaultdict(list)
         if not demands:
             return grants
-        captures = [capture for capture in self._captures.values() if not capture.is_blocked]
-        leading, window = [capture for capture in captures if capture.is_leading], self._replicator.window
-        window.set_minimum(
+        window_bytes, stalled_slots = self._measure_window(now), self._find_stalled_slots(now)
+        free = {address for address, source in self._sources.items() if source.find_free_connection() is not None}
+        readable = [demand for demand in demands if self._captures[demand.slot].spec.frontend in free]
+        claims = {slot: capture.count_claimed_bytes() for slot, capture in self._captures.items() if capture.has_claims}
+        # A slot that this process has given up occupies its capacity until its claims are saved.
+        busy_slots = [slot for slot in claims if slot not in stalled_slots]
+        slot_count = max(self.slot_capacity, sum([capture.is_leading for capture in self._captures.values()]))
+        flowing = limit_slots(
+            [demand for demand in readable if demand.slot not in stalled_slots], busy_slots, slot_count
+        )
+        superseded_bytes = self._replicator.count_superseded_bytes()
+        claimed_bytes = superseded_bytes + sum([claims[slot] for slot in busy_slots])
+        granted = grant_demands(flowing, window_bytes, claimed_bytes, self.grid_ticks)
+        if stalled := [demand for demand in readable if demand.slot in stalled_slots]:
+            claimed_bytes = superseded_bytes + sum(claims.values()) + sum([grant.byte_count for grant in granted])
+            granted += grant_demands(stalled, window_bytes, claimed_bytes, self.grid_ticks)
+        for grant in granted:
+            grants[self._captures[grant.slot].spec.frontend].append(grant)
+        return grants
+
+    def _measure_window(self, now: float) -> float:
+        leading = [capture for capture in self._captures.values() if capture.is_leading and not capture.is_blocked]
+        self._replicator.window.set_minimum(
             self._link.timing.flush_interval_s * sum([capture.estimate_rate() for capture in leading]),
             is_helped=any(now - capture.statistics.peer_save_time < HELP_MEMORY_S for capture in leading),
         )
-        claimed_bytes = sum([capture.count_claimed_bytes() for capture in captures])
-        claimed_bytes += self._replicator.count_superseded_bytes()
-        free = {address for address, source in self._sources.items() if source.find_free_connection() is not None}
-        readable = [demand for demand in demands if self._captures[demand.slot].spec.frontend in free]
-        for grant in grant_demands(readable, window.get_size(now), claimed_bytes, self.grid_ticks):
-            grants[self._captures[grant.slot].spec.frontend].append(grant)
-        return grants
+        return self._replicator.window.get_size(now)
+
+    def _find_stalled_slots(self, now: float) -> set[SlotId]:
+        max_age_s = STALLED_CLAIM_FACTOR * self._replicator.window.duration_s
+        return {
+            slot
+            for slot, capture in self._captures.items()
+            if capture.is_blocked or (capture.has_claims and capture.measure_claim_age(now) > max_age_s)
+        }
 
     def _needs_probe(self, source: FrontendSource, now: float) -> bool:
         """A request without reads still shows the front-end's clock and faults."""

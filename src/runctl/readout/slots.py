@@ -121,7 +121,11 @@ class CaptureSet:
         }
         for capture in self.captures.values():
             capture.min_priority, has_copyset = storage_states[capture.lease.nodeset]
-            capture.frontend_fault = self.scheduler.get_frontend(capture).get_slot_fault(capture.spec)
+            frontend = self.scheduler.get_frontend(capture)
+            capture.frontend_fault = frontend.get_slot_fault(capture.spec)
+            capture.frontend_silence_s = (
+                max(capture.frontend_silence_s, frontend.measure_silence()) if capture.frontend_fault else 0.0
+            )
             if capture.frontend_fault and capture.frontend_fault.blocks_reading:
                 state = CaptureState.FRONTEND_UNREACHABLE
             elif not has_copyset:
