@@ -2,12 +2,12 @@
 
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 
 import pytest
 
 from runctl.api.schemas.replicas import CheckpointInfo
-from runctl.model.blocks import build_gap_block
+from runctl.model.blocks import SavedFragment, build_gap_block
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MAX_TICK
@@ -53,6 +53,7 @@ def save_after_every_batch(monkeypatch):
         {"ticks": {SLOT: (1, 2**62)}, "flags": {None: True, 1.5: [], (1, "raw"): b"\xff"}},
         {"seen": {1, 2}, "counts": Counter({SLOT: 3}), "pair": frozenset({4})},
         {"$tuple": [1]},
+        {"sizes": defaultdict(list, {SLOT: [1]}), "recent": OrderedDict({2: 0, 1: {"$ref": 0}})},
     ],
 )
 def test_state_returns_as_it_was_stored(state):
@@ -63,9 +64,26 @@ def test_state_returns_as_it_was_stored(state):
     assert repr(SlotFollower(client).state) == repr(state)
 
 
+def test_container_that_is_stored_twice_returns_as_one():
+    client = FakeClient()
+    follower = SlotFollower(client)
+    latest = {"hit_ticks": [7]}
+    follower.state.update(seen={1}, history=[([], {SLOT: []}), latest], latest=latest, ticks=(latest["hit_ticks"],))
+    next(batch for batch in follower if client.checkpoint.state != "{}")
+    state = SlotFollower(client).state
+    assert state == follower.state
+    assert state["latest"] is state["history"][1]
+    assert state["ticks"][0] is state["latest"]["hit_ticks"]
+
+
 @pytest.mark.parametrize(
     ("value", "cause"),
-    [(defaultdict(int), "type defaultdict"), (object(), "type object"), ([[]] * 2, "twice"), ([0] * 10**5, "limit")],
+    [
+        (defaultdict(lambda: 1), "default_factory"),
+        (object(), "type object"),
+        (SavedFragment(0, 1, 0, b""), "type SavedFragment"),
+        ([0] * 10**5, "limit"),
+    ],
 )
 def test_state_that_cannot_be_restored_is_refused_before_the_next_batch(value, cause, monkeypatch):
     monkeypatch.setattr(slot_follower, "CHECKPOINT_INTERVAL_S", 30)

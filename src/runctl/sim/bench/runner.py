@@ -19,7 +19,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import derive_timing
 from runctl.sim.bench import load, noise, pollers, slow_server, stalls
-from runctl.sim.bench.chaos.bursts import add_trigger, run_chaos_or_burst_trial
+from runctl.sim.bench.chaos.bursts import add_trigger, run_chaos_or_burst_trial, summarize_bursts
 from runctl.sim.bench.chaos.trial import STATUS_CLIENT_COUNT
 from runctl.sim.bench.failover import (
     FAULT_WINDOW_FRACTION,
@@ -237,6 +237,8 @@ def summarize_trials(trials: list[Metrics]) -> Metrics:
             summary[key], medians[key] = WORST_SELECTORS[key](values), statistics.median(values)
         elif key == "fault_count":
             summary[key] = sum(values)
+        elif key == "bursts":
+            summary |= summarize_bursts([report for reports in values for report in reports])
         elif key.endswith("_samples_s"):
             summary[key.replace("_samples_", "_p99_")] = compute_p99(
                 [sample for samples in values for sample in samples]

@@ -1,15 +1,17 @@
 """A chaos trial in which a trigger must turn every injected burst into a complete dump.
 
-Only the trigger sends alerts, and no two dumps overlap, so no other alert can hide a missed burst. Front-ends get no
-faults, because a burst that the detector did not record cannot be dumped.
+Only the trigger sends alerts, and each burst needs an alert with its own time, so no other dump can hide a missed
+burst. Front-ends get no faults, because a burst that the detector did not record cannot be dumped.
 """
 
 import math
 import random
+import statistics
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from enum import StrEnum
+from operator import itemgetter
 from pathlib import Path
 
 from runctl.api.errors import UnavailableError
@@ -38,9 +40,11 @@ REPLICA_NAMES = [format_replica_name(TRIGGER_NAME, index) for index in range(2)]
 REPLICA_RECOVERY_S = 2.0
 # The first bursts of a trial precede all faults.
 FAULT_FREE_FRACTION = 0.2
-BURST_DELAY_S = 1.5
-# A burst's own fault starts up to this long before it.
-MAX_FAULT_LEAD_S = 0.5
+BURST_DELAY_S = 2.5
+# How long before a burst its own fault starts. A power loss is worst at about the burst's time, when nothing has been
+# replaced yet. An outage of the control plane starts earlier, so that it is certainly in effect during the burst.
+POWER_LOSS_LEAD_RANGE_S = (0.0, 0.5)
+CONTROL_OUTAGE_LEAD_RANGE_S = (0.5, 2.0)
 MAX_TRIGGER_ERROR_S = 0.3
 
 
@@ -49,7 +53,7 @@ class Scenario(StrEnum):
     # Whatever the schedule is doing at the time.
     RANDOM_FAULTS = "random-faults"
     CONTROL_OUTAGE = "control-outage"
-    # The servers of all replicas lose power together.
+    # The servers of all replicas lose power together, or one of them if the design does not tolerate that.
     TRIGGER_SERVERS = "trigger-servers"
     # All API servers but one lose power together.
     API_SERVERS = "api-servers"
@@ -73,12 +77,15 @@ def add_trigger(config: Document, program: Path) -> Document:
     return config | {"processes": [*config["processes"], trigger]}
 
 
-def find_dump(burst: Burst, dumps: Sequence[DumpInfo]) -> DumpInfo | None:
-    """Return the dump that has an alert for the time of `burst`."""
-    for dump in dumps:
-        if any(abs(to_seconds(alert.trigger_tick - burst.start_tick)) <= MAX_TRIGGER_ERROR_S for alert in dump.alerts):
-            return dump
-    return None
+def find_first_alert(burst: Burst, dumps: Sequence[DumpInfo]) -> tuple[Tick, DumpInfo] | None:
+    """Return the `accepted_tick` and the dump of the first alert for the time of `burst`."""
+    matches = [
+        (alert.accepted_tick, dump)
+        for dump in dumps
+        for alert in dump.alerts
+        if abs(to_seconds(alert.trigger_tick - burst.start_tick)) <= MAX_TRIGGER_ERROR_S
+    ]
+    return min(matches, key=itemgetter(0), default=None)
 
 
 def describe_miss(burst: Burst, dump: DumpInfo | None, pretrigger_s: float) -> str:
@@ -90,6 +97,25 @@ def describe_miss(burst: Burst, dump: DumpInfo | None, pretrigger_s: float) -> s
     if dump.state is not DumpState.COMPLETE or dump.lost_ticks or dump.pending_ticks:
         return f"dump {dump.number} is {dump.state}, lost_ticks={dump.lost_ticks} pending_ticks={dump.pending_ticks}"
     return ""
+
+
+def summarize_bursts(reports: Sequence[Metrics]) -> Metrics:
+    """Return the counts of bursts, and the latency of their alerts with and without a fault."""
+    summary: Metrics = {
+        "burst_count": len(reports),
+        "missed_burst_count": sum(bool(report["miss"]) for report in reports),
+        "between_runs_burst_count": sum(not report["is_in_run"] for report in reports),
+    }
+    for prefix, has_fault in (("no_fault", False), ("fault", True)):
+        latencies_s = [
+            report["alert_s"]
+            for report in reports
+            if report["alert_s"] is not None and has_fault == (report["scenario"] != Scenario.NO_FAULT)
+        ]
+        if latencies_s:
+            summary[f"{prefix}_alert_median_s"] = statistics.median(latencies_s)
+            summary[f"{prefix}_alert_max_s"] = max(latencies_s)
+    return summary
 
 
 class BurstScheduler(Scheduler):
@@ -109,11 +135,14 @@ class BurstScheduler(Scheduler):
             if current.stops_control or target is None:
                 return None
             action = self._build_action(CompoundFault.CONTROL_OUTAGE, target)
-            actions = [replace(action, duration_s=self._get_fault_duration_s())]
+            actions = [replace(action, duration_s=self._get_fault_duration_s(CONTROL_OUTAGE_LEAD_RANGE_S))]
         elif scenario is Scenario.TRIGGER_SERVERS:
             if current.stops_control or len(self.working_replicas) < len(REPLICA_NAMES):
                 return None
             actions = [self._build_power_loss(server) for server in sorted(set(self.working_replicas.values()))]
+            # For example, the replicas run beside two of three etcd members. No recovery would ever allow that fault.
+            if not self._is_tolerated(actions, Impact()):
+                actions = [self._generator.choice(actions)]
         elif scenario is Scenario.API_SERVERS:
             servers = [node.server.name for node in self._spec.list_nodes(NodeKind.API)]
             actions = [self._build_power_loss(server) for server in self._generator.sample(servers, len(servers) - 1)]
@@ -121,17 +150,21 @@ class BurstScheduler(Scheduler):
                 return None
         else:
             return []
-        added = combine_impacts(*(action.impact for action in actions))
-        return None if any(iterate_exceeded_limits(self._spec, current, added)) else actions
+        return actions if self._is_tolerated(actions, current) else None
 
-    def _get_fault_duration_s(self) -> float:
+    def _is_tolerated(self, actions: list[Action], current: Impact) -> bool:
+        added = combine_impacts(*(action.impact for action in actions))
+        return not any(iterate_exceeded_limits(self._spec, current, added))
+
+    def _get_fault_duration_s(self, lead_range_s: tuple[float, float]) -> float:
         """An alert that waited for the end of so long a fault would be too late for its look-back."""
-        return self._spec.ring_depth_s - self._spec.dump.pretrigger_s + 2 * MAX_FAULT_LEAD_S
+        return self._spec.ring_depth_s - self._spec.dump.pretrigger_s + max(lead_range_s) + 0.5
 
     def _build_power_loss(self, server: str) -> Action:
         nodes = frozenset(node.name for node in iterate_server_nodes(self._spec.servers_by_name[server]))
         impact = Impact(nodes, halted_nodes=nodes)
-        return Action(FaultKind.POWER_LOSS, f"server/{server}", impact, self._get_fault_duration_s())
+        duration_s = self._get_fault_duration_s(POWER_LOSS_LEAD_RANGE_S)
+        return Action(FaultKind.POWER_LOSS, f"server/{server}", impact, duration_s)
 
     def _leaves_working_replica(self, actions: list[Action]) -> bool:
         return any(
@@ -174,7 +207,8 @@ class BurstTrial(ChaosTrial):
             f"the burst at {item['time']} ({item['scenario']}): {item['miss']}" for item in reports if item["miss"]
         ]
         for item in reports:
-            outcome = item["miss"] or f"accepted after {item['alert_s']:.2f} s"
+            acceptance = "" if item["alert_s"] is None else f"accepted after {item['alert_s']:.2f} s"
+            outcome = "; ".join(filter(None, [acceptance, item["miss"]]))
             self._settings.report_progress(f"  {item['time']} burst {item['scenario']}: {outcome}")
         return metrics | {"bursts": reports, "violations": misses + metrics["violations"]}
 
@@ -190,7 +224,7 @@ class BurstTrial(ChaosTrial):
                     self._try_start_action()
                 time.sleep(self._draw_action_interval_s())
             self._inject_burst(scenario)
-            burst_time = time.monotonic() + dump.pretrigger_s + dump.duration_s + generator.uniform(-0.5, 0.5)
+            burst_time = time.monotonic() + dump.pretrigger_s + dump.duration_s + generator.uniform(-1.0, 0.0)
         wait_until(lambda: all(item.end_time < math.inf for item in self._monitor.executions), "the faults end")
         # The last burst's alert may come as late as its look-back allows.
         self._experiment.sleep_until(self._bursts[-1].start_tick + to_ticks(self._cluster.spec.ring_depth_s))
@@ -209,10 +243,12 @@ class BurstTrial(ChaosTrial):
         wait_until(try_draw_actions, f"the cluster has recovered enough for the scenario {scenario}")
         injected = inject_burst(self._cluster.frontends_directory, delay_s=BURST_DELAY_S)
         self._bursts.append(Burst(scenario, injected.start_tick, injected.end_tick))
-        lead_s = self._settings.generator.uniform(0, MAX_FAULT_LEAD_S)
+        lead_range_s = CONTROL_OUTAGE_LEAD_RANGE_S if scenario is Scenario.CONTROL_OUTAGE else POWER_LOSS_LEAD_RANGE_S
+        lead_s = self._settings.generator.uniform(*lead_range_s)
         self._experiment.sleep_until(injected.start_tick - to_ticks(lead_s))
         for action in actions or ():
-            self._start_action(action)
+            # Reopening a run first would delay an outage beyond the burst, and no outage would be between runs.
+            self._start_action(action, reopens_run=False)
 
     def _observe_replicas(self) -> None:
         try:
@@ -250,17 +286,18 @@ class BurstTrial(ChaosTrial):
         raw_saves = [record for record in records if record.stream_code == Stream.RAW.code]
         reports = []
         for burst in self._bursts:
-            dump, start_time = find_dump(burst, dumps), self._experiment.clock.to_monotonic_time(burst.start_tick)
+            accepted_tick, dump = find_first_alert(burst, dumps) or (None, None)
+            start_time = self._experiment.clock.to_monotonic_time(burst.start_tick)
             report: Metrics = {
                 "time": format_time(start_time),
                 "scenario": str(burst.scenario),
                 "is_in_run": any(start_tick <= burst.start_tick < end_tick for start_tick, end_tick in run_ranges),
                 "miss": describe_miss(burst, dump, cluster.spec.dump.pretrigger_s),
-                "alert_s": None,
+                "alert_s": None if accepted_tick is None else to_seconds(accepted_tick - burst.start_tick),
                 "first_save_s": None,
             }
-            if dump:
-                report["alert_s"] = to_seconds(min(alert.accepted_tick for alert in dump.alerts) - burst.start_tick)
+            # After a late alert, the next burst can extend the same dump, whose first save is then not its own.
+            if dump and accepted_tick == min(alert.accepted_tick for alert in dump.alerts):
                 saves = (save for save in raw_saves if dump.start_tick <= save.start_tick < dump.stop_tick)
                 report["first_save_s"] = next((save.monotonic_time - start_time for save in saves), None)
             reports.append(report)

@@ -227,14 +227,14 @@ class ChaosTrial:
             self._start_action(action)
         return action is not None
 
-    def _start_action(self, action: Action) -> None:
+    def _start_action(self, action: Action, *, reopens_run: bool = True) -> None:
         execution = Execution(action, time.monotonic())
         self._monitor.executions.append(execution)
         self._settings.report_progress(f"  {execution}")
-        self._futures.append(self._executor.submit(self._execute_action, execution))
+        self._futures.append(self._executor.submit(self._execute_action, execution, reopens_run))
 
-    def _execute_action(self, execution: Execution) -> None:
-        if execution.action.impact.stops_control:
+    def _execute_action(self, execution: Execution, reopens_run: bool) -> None:
+        if reopens_run and execution.action.impact.stops_control:
             reopening = self._executor.submit(self._clients.reopen_run, *next(self._reopenings), REOPENING_TIMEOUT_S)
             self._futures.append(reopening)
             wait([reopening], REOPENING_TIMEOUT_S)
