@@ -109,6 +109,20 @@ def test_saved_data_flows_after_a_commit_and_a_failover_without_the_control_plan
     run_script(play_script)
 
 
+def test_ticks_between_two_runs_come_as_a_gap_soon_after_the_second_starts():
+    async def play_script(cluster, operator):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=False)
+        await settle_runs(cluster, operator)
+        await asyncio.sleep(cluster.spec.ring_depth_s + 1)
+        await operator.start_run()
+        await follower.follow_slots(2)
+        for slot in SLOTS:
+            assert GapReason.NOT_REQUESTED in map(describe_origin, follower.records[slot])
+
+    run_script(play_script)
+
+
 @pytest.mark.parametrize("unreachable_hosts", [[], [FRONTEND.host]], ids=["direct", "relayed"])
 def test_live_follower_that_is_behind_gets_storage_then_a_gap_then_the_ring(unreachable_hosts):
     async def play_script(cluster, operator):

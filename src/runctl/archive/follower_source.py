@@ -15,7 +15,16 @@ from runctl.archive.writer_directory import WriterDirectory
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.extents import accumulate_epochs, list_extent_ranges, select_extents
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, intersect_ranges, merge_ranges, subtract_ranges
+from runctl.model.ticks import (
+    MAX_TICK,
+    MIN_TICK,
+    Tick,
+    TickRange,
+    clip_ranges,
+    intersect_ranges,
+    merge_ranges,
+    subtract_ranges,
+)
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.following import LogTail
 from runctl.protocol.membership import GetLeadership
@@ -139,6 +148,9 @@ class FollowerSource(DataSource):
             pending=subtract_ranges([(MIN_TICK, saved_tick)], located),
         )
         log = SavedLog(self, GetLogLayouts(start_tick=start_tick), nodes, layout)
-        log.unlocated_ranges = subtract_ranges(settled, located)
         log.unrequested_ranges = subtract_ranges([(start_tick, MAX_TICK)], [*settled, *requested])
+        # Writers learn seconds late that the hole between two runs is final, and the controller may not commit it for a
+        # minute unless a reader asks for it.
+        holes = clip_ranges(log.unrequested_ranges, MIN_TICK, saved_tick)
+        log.unlocated_ranges = subtract_ranges(merge_ranges([*settled, *holes]), located)
         return log

@@ -131,8 +131,8 @@ class SavedLog:
         self._request = replace(request, slots=[layout.slot], stream=layout.stream)
         self._layouts = layouts
         self.layout = layout
-        # These two come from the log's writers, so only a follower's log has them. The first are ticks that are saved
-        # or final, but that `layout` lists as pending because only the controller can describe them.
+        # These two come from the log's writers, so only a follower's log has them. The first are ticks that no writer
+        # will save any more, but that `layout` lists as pending because only the controller can describe them.
         self.unlocated_ranges: list[TickRange] = []
         # Ticks that no window requests, and that are neither saved nor final.
         self.unrequested_ranges: list[TickRange] = []

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from runctl.frontend.clock import ProcessClock
 from runctl.model.blocks import LogId
 from runctl.model.extents import Extent, clip_extents, merge_extents
+from runctl.model.gaps import list_gap_ranges
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.schedule import Schedule, compute_requested_ranges
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, to_ticks
@@ -71,14 +72,14 @@ class FollowerService:
         )
 
     def _build_tail(self, capture: SlotCapture, stream: Stream, start_tick: Tick) -> LogTail:
-        extents = self._list_extents(capture, stream)
+        extents, writer = self._list_extents(capture, stream), capture.writers[stream]
         return LogTail(
             slot=capture.spec.slot,
             stream=stream,
             peers=list(capture.peers),
             extents=[extent for extent in extents if extent.end_tick > start_tick],
             previous_epoch=max((extent.epoch for extent in extents if extent.end_tick <= start_tick), default=Epoch(0)),
-            settled_ranges=list(capture.writers[stream].saved_ranges),
+            settled_ranges=[*writer.saved_ranges, *list_gap_ranges(writer.losses)],
             requested_ranges=compute_requested_ranges(self._schedule, capture.spec, stream),
         )
 
