@@ -13,6 +13,7 @@ from runctl.api.schemas.replicas import FollowRequest
 from runctl.api_server.context import ApiContext
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.routes.following import read_unread_ranges
+from runctl.archive import ring_reader
 from runctl.model.blocks import iterate_records
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
@@ -21,6 +22,8 @@ from runctl.model.ticks import MAX_TICK, floor_to_grid, subtract_ranges, to_seco
 from runctl.protocol.following import RelayRingReads
 from runctl.transport.errors import RefusedError
 from tests.simulation import faults
+from tests.simulation.bandwidth import BYTE_SCALE, RateLimiter
+from tests.simulation.loaded_dump import Load, LoadedWorld, simulate_dump
 from tests.simulation.scenario import run_script, settle_runs
 from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
 
@@ -28,21 +31,26 @@ API_HOST = "follower-api"
 SLOTS = (1, 2)
 
 
+def build_api_context(cluster, placement):
+    """With a `placement` that only the cluster's servers match, this API server is not cabled to any front-end."""
+    network = cluster.create_network(API_HOST)
+    node_context = SimpleNamespace(
+        node=SimpleNamespace(name=API_HOST, server=SimpleNamespace(name=API_HOST)),
+        spec=replace(cluster.spec, slots=tuple(replace(slot, placement=placement) for slot in cluster.spec.slots)),
+        network=network,
+        frontend_network=network,
+        read_clock_slew=lambda: 0.0,
+        read_wall_clock=lambda: cluster.spec.convert_tick_to_time(cluster.get_present_tick()),
+    )
+    return ApiContext(node_context, cluster.store)
+
+
 class Follower:
     """A client with its own API server. It starts at the present, and checks every record that it gets."""
 
     def __init__(self, cluster, live, placement=None):
         self._cluster, self._live = cluster, live
-        network = cluster.create_network(API_HOST)
-        node_context = SimpleNamespace(
-            node=SimpleNamespace(name=API_HOST, server=SimpleNamespace(name=API_HOST)),
-            spec=replace(cluster.spec, slots=tuple(replace(slot, placement=placement) for slot in cluster.spec.slots)),
-            network=network,
-            frontend_network=network,
-            read_wall_clock=lambda: cluster.spec.convert_tick_to_time(cluster.get_present_tick()),
-            read_clock_slew=lambda: 0.0,
-        )
-        self.context = ApiContext(node_context, cluster.store)
+        self.context = build_api_context(cluster, placement)
         self.unread = {slot: [(floor_to_grid(cluster.get_present_tick(), GRID_TICKS), MAX_TICK)] for slot in SLOTS}
         self.records = defaultdict(list)
 
@@ -154,3 +162,36 @@ def test_writer_with_a_backlog_relays_no_live_read():
                 await operator.peers.call(address, RelayRingReads(FRONTEND, []), 1)
 
     run_script(play_script)
+
+
+async def follow_raw_rings(cluster):
+    context, start_tick = build_api_context(cluster, None), floor_to_grid(cluster.get_present_tick(), GRID_TICKS)
+    unread = {slot.slot: [(start_tick, MAX_TICK)] for slot in cluster.spec.slots}
+    cluster._start_background_task(context.clock.run())
+    while True:
+        await asyncio.sleep(0.001)
+        with contextlib.suppress(UnavailableError):
+            request = FollowRequest(live=True, stream="raw", unread=unread, wait_s=1)
+            for block in (await read_unread_ranges(context, None, request)).blocks:
+                unread[block.slot] = subtract_ranges(unread[block.slot], [(block.start_tick, block.end_tick)])
+                cluster.metrics.followed_bytes += BYTE_SCALE * block.size_bytes
+
+
+def test_live_follower_of_raw_streams_does_not_slow_a_dump_that_saturates_the_links_of_the_frontends(monkeypatch):
+    boot_cluster = LoadedWorld.boot
+
+    def simulate_saturating_dump(has_follower):
+        async def boot_with_limited_frontends(cluster):
+            cluster.fabric.links.update({slot.frontend.host: RateLimiter(90e6) for slot in cluster.spec.slots})
+            await boot_cluster(cluster)
+            cluster.metrics.followed_bytes = 0
+            if has_follower:
+                cluster._start_background_task(follow_raw_rings(cluster))
+
+        monkeypatch.setattr(LoadedWorld, "boot", boot_with_limited_frontends)
+        return simulate_dump(Load(offered_bytes_per_s=120e6, duration_s=4))
+
+    monkeypatch.setattr(ring_reader, "READ_BYTES", ring_reader.READ_BYTES // BYTE_SCALE)
+    alone, followed = simulate_saturating_dump(False), simulate_saturating_dump(True)
+    assert followed.followed_bytes > 120e6
+    assert followed.saved_bytes_per_s > 0.95 * alone.saved_bytes_per_s

@@ -8,7 +8,7 @@ data older than the writers remember, come from the controller. While it is down
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from runctl.archive.source import ControllerCaller, DataSource, SavedLog
 from runctl.archive.writer_directory import WriterDirectory
@@ -109,6 +109,16 @@ class FollowerSource(DataSource):
         for log_id in controller_logs.keys() & logs.keys():
             controller_logs[log_id].unrequested_ranges = logs[log_id].unrequested_ranges
         return logs | controller_logs
+
+    async def find_backlogged_logs(self, log_ids: Iterable[LogId], backlog_tick: Tick) -> set[LogId]:
+        """Return the logs whose writers have yet to save a requested tick before `backlog_tick`."""
+        backlogged = set()
+        for log_id, tails in (await self._writers.fetch_tails(dict.fromkeys(log_ids, MAX_TICK))).items():
+            requested = merge_ranges(part for tail in tails for part in tail.requested_ranges)
+            settled = [part for tail in tails for part in tail.settled_ranges]
+            if subtract_ranges(clip_ranges(requested, MIN_TICK, backlog_tick), settled):
+                backlogged.add(log_id)
+        return backlogged
 
     def _locate_nodes(self, tails: list[LogTail]) -> LogLayoutList:
         """Return the addresses of the storage nodes that `tails` name, except those that accept no connection."""

@@ -1,4 +1,9 @@
-"""Builds the batches of live followers: from the rings, and for ticks that have left them from storage or as gaps."""
+"""Builds the batches of live followers: from the rings, and for ticks that have left them from storage or as gaps.
+
+A raw stream can fill a front-end's link, which a dump's look-back needs too. So a slot's raw ring is not read while its
+writers are behind. Reduced streams are a small fraction of the link and are always read, so that a failure of storage
+does not stop the trigger as well.
+"""
 
 import asyncio
 import contextlib
@@ -13,7 +18,7 @@ from runctl.frontend.replies import RingGeometry
 from runctl.frontend.routes import build_routes
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.identifiers import Address
+from runctl.model.identifiers import Address, Stream
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import (
     MAX_TICK,
@@ -27,6 +32,7 @@ from runctl.model.ticks import (
     to_ticks,
 )
 from runctl.node.context import NodeContext
+from runctl.protocol.following import BACKLOG_AGE_TICKS
 from runctl.protocol.frontend import MAX_LATENCY_TICKS
 from runctl.transport.errors import TransportError, UnreachableError
 from runctl.transport.peers import PeerPool
@@ -50,21 +56,28 @@ class LiveSource:
 
     async def read_batch(self, unread: list[LogRange]) -> list[Block]:
         """Return parts of `unread`, by slot and tick. Raise UnreachableError if this server can read no ring."""
-        if self._clock.get_present_tick() is None:
+        if (present_tick := self._clock.get_present_tick()) is None:
             raise UnreachableError(f"no front-end has answered the API server on {self._server_name} yet")
         spec = self._get_spec()
         geometry = RingGeometry(to_ticks(spec.ring_depth_s), spec.grid_ticks)
         groups: defaultdict[RingReader, list[LogRange]] = defaultdict(list)
         readers = self._get_readers(spec)
+        raw_logs = {(slot, stream) for slot, stream, _, _ in unread if stream is Stream.RAW}
+        backlog_tick = Tick(present_tick - BACKLOG_AGE_TICKS - to_ticks(spec.flush_interval_s))
+        backlogged_logs = await self._saved.find_backlogged_logs(raw_logs, backlog_tick) if raw_logs else set()
+        deferred = []
         for log_range in unread:
-            if slot := spec.slots_by_id.get(log_range.slot):
+            if (log_range.slot, log_range.stream) in backlogged_logs:
+                deferred.append(log_range)
+            elif slot := spec.slots_by_id.get(log_range.slot):
                 groups[readers[slot.frontend]].append(log_range)
         reads = [reader.read_ranges(ranges, geometry, BATCH_BYTES // len(groups)) for reader, ranges in groups.items()]
         ring_batches = await asyncio.gather(*reads)
         blocks: list[Block] = []
-        expired: list[LogRange] = []
+        empty_batch = RingBatch([], self._estimate_oldest_tick(geometry))
+        expired = _list_expired_ranges(deferred, empty_batch)
         for ranges, ring_batch in zip(groups.values(), ring_batches, strict=True):
-            ring_batch = ring_batch or RingBatch([], self._estimate_oldest_tick(geometry))
+            ring_batch = ring_batch or empty_batch
             blocks += ring_batch.blocks
             expired += _list_expired_ranges(ranges, ring_batch)
         if groups and not any(ring_batches):
@@ -85,7 +98,7 @@ class LiveSource:
         return self._readers
 
     def _estimate_oldest_tick(self, geometry: RingGeometry) -> Tick:
-        """Return a tick before which a front-end that does not answer certainly holds nothing."""
+        """Return a tick before which a front-end that was not read certainly holds nothing."""
         passed_tick = self._clock.get_passed_tick() or MIN_TICK
         return floor_to_grid(passed_tick - geometry.depth_ticks - MAX_LATENCY_TICKS, geometry.grid_ticks)
 

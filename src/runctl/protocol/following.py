@@ -4,9 +4,12 @@ from msgspec import Struct
 
 from runctl.model.extents import Extent
 from runctl.model.identifiers import Address, Epoch, SlotId, Stream
-from runctl.model.ticks import Tick, TickRange
+from runctl.model.ticks import Tick, TickRange, to_ticks
 from runctl.protocol.base import Message, Request
 from runctl.protocol.frontend import RingData, RingRead
+
+# Unsaved data of this age needs the links and the CPU time that live reads would take.
+BACKLOG_AGE_TICKS = to_ticks(0.5)
 
 
 class LogTail(Struct, array_like=True, gc=False):

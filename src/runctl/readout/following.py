@@ -9,7 +9,15 @@ from runctl.model.gaps import list_gap_ranges
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.schedule import Schedule, compute_requested_ranges
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, to_ticks
-from runctl.protocol.following import GetLeasedSlots, GetLogTails, LeasedSlots, LogTail, LogTailList, RelayRingReads
+from runctl.protocol.following import (
+    BACKLOG_AGE_TICKS,
+    GetLeasedSlots,
+    GetLogTails,
+    LeasedSlots,
+    LogTail,
+    LogTailList,
+    RelayRingReads,
+)
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.readout.capture import SlotCapture
 from runctl.transport.connection import Connection, Router
@@ -19,8 +27,6 @@ from runctl.transport.peers import PeerPool
 
 # Extents are remembered for this long below the final tick. Older data is normally in the archive.
 RETAINED_TICKS = to_ticks(120)
-# A process that holds unsaved data of this age needs its link and its CPU time for that data.
-BACKLOG_AGE_TICKS = to_ticks(0.5)
 RELAY_TIMEOUT_S = 1.0
 
 
