@@ -9,7 +9,6 @@ from runctl.controller.daemon import Controller
 from runctl.frontend.clock import ProcessClock
 from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
-from runctl.model.ticks import to_seconds
 from runctl.protocol.clock import GetClusterTime
 from runctl.protocol.queries import GetSlots
 from tests.simulation.faults import lose_all_power
@@ -54,11 +53,11 @@ def test_writer_without_the_time_does_not_hide_the_overrun_of_a_lookback():
     run_script(play_script, is_tolerated=False)
 
 
-@pytest.mark.parametrize(("reply_delay_s", "resume_limit_s"), [(0.7, 1.0), (60, 3.0)])
-def test_writers_that_start_while_the_frontend_is_wrong_resume_although_controllers_are_slow(
-    monkeypatch, reply_delay_s, resume_limit_s
+@pytest.mark.parametrize(("reply_delay_s", "recovery_limit_s"), [(0.7, 1.0), (60, 3.0)])
+def test_writers_that_start_while_the_frontend_is_wrong_recover_although_controllers_are_slow(
+    monkeypatch, reply_delay_s, recovery_limit_s
 ):
-    """`resume_limit_s` counts from the end of the front-end's error."""
+    """`recovery_limit_s` counts from the end of the front-end's error."""
     dispatch_message = Controller.dispatch_message
 
     async def reply_late(*arguments):
@@ -77,9 +76,8 @@ def test_writers_that_start_while_the_frontend_is_wrong_resume_although_controll
         for name in cluster.list_names(NodeKind.READOUT):
             cluster.kill_node(name)
             cluster.start_node(name)
-        await asyncio.sleep(5 + resume_limit_s)
+        await asyncio.sleep(5 + recovery_limit_s)
         slots = (await operator.controller.call(GetSlots())).slots
-        saved_tick = min(max(slot.saved_ticks.values()) for slot in slots[1:])
-        assert to_seconds(cluster.get_present_tick() - saved_tick) < 1
+        assert [slot.state for slot in slots] == ["capturing"] * len(slots)
 
     run_health_script(play_script)

@@ -55,7 +55,7 @@ class ClusterHealth:
         cause = f"most servers do not answer {self._store.controller_name}, so their state is unknown"
         remedy = "check the network of the controllers, and then the power and network that the racks share"
         live_sites = {server.site for server in servers if server.name in live_servers}
-        if silent_sites := sorted({server.site for server in servers} - live_sites):
+        if silent_sites := sorted({server.site for server in servers if server.slot_capacity} - live_sites):
             cause = f"site {format_names(silent_sites)} is unreachable: {cause}"
             remedy = f"check the network link to site {format_names(silent_sites)}, and its power"
         return Condition(key=ISOLATION_KEY, health=Health.DEGRADED, cause=cause, remedy=remedy)

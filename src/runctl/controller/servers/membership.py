@@ -211,7 +211,7 @@ class Membership:
         for member in silent_members:
             if member.is_alive:
                 logger.warning("%s went silent", member.node.name)
-                self._mark_failed(member)
+                self._mark_failed(member, is_conclusive=self.is_silence_conclusive())
 
     def notify_change(self, member: Member) -> None:
         for listener in self.change_listeners:
@@ -257,9 +257,9 @@ class Membership:
                 self.readmission_backoffs[member.node.server.name].record_return(self.clock.time)
             self.notify_change(member)
 
-    def _mark_failed(self, member: Member) -> None:
+    def _mark_failed(self, member: Member, is_conclusive: bool = True) -> None:
         self.alive_nodes.pop(member.node.name, None)
         member.is_alive = False
-        if member.node.kind is NodeKind.READOUT:
+        if member.node.kind is NodeKind.READOUT and is_conclusive:
             self.readmission_backoffs[member.node.server.name].record_failure(self.clock.time)
         self.notify_change(member)
