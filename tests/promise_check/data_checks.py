@@ -188,7 +188,8 @@ def check_interim_reports(record):
         final_rows = merge_gap_rows(map(parse_gap_row, dumps[number]["gaps"]))
         for slot, stream, start_tick, end_tick, reason in map(parse_gap_row, call["response"]):
             ranges = [row[2:4] for row in final_rows if (*row[:2], row[4]) == (slot, stream, reason)]
-            if reason != "pending" and not any(start <= start_tick and end_tick <= end for start, end in ranges):
+            is_final = reason not in ("pending", "unknown")
+            if is_final and not any(start <= start_tick and end_tick <= end for start, end in ranges):
                 yield f"dump={number} slot={slot} no longer lists [{start_tick}, {end_tick}) with reason={reason}"
 
 

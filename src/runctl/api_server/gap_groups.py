@@ -12,9 +12,8 @@ from runctl.model.ticks import TICKS_PER_SECOND
 def group_gaps(gaps: Sequence[GapInfo]) -> list[GapGroup]:
     """Return the groups in the order of their starts."""
     # A continuing loss is indexed in steps, so an open pending range follows it.
-    saved_ends = {
-        (gap.slot, gap.stream, gap.start_tick) for gap in gaps if gap.is_open and gap.reason is GapReason.PENDING
-    }
+    undecided = [gap for gap in gaps if gap.reason in (GapReason.PENDING, GapReason.UNKNOWN)]
+    saved_ends = {(gap.slot, gap.stream, gap.start_tick) for gap in undecided if gap.is_open}
     members: defaultdict[tuple[int, int, GapReason, bool], list[GapInfo]] = defaultdict(list)
     for gap in gaps:
         is_open = gap.is_open or (gap.reason.is_loss and (gap.slot, gap.stream, gap.end_tick) in saved_ends)

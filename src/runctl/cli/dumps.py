@@ -42,7 +42,7 @@ _DUMP_COLUMNS: list[Column[DumpInfo]] = [
     ("drill", lambda dump: dump.is_drill),
     "start_time",
     ("length_s", lambda dump: to_seconds(dump.stop_tick - dump.start_tick)),
-    ("progress", lambda dump: f"{dump.progress:.1%}"),
+    ("progress", lambda dump: None if dump.progress is None else f"{dump.progress:.1%}"),
     "system_lost_ticks",
     "alert_late_ticks",
     "pending_ticks",
@@ -100,7 +100,8 @@ def describe_dump(
     """Show the completeness report of a dump."""
     client = create_client()
     while (dump := client.get_dump(number)).state is DumpState.CAPTURING and wait:
-        print_notice(f"Dump {number}: {dump.progress:.1%} captured, {format_slot_time(dump.lost_ticks)} lost")
+        progress = "progress unknown" if dump.progress is None else f"{dump.progress:.1%} captured"
+        print_notice(f"Dump {number}: {progress}, {format_slot_time(dump.lost_ticks)} lost")
         time.sleep(_PROGRESS_INTERVAL_S)
     fields = dump.model_dump(exclude={"alerts", "exclusions", "losses"})
     fields["run_types"] = [f"{module}={run_type or 'no run'}" for module, run_type in dump.run_types.items()]

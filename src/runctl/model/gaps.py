@@ -13,8 +13,10 @@ class GapReason(StrEnum):
     NOT_REQUESTED = "not_requested"
     PAUSED = "paused"
     EXCLUDED = "excluded"
-    # Appears in views only, for a range whose fate is not known yet. It is never stored in a log.
+    # Appears in views only, for a range that is not saved yet and may still be. It is never stored in a log.
     PENDING = "pending"
+    # Appears in views only, for a range of which no controller can say at present whether it is saved.
+    UNKNOWN = "unknown"
     # Only a follower of many slots sees this, for data whose archive files were released before it read them.
     RELEASED = "released"
     RING_OVERRUN = "ring_overrun"
@@ -27,7 +29,7 @@ class GapReason(StrEnum):
     @property
     def is_loss(self) -> bool:
         intended = (GapReason.NOT_REQUESTED, GapReason.PAUSED, GapReason.EXCLUDED, GapReason.RELEASED)
-        return self not in intended and self is not GapReason.PENDING
+        return self not in intended and self not in (GapReason.PENDING, GapReason.UNKNOWN)
 
     @property
     def may_be_overrun(self) -> bool:

@@ -170,10 +170,10 @@ class SimulatedCluster:
             keys = {condition.key for condition in status.conditions if condition.health != Health.HEALTHY}
             if status.health is not Health.HEALTHY and keys != {CAPACITY_CONDITION_KEY}:
                 return [f"health is {status.health}", *status.reasons]
-            servers = (server for server in self.client.list_servers() if server.state == "down")
+            servers = (server for server in self.client.list_servers() if server.state in ("down", "unknown"))
             processes = (process for process in self.client.list_processes() if process.state != "running")
             return [
-                *(f"server {server.name} is down" for server in servers),
+                *(f"server {server.name} is {server.state}" for server in servers),
                 *(f"process {process.name} is {process.state} {process.last_error}".strip() for process in processes),
             ] or self._probe_api_servers()
 

@@ -105,7 +105,10 @@ def _cut_rack_power(experiment: Experiment, report_progress: ProgressReporter) -
     time.sleep(STEP_INTERVAL_S)
     report_progress(f"Restoring the power of rack {rack}.")
     experiment.cluster.restore(failure.target)
-    wait_until(lambda: all(server.state != "down" for server in experiment.client.list_servers()), f"rack {rack} is up")
+    wait_until(
+        lambda: all(server.state not in ("down", "unknown") for server in experiment.client.list_servers()),
+        f"rack {rack} is up",
+    )
     report_progress(f"Rack {rack} is up again, as spare capacity.")
     return slot_count
 

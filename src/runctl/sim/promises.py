@@ -33,7 +33,7 @@ def finish_captures(cluster: SimulatedCluster) -> None:
         if run.state in ("running", "paused"):
             client.stop_run(run.partition, run_number=run.number)
     wait_until(
-        lambda: all(run.state == "stopped" and not run.pending_ticks for run in client.list_runs()),
+        lambda: all(run.state == "stopped" and run.pending_ticks == 0 for run in client.list_runs()),
         "every run is stopped and has no pending ticks",
         SETTLE_TIMEOUT_S,
     )

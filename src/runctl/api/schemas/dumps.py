@@ -88,7 +88,10 @@ class AlertInfo(ResponseModel):
 
 
 class DumpInfo(ResponseModel):
-    """Tick counts are sums over slots. `lost_ticks` is `alert_late_ticks` plus `system_lost_ticks`."""
+    """Tick counts are sums over slots. `lost_ticks` is `alert_late_ticks` plus `system_lost_ticks`.
+
+    `saved_ticks`, `pending_ticks` and `progress` are null while no controller can say what is saved.
+    """
 
     number: int
     state: DumpState
@@ -98,13 +101,13 @@ class DumpInfo(ResponseModel):
     stop_tick: JsonTick
     start_time: datetime
     requested_ticks: JsonTickCount
-    saved_ticks: JsonTickCount
+    saved_ticks: JsonTickCount | None
     lost_ticks: JsonTickCount
     alert_late_ticks: JsonTickCount
     system_lost_ticks: JsonTickCount
-    pending_ticks: JsonTickCount
+    pending_ticks: JsonTickCount | None
     # The fraction of the requested ticks that are saved or lost.
-    progress: float
+    progress: float | None
     alerts: list[AlertInfo]
     alert_count: int
     run_types: dict[str, str | None]
@@ -135,7 +138,7 @@ class AlertResult(ResponseModel):
     start_tick: JsonTick | None = None
     stop_tick: JsonTick | None = None
     lost_ticks: JsonTickCount = 0
-    pending_ticks: JsonTickCount = 0
+    pending_ticks: JsonTickCount | None = 0
     # The included slots whose writers have not confirmed the window. The server keeps trying to reach them.
     unconfirmed_slots: list[int] = []
     warnings: list[str] = []

@@ -9,7 +9,7 @@ from runctl.model.names import MAX_SLOT_COUNT
 
 
 class ServerInfo(ResponseModel):
-    """`state` is ready, probation, draining, drained or down."""
+    """`state` is ready, probation, draining, drained, down, or unknown while the controller cannot tell."""
 
     name: str
     site: str
@@ -52,8 +52,9 @@ class SlotInfo(ResponseModel):
     saved_ticks: dict[Stream, JsonTick]
     final_ticks: dict[Stream, JsonTick]
     bytes_per_s: dict[Stream, float]
-    unsaved_age_s: float
-    ring_headroom_s: float
+    # Both are null while the controller has no report that it can confirm.
+    unsaved_age_s: float | None
+    ring_headroom_s: float | None
 
 
 class SlotDescription(SlotInfo):

@@ -23,10 +23,11 @@ function renderProgress(dump, record) {
   const remainingS = (convertTickToTime(dump.stop_tick) - getPresentTimeMs()) / 1000;
   const remainingText = remainingS > 0 ? `${formatDuration(remainingS)} left` : "waiting for the last data";
   const cancelCommand = dump.is_drill && dump.number && buildCancelDrillCommand(dump.number);
+  const isKnown = typeof record?.progress === "number";
   return html`
-    ${record && html`<progress value=${record.progress} aria-label="Progress of ${formatDumpName(dump)}" />`}
+    ${isKnown && html`<progress value=${record.progress} aria-label="Progress of ${formatDumpName(dump)}" />`}
     <div class="row">
-      ${record ? `${Math.floor(100 * record.progress)}%` : "Progress unknown"} · ${remainingText}
+      ${isKnown ? `${Math.floor(100 * record.progress)}%` : "Progress unknown"} · ${remainingText}
       ${
         cancelCommand &&
         html`<${CommandButton} class="trailing" command=${cancelCommand} isDisabled=${dump.cancelled_by} />`

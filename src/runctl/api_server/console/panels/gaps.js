@@ -16,7 +16,7 @@ const getLengthS = (gap) => convertTicksToMs(BigInt(gap.end_tick) - BigInt(gap.s
 
 export const getGapKey = (gap) => `${gap.reason} ${gap.start_tick} ${gap.slots} ${gap.streams}`;
 export const getGapSeverity = ({ reason }) =>
-  [...INTENDED_REASONS, "pending"].includes(reason) ? "warning" : "critical";
+  [...INTENDED_REASONS, "pending", "unknown"].includes(reason) ? "warning" : "critical";
 
 export function isNotable(gap) {
   if (gap.reason !== "pending" || !gap.is_open) return gap.reason !== "not_requested";

@@ -47,7 +47,8 @@ function buildEventEntry(event) {
 
 function buildGapEntry(gap) {
   const [severity, reason] = [getGapSeverity(gap), formatIdentifier(gap.reason)];
-  const outcome = severity === "critical" ? "lost" : reason === "pending" ? "not confirmed as saved" : "not recorded";
+  const isUndecided = ["pending", "unknown"].includes(reason);
+  const outcome = severity === "critical" ? "lost" : isUndecided ? "not confirmed as saved" : "not recorded";
   return {
     key: getGapKey(gap),
     startMs: convertTickToTime(gap.start_tick),
