@@ -224,9 +224,11 @@ async def lose_copyset_before_takeover(cluster, operator, extent):
 
 async def keep_declaration_while_a_retired_lease_is_undecided(cluster, operator, _extent):
     lease = cluster.read_slot_record(0).find_lease(WriterRole.OWNER)
-    declared_node, down_node, _ = (replica.node for replica in lease.nodeset)
+    declared_node, down_node, *_ = (replica.node for replica in lease.nodeset)
     for node in (declared_node, down_node):
         cluster.kill_node(node)
+    # No other node could replace these two, so only a move retires the lease.
+    await operator.controller.call(MoveSlots([0], None, "operator"))
     await asyncio.sleep(5)
     assert 0 in (await operator.controller.call(CheckDeclareLost(cluster.nodes[declared_node].server.name))).slots
     update_directives(cluster, lost_nodes=(declared_node,))

@@ -29,7 +29,6 @@ from runctl.controller.runs import RunReconciler
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.drain import DrainReconciler
 from runctl.controller.servers.hazards import DrainHazards
-from runctl.controller.servers.lateness import LatenessMonitor
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.redundancy import RedundancyChecker
 from runctl.controller.servers.rolling_restart import RestartReconciler
@@ -183,7 +182,6 @@ class ActiveTerm:
             ClockHealth(membership, progress, self._requests, clock, observer.leading_slots).list_conditions,
         ]
         self._disk_sources.append(lambda: list_disks(membership, store.directives))
-        progress.listeners.append(LatenessMonitor(membership).observe_report)
         self.router.add(ReportProgress, progress.handle_report)
         self.router.add(GetLeadership, lambda *_: self.publisher.build_leadership())
         self.router.add(GetMarks, lambda *_: MarksReport(detector.state.marks))

@@ -28,7 +28,7 @@ def select_nodes(selector, writer_domain=""):
 
 def test_nodeset_spans_racks_and_rows_and_prefers_none_of_the_writer():
     assert select_nodes(build_selector("abcd", b={"rack": "a"})) == "acd"
-    assert select_nodes(build_selector("abcd", a={"row": "north"}, b={"row": "north"})) == "acd"
+    assert select_nodes(build_selector("abcdefg", a={"row": "north"}, b={"row": "north"})) == "acdef"
     assert select_nodes(build_selector("abc"), "a") == "bca"
     assert [select_nodes(build_selector(names)) for names in ("ab", "a")] == ["ab", ""]
 
@@ -40,17 +40,22 @@ def test_nodeset_spans_racks_and_rows_and_prefers_none_of_the_writer():
         {"boot_id": 2},
         {"is_draining": True},
         {"is_declared_lost": True},
-        {"is_slow": True},
         ON_RESERVE,
     ],
 )
 def test_impaired_node_is_replaced(fields):
-    assert build_selector("abcd", a=fields).can_improve(build_replicas("abc"))
+    assert not build_selector("abcdef").can_improve(build_replicas("abcde"))
+    assert build_selector("abcdef", a=fields).can_improve(build_replicas("abcde"))
+
+
+def test_dead_node_without_a_replacement_is_dropped_only_if_a_spare_remains():
+    assert build_selector("abcd", a={"boot_id": None}).can_improve(build_replicas("abcd"))
+    assert not build_selector("abc", a={"boot_id": None}).can_improve(build_replicas("abc"))
 
 
 def test_short_silence_replaces_a_nodeset_only_if_no_copyset_works():
-    assert not build_selector("abcd", a=SILENT).can_improve(build_replicas("abc"))
-    assert build_selector("abcd", a=SILENT, b=SILENT).can_improve(build_replicas("abc"))
+    assert not build_selector("abcdef", **dict.fromkeys("abc", SILENT)).can_improve(build_replicas("abcde"))
+    assert build_selector("abcdef", **dict.fromkeys("abcd", SILENT)).can_improve(build_replicas("abcde"))
 
 
 NODE_FIELDS = st.fixed_dictionaries(
@@ -59,7 +64,6 @@ NODE_FIELDS = st.fixed_dictionaries(
         "boot_id": st.none(),
         "min_priority": st.sampled_from(Priority),
         "is_draining": st.booleans(),
-        "is_slow": st.booleans(),
     },
 )
 

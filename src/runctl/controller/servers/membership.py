@@ -4,7 +4,6 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from statistics import median_low
 
 from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
 from runctl.controller.servers.visibility import Visibility, is_silence_widespread
@@ -35,8 +34,6 @@ class Member:
     last_heartbeat_time: float = 0.0
     # When it was last heard again after it had counted as down.
     return_time: float = 0.0
-    # Until when nodesets avoid this storage node, because writers could not use it.
-    avoidance_end_time: float = 0.0
     past_incarnations: deque[Incarnation | None] = field(default_factory=lambda: deque(maxlen=8))
 
     @property
@@ -159,11 +156,6 @@ class Membership:
         members = self._members_by_server[self.members[node].node.server.name] if node in self.members else []
         silent_time = self.clock.time - self.timing.failure_timeout_s
         return all(member.last_heartbeat_time < silent_time for member in members) and self.is_majority_reachable()
-
-    def compute_typical_sync_latency(self) -> float:
-        """Return the median over the storage nodes that have synced recently."""
-        reports = [member.storage_report for member in self.list_members(NodeKind.STORAGE)]
-        return median_low([report.sync_latency_s for report in reports if report and report.sync_latency_s] or [0.0])
 
     def record_registration(self, connection: Connection, registration: Register) -> Member | None:
         member = self.members.get(registration.node)

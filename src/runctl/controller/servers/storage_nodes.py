@@ -1,16 +1,10 @@
 """The state of the storage nodes, as placement and repair see it."""
 
-from msgspec.structs import replace
-
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.nodesets import StorageNode
 from runctl.model.directives import Directives
 from runctl.model.identifiers import NodeKind
 from runctl.protocol.storage import Priority
-
-SLOW_DISK_FACTOR = 8
-# If more racks than this have slow nodes, the cluster is overloaded, and new nodesets would only add to the load.
-MAX_SLOW_RACK_COUNT = 4
 
 
 def list_unreachable_nodes(membership: Membership) -> set[str]:
@@ -25,9 +19,6 @@ def list_unreachable_nodes(membership: Membership) -> set[str]:
 
 
 def list_storage_nodes(membership: Membership, directives: Directives) -> list[StorageNode]:
-    # Only a disk that is much slower than the others is avoided, because nothing is gained when all are busy.
-    typical_latency_s = membership.compute_typical_sync_latency()
-    slow_latency_s = max(membership.timing.flush_interval_s, SLOW_DISK_FACTOR * typical_latency_s)
     eviction_time = membership.clock.time - membership.timing.eviction_timeout_s
     unreachable_nodes = list_unreachable_nodes(membership)
     nodes = []
@@ -37,7 +28,6 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
             not (member.has_exited or (report and report.is_disk_failed)) and member.last_heartbeat_time > eviction_time
         )
         is_working = member.is_serving_storage and node.name not in unreachable_nodes
-        is_avoided = member.avoidance_end_time > membership.clock.time
         nodes.append(
             StorageNode(
                 node.name,
@@ -48,10 +38,7 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
                 min_priority=report.min_priority if report else Priority.RUN,
                 is_draining=node.server.name in directives.draining_servers,
                 is_declared_lost=node.name in directives.lost_nodes,
-                is_slow=is_avoided or (report is not None and report.sync_latency_s > slow_latency_s),
                 silent_boot_id=member.incarnation if may_return and not member.is_serving_storage else None,
             )
         )
-    if len({node.rack for node in nodes if node.is_slow}) > MAX_SLOW_RACK_COUNT:
-        return [replace(node, is_slow=False) for node in nodes]
     return nodes

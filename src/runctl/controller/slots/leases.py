@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.slots.bottlenecks import BottleneckMonitor
 from runctl.controller.slots.capacity import CapacityTracker
 from runctl.controller.slots.eviction import Cause, SlotHistory, Statuses
 from runctl.controller.slots.grants import retire_leases
@@ -91,6 +92,7 @@ class LeaseReconciler:
         self._get_present_tick = get_present_tick
         self._can_commit = can_commit
         self._moves = MoveRecorder(membership, work, record_event)
+        self._bottlenecks = BottleneckMonitor(table, progress, membership)
         self._histories: defaultdict[SlotId, SlotHistory] = defaultdict(SlotHistory)
         self._commits: dict[SlotId, PendingCommit] = {}
         # The operator who asked for each move in progress.
@@ -152,6 +154,7 @@ class LeaseReconciler:
         self._moves.flush_events()
 
     def list_conditions(self) -> Iterator[Condition]:
+        yield from self._bottlenecks.list_conditions()
         for key, slots, description, remedy in (
             (
                 "slots_isolated",

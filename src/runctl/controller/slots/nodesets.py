@@ -1,7 +1,8 @@
 """Which storage nodes a lease lists: pure functions of a snapshot.
 
-A nodeset has `replica_count` + 1 nodes in distinct racks that take dumps. If some of them have no space for runs, it
-also lists nodes that do. Run data thus converges on the last nodes with space, while dumps stay spread over all.
+A nodeset has `replica_count` + SPARE_NODE_COUNT nodes in distinct racks that take dumps, as far as the cluster has
+them. If some of them have no space for runs, it also lists nodes that do. Run data thus converges on the last nodes
+with space, while dumps stay spread over all.
 """
 
 from collections import Counter, defaultdict
@@ -13,6 +14,8 @@ from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Address, Incarnation, SlotId
 from runctl.protocol.storage import Priority
 
+# A writer can bypass this many dead, full or slow nodes without the controller (journal/leases-by-progress.md).
+SPARE_NODE_COUNT = 3
 # The load of a slot on a node of its first copyset, relative to that on a spare node.
 COPYSET_WEIGHT = 8
 
@@ -29,7 +32,6 @@ class StorageNode(Struct, frozen=True, gc=False):
     min_priority: Priority = Priority.RUN
     is_draining: bool = False
     is_declared_lost: bool = False
-    is_slow: bool = False
     # Its boot ID while it has been silent for less than the eviction timeout.
     silent_boot_id: Incarnation | None = None
 
@@ -43,9 +45,8 @@ class NodesetSelector:
     def __init__(self, nodes: Iterable[StorageNode], replica_count: int) -> None:
         self._nodes = {node.name: node for node in nodes if not node.is_declared_lost}
         self._working_nodes = [node for node in self._nodes.values() if node.boot_id is not None]
-        # The cause may be the rack's network, which the nodes without writers have not shown yet.
-        self._slow_racks = {node.rack for node in self._working_nodes if node.is_slow}
         self.replica_count = replica_count
+        self._size = replica_count + SPARE_NODE_COUNT
         self._ratings: dict[Nodeset, tuple[int, ...]] = {}
         self._best_rating = self._rate_nodeset(self.select_nodeset(Counter(), ""))
 
@@ -68,7 +69,7 @@ class NodesetSelector:
 
         The first copyset avoids `writer_domain`, so that a standby that starts does not meet a dead node too.
         """
-        chosen = self.extend_copyset([], self.replica_count + 1, Priority.DUMP, loads, writer_domain)
+        chosen = self.extend_copyset([], self._size, Priority.DUMP, loads, writer_domain)
         for_runs = [node for node in chosen if node.min_priority is Priority.RUN]
         if len(for_runs) < len(chosen):
             added = self.extend_copyset(for_runs, len(chosen), Priority.RUN, loads, writer_domain)
@@ -85,15 +86,7 @@ class NodesetSelector:
         def rank_node(node: StorageNode) -> tuple[float, ...]:
             shares_row = node.row is not None and node.row in [other.row for other in chosen]
             is_avoided = (node.row or node.rack) == avoided_domain
-            return (
-                node.is_draining,
-                node.min_priority > priority,
-                shares_row,
-                node.is_slow,
-                node.rack in self._slow_racks,
-                is_avoided,
-                loads[node.name],
-            )
+            return node.is_draining, node.min_priority > priority, shares_row, is_avoided, loads[node.name]
 
         while len(chosen) < count:
             racks = {node.rack for node in chosen}
@@ -117,12 +110,16 @@ class NodesetSelector:
                 {node.rack for node in staying if node.min_priority <= Priority.DUMP},
                 {node.rack for node in staying if node.min_priority is Priority.RUN},
                 {node.row or node.rack for node in staying},
-                {node.rack for node in staying if not node.is_slow},
             ]
+            # A second failure would block the fences while a dead node is listed. But if the others have no spare, the
+            # dead node stays, because writers can use it at once if it was only cut off.
+            dead_count = len(nodeset) - len(staying)
+            has_needless_node = dead_count > 0 and len(domain_sets[0]) > self.replica_count
             self._ratings[nodeset] = (
                 min(len({node.rack for node in working}), self.replica_count),
-                *(min(len(domains), self.replica_count + 1) for domains in domain_sets),
+                *(min(len(domains), self._size) for domains in domain_sets),
                 -sum(node.is_draining for node in nodes),
+                not has_needless_node,
             )
         return self._ratings[nodeset]
 
