@@ -144,3 +144,12 @@ def test_replaced_writer_is_retired_when_no_data_depends_on_it(statuses, now, is
     observe_statuses(history, statuses, 0, roles)
     record = observe_statuses(history, statuses, now, roles)
     assert history.can_retire(record.leases[0]) == is_expected
+
+
+@pytest.mark.parametrize(("age_change_s", "expected_time"), [(0.5, 4), (0, 4), (-0.5, None)])
+def test_auxiliary_writer_is_too_slow_only_if_the_backlog_does_not_shrink(age_change_s, expected_time):
+    history, times = SlotHistory(), []
+    for now in range(10):
+        observe_statuses(history, [replace(BEHIND, unsaved_age_s=8 + now * age_change_s)] * 3, now)
+        times += [now] if history.is_auxiliary_too_slow() else []
+    assert min(times, default=None) == expected_time

@@ -20,6 +20,8 @@ from runctl.model.spec import NodeSpec
 RATE_WEIGHT = 0.25
 # Beyond the flush interval. A process with a longer backlog of its own would not help another slot.
 MAX_BACKLOG_S = 0.5
+# The time constant of a process's `behind_fraction`.
+BEHIND_SMOOTHING_S = 5.0
 
 
 def compute_slot_capacity(node: NodeSpec) -> int:
@@ -68,6 +70,7 @@ class CapacityTracker:
         self.draining_servers = draining_servers
         self._weights = _compute_weights({slot.slot: slot.dump_bytes_per_s for slot in self.spec.slots})
         members = membership.list_members(NodeKind.READOUT)
+        self._refresh_times = {member.node.name: membership.clock.time for member in members}
         self.ledger = CapacityLedger(_build_process(member.node) for member in members)
         for member in members:
             self.refresh_process(member)
@@ -85,6 +88,10 @@ class CapacityTracker:
         report = self._progress.find_current_report(member.writer)
         max_backlog_s = MAX_BACKLOG_S + membership.timing.flush_interval_s
         process.is_behind = report is None or report.message.backlog_s > max_backlog_s
+        elapsed_s = membership.clock.time - self._refresh_times[process.node]
+        self._refresh_times[process.node] = membership.clock.time
+        weight = 1 - math.exp(-elapsed_s / BEHIND_SMOOTHING_S)
+        process.behind_fraction += weight * ((is_available and process.is_behind) - process.behind_fraction)
         process.saving_slots = report.slots if report else ()
         return is_available and (not was_available or (was_in_backoff and not process.is_in_backoff))
 

@@ -25,6 +25,8 @@ MAX_SUPERSEDED_SHARE = 0.1
 # faults start an auxiliary writer only after a delay.
 AUXILIARY_DELAY_FRACTION = 1 / 3
 MAX_OBSERVATION_GAP_FRACTION = 1 / 2
+# The unsaved age falls by a little with each save. Only a fall of this much shows that the writers are catching up.
+MIN_CATCH_UP_S = 1.0
 
 
 class Cause(Enum):
@@ -52,6 +54,8 @@ class WriterStatus(Struct, frozen=True, kw_only=True):
     is_saving: bool = False
     # It is saving, but the slot's oldest unsaved tick has waited longer than help from a standby explains.
     is_behind: bool = False
+    # How long the slot's oldest unsaved tick has waited, as far as this writer knows.
+    unsaved_age_s: float = 0.0
     # Its fraction of the ticks that the slot's writers have saved recently.
     saved_share: float = 0.0
     # It does not report, or it reports a fault of a front-end or of storage that the controller finds working.
@@ -102,6 +106,21 @@ class DurationTracker:
         return self._observation_time - self._start_times.get(key, self._observation_time)
 
 
+class BacklogTrend:
+    """Measures for how long a slot's backlog has not shrunk while `writer` has been helping."""
+
+    def __init__(self, writer: Writer, now: float) -> None:
+        self.writer = writer
+        self.progress_time = now
+        # The highest unsaved age since `progress_time`.
+        self._peak_age_s = 0.0
+
+    def observe_age(self, unsaved_age_s: float, now: float) -> None:
+        self._peak_age_s = max(self._peak_age_s, unsaved_age_s)
+        if unsaved_age_s < self._peak_age_s - MIN_CATCH_UP_S:
+            self.progress_time, self._peak_age_s = now, unsaved_age_s
+
+
 class SlotHistory:
     """Call `observe_writers` first. The other methods decide on its latest arguments."""
 
@@ -109,6 +128,7 @@ class SlotHistory:
         self._unready = DurationTracker()
         self._at_fault = DurationTracker()
         self._superseded = DurationTracker()
+        self._auxiliary_trend: BacklogTrend | None = None
         self._crash_count, self._crash_time = 0, float("-inf")
         # The nodes that have been the auxiliary writer since the slot last had a writer that kept up.
         self.auxiliary_nodes: list[str] = []
@@ -125,6 +145,12 @@ class SlotHistory:
             self.auxiliary_nodes.clear()
         elif auxiliary and self.auxiliary_nodes[-1:] != [auxiliary.node]:
             self.auxiliary_nodes.append(auxiliary.node)
+        if auxiliary is None or not self.auxiliary_nodes:
+            self._auxiliary_trend = None
+        elif self._auxiliary_trend is None or self._auxiliary_trend.writer != auxiliary:
+            self._auxiliary_trend = BacklogTrend(auxiliary, now)
+        elif statuses[auxiliary].is_saving:
+            self._auxiliary_trend.observe_age(statuses[auxiliary].unsaved_age_s, now)
 
     def find_causes(self) -> dict[Writer, Cause]:
         """Return the writers that should give up their role."""
@@ -148,6 +174,11 @@ class SlotHistory:
         return all(
             self._statuses[writer].silence_s or self._at_fault.get_duration(writer) > delay_s for writer in writers
         )
+
+    def is_auxiliary_too_slow(self) -> bool:
+        """Return whether the slot is behind and has not been catching up, although it has an auxiliary writer."""
+        trend = self._auxiliary_trend
+        return trend is not None and self._now - trend.progress_time > self._get_auxiliary_timeout()
 
     def can_retire(self, lease: Lease) -> bool:
         """A writer that still reports is fenced only after its successor saves, and not while it has the only copy."""
@@ -180,6 +211,10 @@ class SlotHistory:
     def needs_own_process(self, now: float) -> bool:
         return self.is_isolated(now) and self._crash_count >= EXCLUSIVE_CRASH_COUNT
 
+    def _get_auxiliary_timeout(self) -> float:
+        """Every server may share the problem of the slot's writers, and then further attempts should be rare."""
+        return float(min(2 ** (len(self.auxiliary_nodes) - 1), MAX_BACKOFF_FACTOR) * self._timeout_s)
+
     def _is_superseded(self, writer: Writer) -> bool:
         status = self._statuses[writer]
         others = [self._statuses[other] for other in self._statuses if other != writer]
@@ -196,9 +231,6 @@ class SlotHistory:
             return Cause.SILENT
         if self._superseded.get_duration(writer) > self._timeout_s:
             return Cause.SUPERSEDED
-        if role is WriterRole.AUXILIARY:
-            # It shares the fault of the other two. So may every server, and then further attempts should be rare.
-            backoff_factor = min(2 ** (len(self.auxiliary_nodes) - 1), MAX_BACKOFF_FACTOR)
-            if self._at_fault.get_duration(writer) > backoff_factor * self._timeout_s:
-                return Cause.SUPERSEDED
+        if role is WriterRole.AUXILIARY and self._at_fault.get_duration(writer) > self._get_auxiliary_timeout():
+            return Cause.SUPERSEDED
         return Cause.OPERATOR if status.must_leave else None

@@ -324,7 +324,8 @@ class LeaseReconciler:
         can_plan = self._can_place and self._can_commit()
         if can_plan:
             needs_auxiliary = self._is_hearing_most_writers and history.needs_auxiliary()
-            needs = SlotNeeds(statuses, causes, needs_auxiliary, reviews_standby=slot in self._review_slots)
+            reviews_standby = slot in self._review_slots
+            needs = SlotNeeds(statuses, causes, needs_auxiliary, history.is_auxiliary_too_slow(), reviews_standby)
             new_record = planner.plan_leases(new_record, needs)
             if slot in planner.unplaced_loads:
                 self._work.add_item(self._place_owners, None, WorkPriority.LEASES)

@@ -56,6 +56,8 @@ class Candidate:
     is_available: bool = True
     # It has no current report, or reports a backlog of its own.
     is_behind: bool = False
+    # The fraction of the last several seconds in which it was available and behind.
+    behind_fraction: float = 0.0
     # The slots that it last reported as saving, in any role.
     saving_slots: Collection[SlotId] = ()
 

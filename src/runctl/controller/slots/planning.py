@@ -22,6 +22,8 @@ class SlotNeeds(NamedTuple):
     # The writers that should give up their role. A live owner keeps it while no other process can take it.
     causes: Mapping[Writer, Cause]
     needs_auxiliary: bool
+    # The present auxiliary writer is replaced if another process has room.
+    is_auxiliary_too_slow: bool
     # Capacity has changed, so a better standby than the present one may exist.
     reviews_standby: bool
 
@@ -125,8 +127,9 @@ class SlotPlanner:
         standby = self._select_standby(load, SlotNodes(owner, standby, auxiliary), needs, owner != nodes.owner)
         if auxiliary == standby:
             auxiliary = None
-        if auxiliary is None and needs.needs_auxiliary and (owner, standby) == (nodes.owner, nodes.standby):
-            auxiliary = self._select_auxiliary(load, nodes)
+        is_unchanged = (owner, standby) == (nodes.owner, nodes.standby)
+        if is_unchanged and needs.needs_auxiliary and (auxiliary is None or needs.is_auxiliary_too_slow):
+            auxiliary = self._select_auxiliary(load, nodes) or auxiliary
         return self._assign_nodes(record, SlotNodes(owner, standby, auxiliary))
 
     def _list_servers(self, nodes: Iterable[str | None]) -> tuple[str, ...]:
@@ -168,8 +171,9 @@ class SlotPlanner:
         return self._ledger.select_standby(load, nodes.owner, nodes.standby)
 
     def _select_auxiliary(self, load: SlotLoad, nodes: SlotNodes) -> str | None:
-        processes = self._ledger.processes.values() if self._spare_processes is None else self._spare_processes
-        self._spare_processes = list(filter(self._ledger.has_spare_capacity, processes))
+        if self._spare_processes is None:
+            self._spare_processes = self._ledger.list_spare_processes()
+        self._spare_processes = list(filter(self._ledger.has_spare_capacity, self._spare_processes))
         load = replace(_relax_isolation(load), excluded_servers=self._list_servers(nodes))
         failed_nodes = [*filter(None, nodes), *self._histories[load.slot].auxiliary_nodes]
         return self._ledger.select_auxiliary(load, self._spare_processes, failed_nodes)

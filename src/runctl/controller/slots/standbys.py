@@ -10,10 +10,14 @@ sends each of them a report per flush.
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
+from statistics import fmean
 from typing import NamedTuple
 
 from runctl.controller.slots.placement import Candidate, SlotLoad
 from runctl.model.identifiers import SlotId
+
+# Smaller differences in how often processes are behind are noise, and then the least loaded one is preferred.
+BEHIND_FRACTION_STEP = 0.15
 
 # The kind and the name of a failure domain.
 Domain = tuple[str, str]
@@ -75,6 +79,7 @@ class CapacityLedger:
         self._owner_rates: Counter[str] = Counter()
         self._standby_rates: Counter[str] = Counter()
         self._node_rates: Counter[str] = Counter()
+        self._rack_behind_fractions: defaultdict[str, float] = defaultdict(float)
         for process in self.processes.values():
             self._rack_processes[process.rack].append(process)
             self._add_capacity(process, process.slot_capacity * process.is_available)
@@ -148,6 +153,12 @@ class CapacityLedger:
             is_better = risks <= current_risks and new_fill < current_fill
         return process.node if is_better else current_node
 
+    def list_spare_processes(self) -> list[Candidate]:
+        """Return the candidates for `select_auxiliary`. Call this again after the processes have been refreshed."""
+        for rack, processes in self._rack_processes.items():
+            self._rack_behind_fractions[rack] = fmean([process.behind_fraction for process in processes] or [0.0])
+        return list(filter(self.has_spare_capacity, self.processes.values()))
+
     def has_spare_capacity(self, process: Candidate) -> bool:
         """Return whether `process` keeps up, and could save one more slot than it does now."""
         if not process.is_available or process.is_behind:
@@ -158,13 +169,22 @@ class CapacityLedger:
     def select_auxiliary(
         self, load: SlotLoad, candidates: Iterable[Candidate], failed_nodes: Collection[str]
     ) -> str | None:
-        """`failed_nodes` did not suffice for the slot. The cause may be their racks', so other racks come first."""
+        """Prefer a process that has kept up, in a rack that has, and not in the racks of the slot's `failed_nodes`.
+
+        Behind a lossy switch, a process keeps up for a moment now and then, and always once it has lost its own slots.
+        Only the recent past of its whole rack shows that it would not help.
+        """
         failed_racks = {self.processes[node].rack for node in failed_nodes if node in self.processes}
 
         def rank_process(process: Candidate) -> tuple[float, ...]:
-            utilization = process.compute_utilization(len(self._auxiliary_loads[process.node]))
-            has_failed = process.node in failed_nodes
-            return has_failed, process.rack in failed_racks, process.is_suspected, process.is_in_backoff, utilization
+            behind_fraction = max(process.behind_fraction, self._rack_behind_fractions[process.rack])
+            return (
+                process.node in failed_nodes,
+                process.is_suspected,
+                behind_fraction // BEHIND_FRACTION_STEP + (process.rack in failed_racks),
+                process.is_in_backoff,
+                process.compute_utilization(len(self._auxiliary_loads[process.node])),
+            )
 
         for process in sorted(candidates, key=rank_process):
             if self.has_spare_capacity(process) and process.can_accept(load, self._auxiliary_loads[process.node]):

@@ -58,7 +58,7 @@ class WriterMonitor:
         ]
 
     def is_hearing_most_writers(self) -> bool:
-        """Return whether most of the writers that send heartbeats also have a recent report.
+        """Return whether at least half of the writers that send heartbeats also have a recent report.
 
         If not, this controller is new, overloaded or badly connected, and a missing report says little of its writer.
         """
@@ -68,7 +68,7 @@ class WriterMonitor:
         members = [member for member in membership.list_members(NodeKind.READOUT) if member.is_alive]
         reports = [self._progress.writer_reports.get(member.node.name) for member in members]
         min_time = now - REPORT_LIFETIME_INTERVALS * membership.timing.progress_interval_s
-        return 2 * sum(report is not None and report.time >= min_time for report in reports) > len(members)
+        return 2 * sum(report is not None and report.time >= min_time for report in reports) >= len(members)
 
     def describe_writers(
         self, record: SlotRecord, selector: NodesetSelector, draining_servers: Collection[str]
@@ -98,6 +98,7 @@ class WriterMonitor:
             is_working=is_working,
             is_saving=is_current and is_working and progress is not None,
             is_behind=progress is not None and self._is_behind(progress),
+            unsaved_age_s=progress.unsaved_age_s if progress else 0.0,
             saved_share=progress.saved_share if progress else 0.0,
             is_at_fault=not is_current or (not is_working and self._is_resource_working(progress, lease, selector)),
             has_only_copy=progress is not None and self._has_only_copy(progress, lease),
