@@ -55,6 +55,8 @@ def find_eviction(timeline, role=WriterRole.OWNER, interval_s=1, history=None):
         ((CUT_OFF, build_saving_status(0)), (4, Cause.SUPERSEDED)),
         ((CUT_OFF, CUT_OFF, SAVING), (4, Cause.SUPERSEDED)),
         ((build_saving_status(0.05), build_saving_status(0.95)), (4, Cause.SUPERSEDED)),
+        ((replace(build_saving_status(0.05), process_share=0.3), build_saving_status(0.95)), None),
+        ((build_saving_status(0.05), replace(build_saving_status(0.95), has_backlog=True)), None),
         ((build_saving_status(0.25), build_saving_status(0.75)), None),
         ((build_saving_status(0), build_saving_status(0)), None),
         ((CUT_OFF, BEHIND), None),

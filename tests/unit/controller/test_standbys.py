@@ -65,13 +65,13 @@ def test_spare_capacity_counts_bandwidth():
         assert len(reserve_standbys(build_candidate("a", [0, 1]), standby)) == bandwidth
 
 
-def test_standbys_of_each_rack_are_spread_over_all_others_with_one_process_per_owner():
+def test_standbys_of_each_rack_are_spread_over_all_others_with_distinct_processes_per_owner():
     names = [f"{rack}{index}" for rack in "abcd" for index in range(3)]
     candidates = [build_candidate(name, range(4 * index, 4 * index + 4), 16) for index, name in enumerate(names)]
     _, standbys = place_standbys(candidates, candidates)
     rack_pairs = Counter((names[slot // 4][0], node[0]) for slot, node in standbys.items())
     assert rack_pairs == {(owner, standby): 4 for owner in "abcd" for standby in "abcd" if owner != standby}
-    assert len({(slot // 4, node) for slot, node in standbys.items()}) == len(names)
+    assert len({(slot // 4, node) for slot, node in standbys.items()}) == len(standbys)
 
 
 def test_standbys_are_spread_by_rate():

@@ -58,6 +58,10 @@ class WriterStatus(Struct, frozen=True, kw_only=True):
     unsaved_age_s: float = 0.0
     # Its fraction of the ticks that the slot's writers have saved recently.
     saved_share: float = 0.0
+    # The mean of that fraction over all the slots that its process owns. It is 0 unless this is one of them.
+    process_share: float = 0.0
+    # The slots in which its process leads have ticks that have waited long enough for their standbys to help.
+    has_backlog: bool = False
     # It does not report, or it reports a fault of a front-end or of storage that the controller finds working.
     is_at_fault: bool = False
     # It holds unsaved ticks that have left the ring, or soon will.
@@ -85,6 +89,12 @@ def is_owner_superseded(owner: WriterStatus, others: Collection[WriterStatus]) -
     # Between runs nothing is saved. Then it suffices that another writer has taken over from an owner at fault.
     if owner.is_at_fault and (owner.is_current or others_share == 0):
         return True
+    # Under load, a process that is only slower than its helpers can leave one slot to them while it saves its others,
+    # and a helper can keep that slot current at the cost of its own. A move would relieve nobody in either case.
+    if owner.is_saving and (
+        owner.process_share > MAX_SUPERSEDED_SHARE or any(other.has_backlog for other in others if other.saved_share)
+    ):
+        return False
     # Two writers that cannot hear each other both save everything, so both shares must agree.
     return owner.saved_share <= MAX_SUPERSEDED_SHARE and others_share >= 1 - MAX_SUPERSEDED_SHARE
 

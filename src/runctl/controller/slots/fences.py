@@ -93,11 +93,14 @@ class FenceSender:
         if previous := self._fences.get(record.slot):
             fence.answers, fence.request_times = previous.answers, previous.request_times
         self._fences[record.slot] = fence
+        # When a run ends, the checks of many slots are queued together. Their fences follow them, and share a request.
+        is_handover = any(lease.role is WriterRole.RETIRED for lease in leases)
+        priority = WorkPriority.FENCES if is_handover else WorkPriority.SETTLEMENT
         for node in fence.list_unanswered_nodes():
             if node in self._membership.alive_nodes:
                 self._unsent_slots[node].add(record.slot)
                 if node not in self._send_times:
-                    self._work.add_item(self.send_fences, node, WorkPriority.FENCES)
+                    self._work.add_item(self.send_fences, node, priority)
             else:
                 fence.request_times.setdefault(node, self._clock.time)
 

@@ -4,8 +4,8 @@ A standby is reserved if its process has room for its own slots and for all the 
 rack would start there. A slot without such a process gets an unreserved standby, which saves if it has room by then.
 
 One rack's standbys are spread over the other racks by rate, in proportion to their capacity, so that all survivors
-share a rack's loss. Within that limit, one owner's slots share few standby processes, its partners, because the owner
-sends each of them a report per flush.
+share a rack's loss. One owner's slots get distinct standby processes, because a slow owner can shed only as much work
+as its standbys have room for (journal/leases-by-progress.md).
 """
 
 from collections import Counter, defaultdict
@@ -72,7 +72,7 @@ class CapacityLedger:
         )
         self._auxiliary_loads: defaultdict[str, list[SlotLoad]] = defaultdict(list)
         # By an owner's node: the number of its slots that each standby's node has.
-        self._partners: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        self._shared_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         # By an owner's rack: the rate of its slots whose standbys are in each other rack.
         self._spread_rates: defaultdict[str, Counter[str]] = defaultdict(Counter)
         # By rack, the rates of its owners and of its standbys; by node, the sum of both.
@@ -126,7 +126,7 @@ class CapacityLedger:
         _, nodes = self._entries[slot]
         if nodes.owner is None or nodes.standby is None:
             return False
-        return self._exceeds_share(self.processes[nodes.owner], self.processes[nodes.standby].rack, 0)
+        return self._exceeds_share(self.processes[nodes.owner], self.processes[nodes.standby].rack)
 
     def list_concentrated_slots(self, owner_rack: str) -> list[SlotId]:
         slots = [load.slot for process in self._rack_processes[owner_rack] for load in process.slot_loads]
@@ -212,7 +212,7 @@ class CapacityLedger:
         self, load: SlotLoad, owner: Candidate, domain: Domain | None
     ) -> Iterator[Candidate]:
         """Yield, in order of preference, the processes that the loss of `domain` would leave with a free slot."""
-        partners = self._partners[owner.node]
+        shared_counts = self._shared_counts[owner.node]
 
         def has_room(process: Candidate) -> bool:
             if domain is None:
@@ -226,11 +226,8 @@ class CapacityLedger:
 
         def rank_process(process: Candidate) -> tuple[int, ...]:
             started_count = len(self._started_loads[process.node].get(_get_rack_domain(owner), ()))
-            return not partners[process.node], started_count, self._node_rates[process.node]
+            return shared_counts[process.node], started_count, self._node_rates[process.node]
 
-        for partner in [self.processes[node] for node, slot_count in partners.most_common() if slot_count]:
-            if has_room(partner) and not self._exceeds_share(owner, partner.rack, load.rate / 2):
-                yield partner
         for rack in sorted((rack for rack in self._rack_processes if self._capacities["rack", rack]), key=rank_rack):
             yield from sorted(filter(has_room, self._rack_processes[rack]), key=rank_process)
 
@@ -253,11 +250,11 @@ class CapacityLedger:
         """Return the rate that the loss of the rack of `owner` would add to `rack`, per slot of its capacity."""
         return (self._spread_rates[owner.rack][rack] + extra_rate) / max(1, self._capacities["rack", rack])
 
-    def _exceeds_share(self, owner: Candidate, rack: str, extra_rate: float) -> bool:
+    def _exceeds_share(self, owner: Candidate, rack: str) -> bool:
         other_capacity = self._total_capacity - self._capacities[_get_widest_domain(owner)]
         if other_capacity == 0:
             other_capacity = self._total_capacity - self._capacities[_get_rack_domain(owner)]
-        return self._compute_fill(owner, rack, extra_rate) > self._owner_rates[owner.rack] / max(1, other_capacity)
+        return self._compute_fill(owner, rack, 0) > self._owner_rates[owner.rack] / max(1, other_capacity)
 
     def _add_capacity(self, process: Candidate, slot_count: int) -> None:
         self._total_capacity += slot_count
@@ -285,4 +282,4 @@ class CapacityLedger:
             self._spread_rates[owner_rack][standby_rack] += rate
             self._standby_rates[standby_rack] += rate
             self._node_rates[nodes.standby] += rate
-            self._partners[nodes.owner][nodes.standby] += slot_count
+            self._shared_counts[nodes.owner][nodes.standby] += slot_count

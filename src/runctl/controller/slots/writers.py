@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection
 
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.slots.capacity import compute_slot_capacity
+from runctl.controller.slots.capacity import MAX_BACKLOG_S, compute_slot_capacity
 from runctl.controller.slots.eviction import WriterStatus
 from runctl.controller.slots.nodesets import NodesetSelector
 from runctl.controller.slots.progress import REPORT_LIFETIME_INTERVALS, ProgressTable, WriterReport
@@ -100,10 +100,18 @@ class WriterMonitor:
             is_behind=progress is not None and self._is_behind(progress),
             unsaved_age_s=progress.unsaved_age_s if progress else 0.0,
             saved_share=progress.saved_share if progress else 0.0,
+            process_share=self._compute_process_share(slot, report),
+            has_backlog=report.message.backlog_s > MAX_BACKLOG_S + self._membership.timing.flush_interval_s,
             is_at_fault=not is_current or (not is_working and self._is_resource_working(progress, lease, selector)),
             has_only_copy=progress is not None and self._has_only_copy(progress, lease),
             has_spare_node=selector.has_spare_node(lease.nodeset, report.message.unreachable_nodes),
         )
+
+    def _compute_process_share(self, slot: SlotId, report: WriterReport) -> float:
+        owned_slots = self._table.slots_by_owner.get(report.message.writer, ())
+        if slot not in owned_slots:
+            return 0.0
+        return sum(report.slots[owned].saved_share for owned in owned_slots if owned in report.slots) / len(owned_slots)
 
     def _can_hold_slot(self, member: Member, writer: Writer, slot: SlotId) -> bool:
         owned_slots, capacity = self._table.slots_by_owner.get(writer, ()), compute_slot_capacity(member.node)
