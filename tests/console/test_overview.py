@@ -1,15 +1,20 @@
 """The banner, remedies, plots and timeline."""
 
 import re
+import time
 from datetime import UTC, datetime
 
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from runctl.etcd import shift_tables
+from runctl.etcd.shift_tables import ALARMS
+from runctl.model.alarms import advance_alarm
 from runctl.model.gaps import GapReason
 from runctl.model.health import Health
 from runctl.model.ticks import to_ticks
 from tests.support.browser import click_button, click_link, confirm_command, find_button, select_page, submit_dialog
+from tests.support.waiting import wait_until
 
 
 def format_time(time_s):
@@ -123,3 +128,25 @@ def test_crew_enables_notifications_and_sound(page):
     expect(page.locator("#header")).not_to_contain_text("notifications")
     click_button(page, "Test sound")
     assert page.evaluate("toneCount") > 0
+
+
+def test_unacknowledged_alarm_is_announced_again_when_it_grows_but_not_when_it_clears(api, page):
+    def advance_stored_alarm(condition):
+        alarm = advance_alarm(ALARMS.decode(api.store.get_entry(store_key).value), condition, time.time(), False)
+        api.put_records(ALARMS, {store_key: alarm})
+
+    page.evaluate("""() => {
+        window.toneCount = 0;
+        OscillatorNode.prototype.start = () => toneCount++;
+        OscillatorNode.prototype.stop = () => {};
+    }""")
+    panel, store_key = select_page(page, "Alarms"), ALARMS.build_key("slots_unowned")
+    api.raise_alarm("slots_unowned", slots=(0,))
+    tone_count = wait_until(lambda: page.evaluate("toneCount"))
+
+    advance_stored_alarm(replace(api.conditions[0], slots=tuple(range(13))))
+    wait_until(lambda: page.evaluate("toneCount") == 2 * tone_count, 10)
+
+    advance_stored_alarm(None)
+    expect(panel).to_contain_text("Cleared")
+    assert page.evaluate("toneCount") == 2 * tone_count

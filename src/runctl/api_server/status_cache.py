@@ -162,7 +162,8 @@ class StatusCache:
         conditions_by_key = {
             condition.key: condition for condition in (*(report.conditions if report else ()), outage) if condition
         }
-        conditions = sort_conditions(conditions_by_key.values())
+        alarms = context.mirror.get_view(ALARMS).values.values()
+        conditions = sort_conditions(conditions_by_key.values(), alarms, time.time())
         partitions = [
             PartitionStatus(
                 name=partition.name,
@@ -174,7 +175,6 @@ class StatusCache:
             for partition in context.spec.partitions
         ]
         exclusions = list_active_exclusions(control)
-        alarms = context.mirror.get_view(ALARMS).values.values()
         fields = {
             "name": context.spec.name,
             "health": compute_health(conditions),

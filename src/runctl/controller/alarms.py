@@ -16,14 +16,13 @@ from runctl.controller.watchdog import Watchdog
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.alarms import (
-    CONSEQUENCE_KEYS,
     OUTAGE_KEYS,
     RACK_KEY_PREFIX,
     VISIBILITY_KEYS,
     Alarm,
     advance_alarm,
-    group_conditions,
 )
+from runctl.model.consequences import ConsequenceTracker
 from runctl.model.health import Condition
 from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.node.webhook import post_alarm
@@ -31,8 +30,6 @@ from runctl.node.webhook import post_alarm
 # A condition must be present, or absent, in this many consecutive polls. An ordinary handover is shorter.
 RAISE_POLL_COUNT = 3
 CLEAR_POLL_COUNT = 3
-# After a rack returns, the consequences of its failure have this many polls to end before they become alarms.
-RACK_RECOVERY_POLL_COUNT = 20
 # A cause that contains a changing figure is rewritten only once in this many polls.
 TEXT_UPDATE_POLL_COUNT = 10
 # While a new cluster boots for the first time, its conditions are not alarms.
@@ -55,7 +52,9 @@ class AlarmReconciler:
         self._alarms = self._store.mirror.get_view(ALARMS)
         # For each key, the number of consecutive polls in which the record differed from the condition.
         self._mismatch_counts: dict[str, int] = {}
-        self._polls_since_rack_failure = RACK_RECOVERY_POLL_COUNT
+        # The keys whose difference at the last poll was a raising, a growth or a clearing, and not only another text.
+        self._transition_keys: set[str] = set()
+        self._consequences = ConsequenceTracker()
         self._reconnect_deadline = float("-inf")
         # When each present condition appeared, on the clock of the failure detector.
         self._onset_times: dict[str, float] = {}
@@ -79,7 +78,13 @@ class AlarmReconciler:
                     break
 
     async def _reconcile_alarms(self) -> None:
-        conditions = {condition.key: condition for condition in group_conditions(self._list_conditions())}
+        grouped = self._consequences.group_conditions(
+            self._list_conditions(),
+            self._alarms.values.values(),
+            self._store.directives.draining_servers,
+            self._membership.clock.time,
+        )
+        conditions = {condition.key: condition for condition in grouped}
         if conditions.keys() & OUTAGE_KEYS:
             self._reconnect_deadline = self._membership.clock.time + RECONNECT_TIMEOUT_S
         if self._membership.clock.time < self._reconnect_deadline or not self._membership.is_silence_conclusive():
@@ -88,10 +93,6 @@ class AlarmReconciler:
             # Health knows of losses that are not committed yet.
             if not conditions.get(condition.key, condition).exceeds_condition(condition):
                 conditions[condition.key] = condition
-        is_rack_down = any(key.startswith(RACK_KEY_PREFIX) for key in conditions)
-        self._polls_since_rack_failure = 0 if is_rack_down else self._polls_since_rack_failure + 1
-        if self._polls_since_rack_failure < RACK_RECOVERY_POLL_COUNT:
-            conditions = {key: condition for key, condition in conditions.items() if key not in CONSEQUENCE_KEYS}
         self._onset_times = {key: self._onset_times.get(key, self._membership.clock.time) for key in conditions}
         keys = sorted(conditions.keys() | {alarm.condition.key for alarm in self._alarms.values.values()})
         self._mismatch_counts = {key: self._mismatch_counts.get(key, 0) + 1 for key in keys}
@@ -109,6 +110,12 @@ class AlarmReconciler:
         old = self._alarms.get(key)
         new = advance_alarm(old, condition, now, self._membership.spec.alarm_webhook_url is not None)
         is_transition = new is not None and (old is None or new.change_count != old.change_count)
+        if not is_transition:
+            self._transition_keys.discard(key)
+        elif key not in self._transition_keys:
+            # Polls in which only the text differed must not let a growth of one poll through.
+            self._transition_keys.add(key)
+            self._mismatch_counts[key] = 1
         required_count = CLEAR_POLL_COUNT
         if condition:
             required_count = RAISE_POLL_COUNT if is_transition else TEXT_UPDATE_POLL_COUNT

@@ -4,7 +4,8 @@ A cleared alarm stays listed until it is acknowledged, so a fault that healed wh
 Times are seconds since the Unix epoch. They affect only what is displayed and notified.
 """
 
-from collections.abc import Collection, Sequence
+import math
+from collections.abc import Collection, Iterable, Sequence
 from enum import StrEnum
 
 from msgspec import Struct
@@ -42,6 +43,8 @@ class AlarmState(StrEnum):
 class Alarm(Struct, frozen=True, kw_only=True, omit_defaults=True):
     condition: Condition
     raised_time: float
+    # When it last recurred, grew or left its shelf.
+    renewed_time: float | None = None
     cleared_time: float | None = None
     acknowledged_by: str | None = None
     shelved_by: str | None = None
@@ -52,6 +55,10 @@ class Alarm(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Counts raisings, escalations and clearings. The webhook has been sent the state at `notified_change_count`.
     change_count: int = 1
     notified_change_count: int = 0
+
+    def get_announced_time(self) -> float:
+        """Return when it last became new to the crew."""
+        return self.raised_time if self.renewed_time is None else self.renewed_time
 
     def is_shelved(self, now: float) -> bool:
         return self.shelved_until is not None and now < self.shelved_until
@@ -76,13 +83,13 @@ def advance_alarm(alarm: Alarm | None, condition: Condition | None, now: float, 
         return Alarm(condition=condition, raised_time=now) if condition else None
     exceeds_shelving = condition and condition.exceeds_condition(alarm.shelved_condition or alarm.condition)
     if exceeds_shelving or not alarm.is_shelved(now):
-        alarm = end_shelving(alarm)
+        alarm = end_shelving(alarm, now)
     if condition:
         if alarm.cleared_time is not None:
             alarm = replace(alarm, raised_time=now, cleared_time=None)
         elif not condition.exceeds_condition(alarm.condition):
             return replace(alarm, condition=condition)
-        return _renew_alarm(replace(alarm, condition=condition))
+        return _renew_alarm(replace(alarm, condition=condition), now)
     if alarm.condition.is_latched and alarm.cleared_time is None and not alarm.acknowledged_by:
         return alarm
     if alarm.cleared_time is None:
@@ -92,34 +99,56 @@ def advance_alarm(alarm: Alarm | None, condition: Condition | None, now: float, 
     return None if (is_handled or is_expired) and not alarm.is_shelved(now) else alarm
 
 
-def end_shelving(alarm: Alarm) -> Alarm:
+def end_shelving(alarm: Alarm, now: float) -> Alarm:
     """An alarm that was shelved and has not cleared is new again."""
     if alarm.shelved_until is None:
         return alarm
     alarm = replace(alarm, shelved_by=None, shelved_until=None, shelve_reason="", shelved_condition=None)
-    return _renew_alarm(alarm) if alarm.cleared_time is None else alarm
+    return _renew_alarm(alarm, now) if alarm.cleared_time is None else alarm
 
 
-def _renew_alarm(alarm: Alarm) -> Alarm:
-    return replace(alarm, acknowledged_by=None, change_count=alarm.change_count + 1)
+def _renew_alarm(alarm: Alarm, now: float) -> Alarm:
+    return replace(alarm, acknowledged_by=None, renewed_time=now, change_count=alarm.change_count + 1)
 
 
 def get_severity(condition: Condition) -> str:
     return {Health.HEALTHY: "notice", Health.AT_RISK: "warning", Health.DEGRADED: "critical"}[condition.health]
 
 
-def sort_conditions(conditions: Collection[Condition]) -> list[Condition]:
-    """Put the most severe first, except that each root cause precedes the conditions that it can explain."""
-    consequences = [
-        condition for condition in conditions if condition.key in CONSEQUENCE_KEYS + SEPARATE_CONSEQUENCE_KEYS
-    ]
+def sort_conditions(conditions: Collection[Condition], alarms: Iterable[Alarm], now: float) -> list[Condition]:
+    """Put the most severe first, except that each root cause precedes the conditions that it can explain.
 
-    def compute_rank(condition: Condition) -> tuple[bool, int, bool]:
+    Among equals, the newest comes first, and one whose alarm is shelved comes last.
+    """
+    raised = {alarm.condition.key: alarm for alarm in alarms if alarm.cleared_time is None}
+    consequences = [condition for condition in conditions if condition.key in CONSEQUENCE_KEYS]
+    separate_consequences = [condition for condition in conditions if condition.key in SEPARATE_CONSEQUENCE_KEYS]
+
+    def compute_rank(condition: Condition) -> tuple[bool, int, bool, bool, float]:
+        alarm = raised.get(condition.key)
+        if alarm is None or condition.exceeds_condition(alarm.condition):
+            # It is so new that its alarm does not have it yet.
+            alarm = Alarm(condition=replace(condition, consequences=tuple(consequences)), raised_time=math.inf)
         is_rack_failure = condition.key.startswith(RACK_KEY_PREFIX)
-        health = compute_health([condition, *(consequences if is_rack_failure else ())])
-        return condition.key in OUTAGE_KEYS, health.level, is_rack_failure
+        health = condition.health
+        if is_rack_failure:
+            own_keys = {consequence.key for consequence in alarm.condition.consequences}
+            own_consequences = [consequence for consequence in consequences if consequence.key in own_keys]
+            health = compute_health([condition, *own_consequences, *separate_consequences])
+        is_unshelved = not alarm.is_shelved(now)
+        return condition.key in OUTAGE_KEYS, health.level, is_rack_failure, is_unshelved, alarm.get_announced_time()
 
     return sorted(conditions, key=compute_rank, reverse=True)
+
+
+def sort_alarms(alarms: Iterable[Alarm], now: float) -> list[Alarm]:
+    """Put those that hold and are not shelved first: an outage, then by severity, then the newest."""
+
+    def compute_rank(alarm: Alarm) -> tuple[bool, bool, bool, int, float]:
+        is_outage, level = alarm.condition.key in OUTAGE_KEYS, alarm.condition.health.level
+        return not alarm.is_shelved(now), alarm.cleared_time is None, is_outage, level, alarm.get_announced_time()
+
+    return sorted(alarms, key=compute_rank, reverse=True)
 
 
 def list_reasons(sorted_conditions: Sequence[Condition]) -> list[str]:
@@ -129,25 +158,3 @@ def list_reasons(sorted_conditions: Sequence[Condition]) -> list[str]:
         f"{condition.cause}; remedy: {condition.remedy}"
         for condition in sorted_conditions[: max(indexes, default=-1) + 1]
     ]
-
-
-def group_conditions(conditions: Sequence[Condition]) -> list[Condition]:
-    """Fold the loss of redundancy that follows from a failure in a rack into that rack's condition.
-
-    A condition that degrades capture always keeps its own alarm.
-    """
-    causes = [condition for condition in conditions if condition.key.startswith(RACK_KEY_PREFIX)]
-    consequences = [
-        condition
-        for condition in conditions
-        if causes and condition.health is not Health.DEGRADED and condition.key in CONSEQUENCE_KEYS
-    ]
-    grouped = [
-        replace(
-            condition,
-            health=compute_health([condition, *consequences]),
-            cause="; ".join(related.cause for related in (condition, *consequences)),
-        )
-        for condition in causes
-    ]
-    return grouped + [condition for condition in conditions if condition not in causes + consequences]

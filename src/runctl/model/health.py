@@ -38,6 +38,8 @@ class Condition(Struct, frozen=True, kw_only=True, omit_defaults=True):
     subjects: tuple[str, ...] = ()
     # Its alarm does not clear until it is acknowledged.
     is_latched: bool = False
+    # In the alarm of a failure in a rack: the losses of redundancy that `health` and `cause` include.
+    consequences: tuple["Condition", ...] = ()
 
     def exceeds_condition(self, other: "Condition") -> bool:
         """Return whether this is more severe than `other`, or affects something that `other` does not."""

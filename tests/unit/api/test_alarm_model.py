@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from runctl.model.alarms import CLEARED_RETENTION_S, AlarmState, advance_alarm, group_conditions
+from runctl.model.alarms import CLEARED_RETENTION_S, AlarmState, advance_alarm
 from runctl.model.health import Condition, Health
 
 
@@ -41,10 +41,9 @@ def test_shelving_covers_recurrences_until_it_expires():
     assert recurred.get_state(10.0) is AlarmState.ACTIVE and recurred.needs_notification(10.0)
 
 
-def test_lost_rack_absorbs_lost_redundancy_but_never_a_degradation():
-    rack = build_condition("rack_down/r1", Health.HEALTHY, "rack r1 is down")
-    shortage = build_condition("no_spare_capacity", cause="no spare")
-    loss = build_condition("slots_no_capacity", Health.DEGRADED)
-    expected = build_condition("rack_down/r1", Health.AT_RISK, "rack r1 is down; no spare")
-    assert group_conditions([shortage, rack, loss]) == [expected, loss]
-    assert group_conditions([shortage, loss]) == [shortage, loss]
+def test_announced_time_changes_with_growth_and_recurrence_but_not_with_new_text_or_clearing():
+    reworded = advance_alarm(RAISED, build_condition(cause="other"), 2.0, False)
+    grown = advance_alarm(reworded, replace(build_condition(), slots=(1,)), 3.0, False)
+    cleared = advance_alarm(grown, None, 4.0, False)
+    recurred = advance_alarm(cleared, build_condition(), 5.0, False)
+    assert [alarm.get_announced_time() for alarm in (reworded, grown, cleared, recurred)] == [1.0, 3.0, 3.0, 5.0]

@@ -15,6 +15,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, LIVE_PREFIX, SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS
+from runctl.model import consequences
 from runctl.model.health import Condition, Health
 from tests.support.waiting import wait_until
 
@@ -67,6 +68,7 @@ def run_alarm_reconciler(api):
             await mirror.wait_for_revision(1)
             timing = SimpleNamespace(agent_timeout_s=0.1, progress_interval_s=0.0)
             membership = SimpleNamespace(spec=mirror.get_view(SPEC).get(), timing=timing, clock=MonotonicClock())
+            membership.is_silence_conclusive = lambda: True
             store, table = TermStore(mirror, 1, "controller"), SimpleNamespace(records={0: None})
             watchdog = SimpleNamespace(monitor_pass=contextlib.nullcontext)
             await alarms.AlarmReconciler(store, membership, table, None, watchdog, lambda: api.conditions, list).run()
@@ -100,15 +102,15 @@ def test_alarm_is_raised_acknowledged_cleared_and_kept_in_the_history(api, webho
 
 
 def test_etcd_member_of_a_lost_rack_raises_an_alarm_only_if_it_does_not_rejoin(api, monkeypatch):
-    monkeypatch.setattr(alarms, "RACK_RECOVERY_POLL_COUNT", 150)
+    monkeypatch.setattr(consequences, "MEMBER_REJOIN_DELAY_S", 150 * alarms.SCAN_INTERVAL_S)
     member = Condition(key="store_members_missing", health=Health.AT_RISK, cause="s1 does not vote", remedy="none")
     api.conditions = [CONDITION, member]
     with run_alarm_reconciler(api):
         wait_until(api.client.list_alarms)
         api.conditions = [member]
         (rack_alarm,) = wait_until(api.client.list_alarm_history)
-        wait_until(lambda: list_states(api) == ["cleared", "active"])
-        delay = api.client.list_alarms()[1].raised_time - rack_alarm.cleared_time
+        wait_until(lambda: list_states(api) == ["active", "cleared"])
+        delay = api.client.list_alarms()[0].raised_time - rack_alarm.cleared_time
         assert delay.total_seconds() > 100 * alarms.SCAN_INTERVAL_S
 
 

@@ -23,6 +23,8 @@ class AlarmInfo(HistoryRow):
     # All affected servers, processes or files, of which `cause` may name only the first few.
     subjects: list[str] = []
     raised_time: datetime
+    # When it was last raised, grew or left its shelf. A client that alerts people does so whenever this changes.
+    announced_time: datetime
     cleared_time: datetime | None
     acknowledged_by: str | None
     shelved_by: str | None

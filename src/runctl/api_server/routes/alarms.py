@@ -18,14 +18,19 @@ from runctl.api_server.history import HistoryQuery, read_history_with_ids
 from runctl.api_server.outage_alarm import OutageAlarm
 from runctl.api_server.status_cache import StatusCache
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
-from runctl.model.alarms import OUTAGE_KEYS, Alarm, end_shelving, get_severity
+from runctl.model.alarms import Alarm, end_shelving, get_severity, sort_alarms
+from runctl.model.formatting import format_duration
 
 router = APIRouter()
 SERVICES = [OutageAlarm]
 
 
 def _build_alarm_info(alarm: Alarm) -> AlarmInfo:
-    derived = {"state": alarm.get_state(time.time()), "severity": get_severity(alarm.condition)}
+    derived = {
+        "state": alarm.get_state(time.time()),
+        "severity": get_severity(alarm.condition),
+        "announced_time": alarm.get_announced_time(),
+    }
     return AlarmInfo.model_validate(asdict(alarm) | asdict(alarm.condition) | derived)
 
 
@@ -36,7 +41,7 @@ def _format_alarm(alarm: Alarm) -> str:
 
 @router.get("/alarms")
 async def list_alarms(context: Context, _: Viewer, response: Response) -> list[AlarmInfo]:
-    """List the alarms that are raised, shelved, or cleared but not acknowledged. This needs no etcd quorum."""
+    """List the raised, shelved and unacknowledged alarms, the most urgent first. This needs no etcd quorum."""
     snapshot = await context.get_service(StatusCache).get_snapshot()
     alarms = list(context.mirror.get_view(ALARMS).values.values())
     if snapshot.status.is_store_available:
@@ -47,7 +52,7 @@ async def list_alarms(context: Context, _: Viewer, response: Response) -> list[A
         response.headers[PARTIAL_HEADER] = "1"
     now = time.time()
     listed = (alarm for alarm in alarms if alarm.is_shelved(now) or not (alarm.cleared_time and alarm.acknowledged_by))
-    return sorted(map(_build_alarm_info, listed), key=lambda alarm: (alarm.key not in OUTAGE_KEYS, alarm.raised_time))
+    return [_build_alarm_info(alarm) for alarm in sort_alarms(listed, now)]
 
 
 @router.get("/alarms/history")
@@ -68,7 +73,7 @@ async def acknowledge_alarm(context: Context, principal: Operator, request: Alar
 @router.post("/alarms/shelve")
 async def shelve_alarm(context: Context, principal: Operator, request: ShelveAlarmRequest) -> AlarmInfo:
     """Suppress an alarm and its recurrences for `duration_s`, unless it grows in scope or severity."""
-    detail = f" for {request.duration_s:.0f} s: {request.reason}"
+    detail = f" for {format_duration(request.duration_s)}: {request.reason}"
 
     def apply_shelving(alarm: Alarm) -> Alarm:
         return replace(
@@ -85,7 +90,7 @@ async def shelve_alarm(context: Context, principal: Operator, request: ShelveAla
 @router.post("/alarms/unshelve")
 async def unshelve_alarm(context: Context, principal: Operator, request: AlarmRequest) -> AlarmInfo:
     """End an alarm's suppression. If it has not cleared, it is active again."""
-    return await _change_alarm(context, principal, request, "unshelved", "", end_shelving)
+    return await _change_alarm(context, principal, request, "unshelved", "", partial(end_shelving, now=time.time()))
 
 
 async def _change_alarm(

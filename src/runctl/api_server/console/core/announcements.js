@@ -39,11 +39,11 @@ const unacknowledgedAlarms = computed(() =>
   (alarms.value ?? []).filter((alarm) => !alarm.acknowledged_by && alarm.state !== "shelved"),
 );
 
-/** Return the text of everything that needs attention, by an ID that changes when it recurs or becomes more severe. */
+/** Return the text of everything that needs attention, by an ID that changes when it recurs or grows. */
 function collectAnnouncements() {
   const announcements = new Map(
     unacknowledgedAlarms.value.map((alarm) => [
-      `${alarm.key} ${alarm.raised_time} ${alarm.severity}`,
+      `${alarm.key} ${alarm.announced_time}`,
       formatCause(alarm.cause),
     ]),
   );
