@@ -97,7 +97,7 @@ def test_drained_server_raises_no_alarm_and_a_shelved_server_does_not_hide_its_r
     run_cli(cluster, "drain", "r4-s3")
     cluster.inject_fault("power-loss", "server/r4-s3")
     try:
-        wait_until(lambda: {server.name: server.state for server in client.list_servers()}["r4-s3"] == "down")
+        wait_until(lambda: {server.name: server.state for server in client.list_servers()}["r4-s3"] == "off")
         # Longer than the three seconds after which a rack's alarm is raised.
         time.sleep(4)
         assert "rack_down/r4" not in {*get_condition_keys(cluster), *(alarm.key for alarm in client.list_alarms())}

@@ -5,6 +5,7 @@ from playwright.sync_api import expect
 
 from runctl.api.schemas.tokens import Role
 from runctl.model.events import Event
+from runctl.protocol.maintenance import DrainState, DrainStatus, GetDrainStatus
 from tests.support.browser import PHONE_OPTIONS, confirm_command, find_button, select_page
 
 SMALL_LAPTOP_OPTIONS = {"viewport": {"width": 1280, "height": 800}}
@@ -73,3 +74,38 @@ def test_remedies_of_a_halted_rollout_and_a_blocked_queue_have_buttons(api, page
     confirm_command(page, "Roll back")
     confirm_command(page, "Clear queue")
     assert (api.client.get_config().generation, api.client.list_partitions()[0].queue) == (3, [])
+
+
+def test_remedy_of_a_muted_source_has_a_button(api, page):
+    api.client.create_token("snews", Role.ALERT)
+    api.client.mute_source("snews", "it repeats itself")
+    api.raise_alarm("alert_source_muted/snews", remedy="`runctl unmute snews` when the source is repaired")
+    select_page(page, "Alarms")
+    confirm_command(page, "Unmute")
+    assert "unmuted" in api.client.list_events()[-1].kind
+
+
+def test_margin_of_a_drill_is_rounded(api, page):
+    def add_margin(route):
+        route.fulfill(json=api.client.get_dump(1).model_dump(mode="json") | {"margin": 39.9973404303892})
+
+    api.client.send_alert(is_drill=True)
+    page.route("**/api/v1/dumps/1", add_margin)
+    page.evaluate("location.hash = '#/dumps/1'")
+    expect(page.locator("#details div").filter(has_text="Margin").last).to_have_text("Margin40")
+
+
+def test_output_of_a_process_has_no_color_codes(api, page):
+    output = {"text": "\x1b[1;31mERROR\x1b[0m no calibration file\n", "cursor": "1"}
+    page.route("**/api/v1/processes/*/logs*", lambda route: route.fulfill(json=output))
+    page.evaluate(f"location.hash = '#/processes/{api.processes[0].name}'")
+    expect(page.locator("pre")).to_contain_text("ERROR no calibration file")
+
+
+def test_drain_dialog_says_what_redundancy_it_costs(api, page):
+    warning = "2 of 3 etcd servers would remain"
+    api.router.add(GetDrainStatus, lambda *_: DrainStatus("s1", DrainState.IN_SERVICE, [], warnings=[warning]))
+    page.evaluate("location.hash = '#/servers/s1'")
+    expect(page.locator("#maintenance")).to_contain_text(warning)
+    find_button(page.locator("#maintenance"), "Drain").click()
+    expect(page.get_by_role("dialog")).to_contain_text(f"Without it, {warning}.")

@@ -1,5 +1,6 @@
 """Commands for disks, drains and lost storage servers."""
 
+import contextlib
 import time
 from typing import TYPE_CHECKING, Annotated
 
@@ -67,10 +68,19 @@ def drain_server(
     server: str,
     reason: ReasonOption = "",
     wait: Annotated[bool, typer.Option(help="Wait until the server can be rebooted.")] = True,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what redundancy the drain costs.")] = False,
     request_id: RequestIdOption = None,
 ) -> None:
     """Move slots, data, processes and leadership off a server, with no gap. Repeat it to see the progress."""
     client = create_client()
+    if dry_run:
+        drain = client.get_drain(server)
+        print_result(drain, _describe_warnings(drain) or f"The cluster keeps its redundancy without server {server}.")
+        return
+    # A repeated command must also work during an outage of the controllers.
+    with contextlib.suppress(UnavailableError):
+        if warnings := _describe_warnings(client.get_drain(server)):
+            print_notice(warnings)
     drain = client.drain_server(server, reason, request_id=request_id)
     drain = _poll_drain(client, drain)
     description = ""
@@ -91,6 +101,10 @@ def _poll_drain(client: "Client", previous: DrainInfo) -> DrainInfo:
         return client.get_drain(previous.server)
     except UnavailableError as error:
         return previous.model_copy(update={"blockers": [str(error)]})
+
+
+def _describe_warnings(drain: DrainInfo) -> str:
+    return "\n".join(f"Warning: without server {drain.server}, {warning}." for warning in drain.warnings)
 
 
 def _describe_drain(drain: DrainInfo) -> str:

@@ -148,10 +148,12 @@ class ServerQueries:
         nodes = iterate_server_nodes(server)
         readouts = [self._membership.members[node.name] for node in nodes if node.kind is NodeKind.READOUT]
         slot_count = sum(len(list_owned_slots(self._table, member)) for member in readouts)
+        is_draining = server.name in self._store.directives.draining_servers
+        is_drained = is_draining and not self._list_drain_blockers(server.name)
         if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
-            state = ServerState.DOWN
-        elif server.name in self._store.directives.draining_servers:
-            state = ServerState.DRAINING if self._list_drain_blockers(server.name) else ServerState.DRAINED
+            state = ServerState.OFF if is_drained else ServerState.DOWN
+        elif is_draining:
+            state = ServerState.DRAINED if is_drained else ServerState.DRAINING
         else:
             state = ServerState.PROBATION if self._membership.is_in_backoff(server.name) else ServerState.READY
         return ServerStatus(

@@ -83,6 +83,8 @@ class DrainStatus(Message):
     # Why the server cannot be rebooted yet.
     blockers: list[str]
     remaining_processes: list[str] = []
+    # The redundancy that the cluster lacks without this server, whether or not its drain has been requested.
+    warnings: list[str] = []
 
 
 class GetDrainStatus(Request[DrainStatus]):

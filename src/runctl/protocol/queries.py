@@ -66,6 +66,8 @@ class ServerState(StrEnum):
     PROBATION = "probation"
     DRAINING = "draining"
     DRAINED = "drained"
+    # It is drained and does not answer, which is no failure.
+    OFF = "off"
     DOWN = "down"
 
 

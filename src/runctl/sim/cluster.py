@@ -170,7 +170,7 @@ class SimulatedCluster:
             keys = {condition.key for condition in status.conditions if condition.health != Health.HEALTHY}
             if status.health is not Health.HEALTHY and keys != {CAPACITY_CONDITION_KEY}:
                 return [f"health is {status.health}", *status.reasons]
-            servers = (server for server in self.client.list_servers() if server.state in ("down", "unknown"))
+            servers = (server for server in self.client.list_servers() if server.state in ("down", "off", "unknown"))
             processes = (process for process in self.client.list_processes() if process.state != "running")
             return [
                 *(f"server {server.name} is {server.state}" for server in servers),

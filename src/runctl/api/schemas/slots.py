@@ -9,7 +9,7 @@ from runctl.model.names import MAX_SLOT_COUNT
 
 
 class ServerInfo(ResponseModel):
-    """`state` is ready, probation, draining, drained, down, or unknown while the controller cannot tell."""
+    """`state` is ready, probation, draining, drained, off (drained and silent), down, or unknown if nobody can tell."""
 
     name: str
     site: str

@@ -55,6 +55,8 @@ class DrainInfo(ResponseModel):
     blockers: list[str] = []
     # The replicas that are still placed on a draining or drained server.
     remaining_processes: list[str] = []
+    # The redundancy that the cluster lacks without this server. Only `GET /drains/SERVER` has it, also before a drain.
+    warnings: list[str] = []
 
 
 class LossDeclaration(ResponseModel):

@@ -61,7 +61,7 @@ async def list_capacity(context: Context, _: Viewer) -> list[CapacityInfo]:
 
 @router.get("/drains/{server}")
 async def get_drain(context: Context, _: Viewer, server: str) -> DrainInfo:
-    """Say whether a server can be rebooted, and if not, why."""
+    """Say what redundancy a drain of the server costs, and whether the server can be rebooted."""
     _directives, revision = await _read_directives(context)
     status = await context.controller.call(GetDrainStatus(resolve_server(context.spec, server).name, revision))
     return DrainInfo(**asdict(status), can_reboot=status.state is DrainState.DRAINED)

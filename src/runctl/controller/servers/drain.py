@@ -105,10 +105,11 @@ class DrainReconciler:
             raise RefusedError("the controller has not caught up with etcd; try again", "unavailable")
         server, directives = request.server, self._store.directives
         self._require_server(server)
+        warnings = list(self._hazards.list_warnings(server, [*directives.draining_servers, *directives.pending_drains]))
         if server in directives.pending_drains:
-            return DrainStatus(server, DrainState.PENDING, self._list_start_blockers(server))
+            return DrainStatus(server, DrainState.PENDING, self._list_start_blockers(server), warnings=warnings)
         if server not in directives.draining_servers:
-            return DrainStatus(server, DrainState.IN_SERVICE, [])
+            return DrainStatus(server, DrainState.IN_SERVICE, [], warnings=warnings)
         blockers = self._list_drain_blockers(server)
         names = sorted(replica.name for replica in self._hazards.list_live_replicas(server))
-        return DrainStatus(server, DrainState.DRAINING if blockers else DrainState.DRAINED, blockers, names)
+        return DrainStatus(server, DrainState.DRAINING if blockers else DrainState.DRAINED, blockers, names, warnings)

@@ -1,7 +1,9 @@
-"""Says what would fail if servers were drained."""
+"""Says what would fail if servers were drained, and what redundancy would be lost."""
 
+from collections import Counter
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from runctl.controller.processes.placement import describe_pinned_replicas, list_pinned_replicas
 from runctl.controller.servers.membership import Membership
@@ -13,10 +15,22 @@ from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.replication import count_writable_domains
 from runctl.controller.term_store import TermStore
 from runctl.etcd.process_tables import REPLICAS
+from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord
 from runctl.model.spec import compute_quorum, list_server_nodes
+
+
+class _Service(NamedTuple):
+    kind: NodeKind
+    server_count: int
+    min_count: int
+    # The rack of each server that would still work.
+    remaining_racks: list[str]
+
+    def describe_remainder(self) -> str:
+        return f"{len(self.remaining_racks)} of {self.server_count} {self.kind} servers would remain"
 
 
 @dataclass(eq=False)
@@ -45,19 +59,55 @@ class DrainHazards:
         return [replica for replica in replicas if replica.server == server_name]
 
     def list_quorum_hazards(self, server_name: str, removed_servers: Collection[str]) -> Iterator[str]:
-        server = self._membership.spec.servers_by_name[server_name]
+        for service in self._list_services(server_name, removed_servers):
+            if len(service.remaining_racks) < service.min_count:
+                yield f"{service.describe_remainder()}; the minimum is {service.min_count}"
+
+    def list_warnings(self, server_name: str, other_servers: Collection[str]) -> Iterator[str]:
+        """Yield each further failure that the cluster would not absorb without `server_name` and `other_servers`."""
+        spec, removed_servers = self._membership.spec, {server_name, *other_servers}
+        roles = spec.servers_by_name[server_name].roles
+        for service in self._list_services(server_name, removed_servers):
+            largest_rack_count = max(Counter(service.remaining_racks).values(), default=0)
+            if len(service.remaining_racks) - largest_rack_count < service.min_count:
+                yield f"{service.describe_remainder()}, so one more failure could stop {service.kind}"
+        storage_racks = {
+            member.node.server.rack
+            for member in self._membership.list_members(NodeKind.STORAGE)
+            if member.is_serving_storage and member.node.server.name not in removed_servers
+        }
+        if NodeKind.STORAGE in roles and len(storage_racks) <= spec.replica_count:
+            racks = format_count(len(storage_racks), "rack")
+            yield f"storage would remain in {racks}, so losing one would stop capture"
+        capacities: Counter[str] = Counter()
+        for name in self._membership.list_live_servers() - removed_servers:
+            if NodeKind.READOUT in (server := spec.servers_by_name[name]).roles:
+                capacities[server.rack] += server.slot_capacity
+        for rack, capacity in sorted(capacities.items(), key=lambda item: (-item[1], item[0]))[:1]:
+            if NodeKind.READOUT in roles and (excess_count := len(spec.slots) - capacities.total() + capacity) > 0:
+                yield f"losing rack {rack} would leave no capacity for {format_count(excess_count, 'slot')}"
+        if NodeKind.ARCHIVER in roles:
+            archivers = self._membership.list_members(NodeKind.ARCHIVER)
+            servers = {member.node.server.name for member in archivers if member.is_alive} - removed_servers
+            if len(servers) < spec.replica_count:
+                remainder = format_count(len(servers), "archive server")
+                yield f"{remainder} would remain, and replica_count is {spec.replica_count}"
+
+    def _list_services(self, server_name: str, removed_servers: Collection[str]) -> Iterator[_Service]:
+        """Yield the control plane's services that `server_name` has a role in."""
+        roles = self._membership.spec.servers_by_name[server_name].roles
         controllers = self._membership.list_members(NodeKind.CONTROLLER)
         working_servers = {
-            NodeKind.ETCD: set(self._store.etcd.list_voting_servers()) if NodeKind.ETCD in server.roles else set(),
+            NodeKind.ETCD: set(self._store.etcd.list_voting_servers()) if NodeKind.ETCD in roles else set(),
             NodeKind.CONTROLLER: {member.node.server.name for member in controllers if member.is_alive},
             NodeKind.API: self._membership.list_live_servers(),
         }
-        for kind, servers in working_servers.items():
-            members = self._membership.list_members(kind)
-            remaining_count = sum(member.node.server.name in servers.difference(removed_servers) for member in members)
-            min_count = compute_quorum(len(members)) if kind is NodeKind.ETCD else 1
-            if kind in server.roles and remaining_count < min_count:
-                yield f"{remaining_count} of {len(members)} {kind} servers would remain; the minimum is {min_count}"
+        for kind, names in working_servers.items():
+            if kind in roles:
+                servers = [member.node.server for member in self._membership.list_members(kind)]
+                remaining_names = names.difference(removed_servers)
+                racks = [server.rack for server in servers if server.name in remaining_names]
+                yield _Service(kind, len(servers), compute_quorum(len(servers)) if kind is NodeKind.ETCD else 1, racks)
 
     def _list_readout_hazards(self, server_name: str, removed_servers: set[str]) -> Iterator[str]:
         owners = {
@@ -81,7 +131,8 @@ class DrainHazards:
         spec, nodes = self._membership.spec, list_storage_nodes(self._membership, self._store.directives)
         domain_count = count_writable_domains(node for node in nodes if node.name not in removed_nodes)
         if domain_count < spec.replica_count:
-            yield f"storage would remain in {domain_count} racks, and replica_count is {spec.replica_count}"
+            racks = format_count(domain_count, "rack")
+            yield f"storage would remain in {racks}, and replica_count is {spec.replica_count}"
         moved_bytes = spare_bytes = 0
         for member in members:
             if (report := member.storage_report) and member.node.name in removed_nodes:
@@ -89,4 +140,7 @@ class DrainHazards:
             elif report and member.is_serving_storage:
                 spare_bytes += max(0, report.free_bytes - report.dump_reserve_bytes)
         if moved_bytes > spare_bytes:
-            yield f"{moved_bytes} bytes must be copied, and the other storage nodes have {spare_bytes} bytes available"
+            yield (
+                f"{format_bytes(moved_bytes)} must be copied, "
+                f"and the other storage nodes have {format_bytes(spare_bytes)} available"
+            )

@@ -87,3 +87,11 @@ export const buildCancelDrillCommand = (number) => ({
   path: "/dumps/cancel",
   body: { number },
 });
+
+export const buildUnmuteCommand = (source) => ({
+  label: "Unmute",
+  title: `Accept alerts from ${source} again`,
+  path: "/alerts/unmute",
+  body: { source },
+  isForExperts: true,
+});

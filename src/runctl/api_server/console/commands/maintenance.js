@@ -13,10 +13,13 @@ const buildServerCommand = (label, server) => ({
   body: { server },
 });
 
-export const buildDrainCommand = (server) => ({
+export const buildDrainCommand = (server, warnings = []) => ({
   ...buildServerCommand("Drain", server),
   needsController: true,
-  description: "Its work moves to other servers, with no gap. A dump delays the drain.",
+  description: [
+    "Its work moves to other servers, with no gap. A dump delays the drain.",
+    ...warnings.map((warning) => `Without it, ${warning}.`),
+  ].join(" "),
 });
 
 export const buildUndrainCommand = (server) => ({

@@ -3,7 +3,7 @@
 import { capitalizeText, formatSlots } from "../core/format.js";
 import { buildDetailsAddress, buildPageAddress } from "../core/router.js";
 import { html } from "../core/view.js";
-import { ALERT_COMMAND } from "./alerts.js";
+import { ALERT_COMMAND, buildUnmuteCommand } from "./alerts.js";
 import { CommandButton, isPermitted } from "./button.js";
 import { buildTakeoverCommand, findLock } from "./locks.js";
 import { buildDrainCommand, buildRollbackCommand, buildUndrainCommand, getConfigVersions } from "./maintenance.js";
@@ -27,6 +27,7 @@ const findClearQueueCommand = (name) => findPartition(name) && buildClearQueueCo
 // Each pattern matches what follows "runctl ". Its function gets the match, and the slots that the remedy is about.
 const ACTIONS_BY_COMMAND = [
   [/^alert$/, () => ALERT_COMMAND],
+  [/^unmute (\S+)/, ([, source]) => buildUnmuteCommand(source)],
   [/^exclude\b/, (_, slots) => buildExcludeCommand(slots)],
   [/^include\b/, (_, slots) => buildIncludeCommand(slots)],
   [/^move\b/, (_, slots) => buildMoveCommand(slots)],

@@ -7,7 +7,7 @@ import { rewordError } from "../core/wording.js";
 const STATES_BY_SEVERITY = {
   ok: ["healthy", "complete"],
   neutral: ["ready", "running", "capturing", "stopped", "initial", "configured", "voter", "finished", "cleared"],
-  notice: ["notice", "draining", "drained", "configuring", "stopping", "starting"],
+  notice: ["notice", "draining", "drained", "off", "configuring", "stopping", "starting"],
   critical: ["critical", "degraded", "incomplete", "down", "failed", "full", "lost", "unowned", "no_capacity"],
 };
 

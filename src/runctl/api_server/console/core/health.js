@@ -31,7 +31,7 @@ function listReminders({ exclusions }) {
     remedy: "`runctl include` them when they are repaired",
     slots,
   }));
-  for (const { name, state } of servers.filter((server) => ["draining", "drained"].includes(server.state))) {
+  for (const { name, state } of servers.filter((server) => ["draining", "drained", "off"].includes(server.state))) {
     const remedy = `after its maintenance, \`runctl undrain ${name}\``;
     reminders.push({ key: `drain/${name}`, cause: `server ${name} is ${state}`, remedy });
   }

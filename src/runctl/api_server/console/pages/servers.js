@@ -39,14 +39,15 @@ export const ServersPage = () => html`
 
 function Maintenance({ name }) {
   const resource = getResource(`/drains/${encodeURIComponent(name)}`);
-  const { state, blockers = [] } = resource.value ?? {};
+  const { state, blockers = [], warnings = [] } = resource.value ?? {};
   const actions = html`
-    <${CommandButton} command=${buildDrainCommand(name)} isDisabled=${state !== "in_service"} />
+    <${CommandButton} command=${buildDrainCommand(name, warnings)} isDisabled=${state !== "in_service"} />
     <${CommandButton} command=${buildUndrainCommand(name)} isDisabled=${!state || state === "in_service"} />
   `;
   return html`
     <${Panel} id="maintenance" title="Maintenance" resources=${[resource]} actions=${actions}>
       <p>${DRAIN_DESCRIPTIONS[state]}</p>
+      ${warnings.map((warning) => html`<p>Without it, ${warning}.</p>`)}
       ${state !== "in_service" && blockers.map((blocker) => html`<p class="muted">Waiting, because ${blocker}.</p>`)}
     <//>
   `;

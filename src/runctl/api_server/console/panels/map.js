@@ -6,7 +6,7 @@ import { formatCount, formatIdentifier, sumValues } from "../core/format.js";
 import { buildDetailsAddress, buildPageAddress } from "../core/router.js";
 import { computed, html } from "../core/view.js";
 
-const SERVER_SEVERITIES = { ready: "normal", down: "critical", draining: "notice", drained: "notice" };
+const SERVER_SEVERITIES = { ready: "normal", down: "critical", draining: "notice", drained: "notice", off: "notice" };
 const SLOT_LEGEND = {
   normal: "normal",
   warning: "at risk",
@@ -75,12 +75,13 @@ function renderServerRow(server, slots) {
 }
 
 function renderRack([name, servers], renderServers) {
-  const upCount = servers.filter((server) => server.state !== "down").length;
+  const upCount = servers.filter((server) => !["down", "off"].includes(server.state)).length;
+  const hasFailed = !upCount && servers.some((server) => server.state === "down");
   return html`
-    <div key=${name} class=${upCount ? "rack" : "rack critical"} data-rack=${name}>
+    <div key=${name} class=${hasFailed ? "rack critical" : "rack"} data-rack=${name}>
       <h4>
         <a href=${buildPageAddress("servers", { search: `rack:${name}` })}>${name}</a>
-        <span>${upCount ? `${upCount}/${servers.length} up` : "DOWN"}</span>
+        <span>${hasFailed ? "DOWN" : `${upCount}/${servers.length} up`}</span>
       </h4>
       ${renderServers(servers)}
     </div>
