@@ -26,12 +26,14 @@ also judged outcomes itself: it called a verification intact if it had no violat
 | 69 | `test_rollback_that_names_no_generation_…`, `test_clear_that_names_no_runs_…` | Both exited with 0. |
 | 70 | `test_verification_is_intact_only_…`, `test_restart_of_a_process_that_has_exited_…`, `test_slow_configure_…` | No warning, refusal or wait was shown. |
 | 95 | `test_only_commands_that_can_work_…`, `test_remedies_of_a_halted_rollout_…` | A button was enabled, and one was missing. |
+| 95 | `test_remedy_of_a_muted_source_…` | No button. |
 | 96 | `test_second_partition_…`, `test_phone_shows_the_text_…` | Out of view; text ended at 940 px of 390. |
 | 97 | `test_start_that_was_sent_offline_…`, `test_search_finds_…` | The late start was accepted; nothing was found. |
 | 98 | `test_messages.py`, `test_run_and_dump_link_to_each_other` | Other texts, and no link. |
+| 98 | `test_margin_of_a_drill_…`, `test_output_of_a_process_…` | "39.9973404303892", and the raw codes. |
 
-The tests of new options fail there only because the option is missing. The removal of colour codes and the rounding of a drill's
-margin have no test. Messages in the controller's health files still format their own numbers.
+The tests of new options fail there only because the option is missing. Ticks stay in messages that locate a fragment or repeat a
+request's field, and a pipe gets a process's exact bytes, colour codes included.
 
 ## Replaced tests
 

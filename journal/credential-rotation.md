@@ -13,8 +13,8 @@ finished locked the cluster out.
   the last rolling restart was rejected as evidence, because a restart can precede the copy of a bundle.
 
 **Tests.** On commit 52dfffc, `test_rotation.py` (row 71) found the token in the bundle, and the old token was accepted after a rotation.
-`test_rotating_the_credentials_locks_out_the_old_ones` (row 72) failed there because the early `activate` exited with 0. The alarm
-`cluster_key_rejected` has no test.
+`test_rotating_the_credentials_locks_out_the_old_ones` (row 72) failed there because the early `activate` exited with 0. Its last
+step, and `test_status_names_a_server_that_has_another_cluster_key`, require conditions that the release does not have.
 
 ## Replaced tests
 

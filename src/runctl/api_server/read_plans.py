@@ -15,6 +15,7 @@ from runctl.api_server.run_registry import RunRegistry, read_numbered_record
 from runctl.archive.source import DataSource, SavedLog
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.control import CaptureRecord, DumpRecord
+from runctl.model.formatting import format_tick
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
@@ -143,9 +144,8 @@ async def _select_range(context: ApiContext, selection: DataSelection) -> tuple[
     dumps = list(filter(overlaps_range, await registry.list_dumps()))
     records: list[CaptureRecord] = [*runs, *dumps]
     if not records:
-        raise NotFoundError(
-            f"no run or dump overlaps ticks [{start_tick}, {selection.end_tick}); see `runctl get runs`"
-        )
+        period = _format_period(context, start_tick, selection.end_tick)
+        raise NotFoundError(f"no run or dump overlaps the time {period}; see `runctl get runs`")
     size = sum(len(get_group_slots(group)) for record in records for group in record.slot_groups)
     if size > MAX_RANGE_SIZE:
         raise TooLargeError(
@@ -175,10 +175,14 @@ def _select_ticks(context: ApiContext, record: CaptureRecord, label: str, select
     first = max(record.start_tick, selection.start_tick or MIN_TICK)
     end = stop_tick if selection.end_tick is None else min(stop_tick, selection.end_tick)
     if first >= end:
-        raise BadInputError(
-            f"the selected time range has no tick of {label}, which is [{record.start_tick}, {stop_tick})"
-        )
+        period = _format_period(context, record.start_tick, stop_tick)
+        raise BadInputError(f"the selected time range has no tick of {label}, which lasts {period}")
     return floor_to_grid(first, grid_ticks), ceil_to_grid(end, grid_ticks)
+
+
+def _format_period(context: ApiContext, start_tick: int, end_tick: int) -> str:
+    utc_offset_s = context.spec.utc_offset_s
+    return f"from {format_tick(start_tick, utc_offset_s)} to {format_tick(end_tick, utc_offset_s)}"
 
 
 def _select_slots(records: Sequence[CaptureRecord], label: str, selection: DataSelection) -> set[SlotId]:

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from runctl.capacity.demand import Requirement, ResourceId
 from runctl.model.capacity import CAPACITY_CONDITION_KEY, RateSample, Resource, ResourceMargin
+from runctl.model.formatting import format_count, format_rate
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import Incarnation
 from runctl.model.spec import NodeSpec
@@ -71,10 +72,10 @@ def list_capacity_conditions(margins: Sequence[ResourceMargin]) -> list[Conditio
     scenario = f" after losing rack {worst.lost_rack}" if worst.lost_rack else ""
     cause = (
         f"a dump at the declared rates could not be saved{scenario}: "
-        f"the {worst.description} reaches {worst.measured_bytes_per_s / 1e6:,.1f} of the required "
-        f"{worst.required_bytes_per_s / 1e6:,.1f} MB/s"
+        f"the {worst.description} reaches {format_rate(worst.measured_bytes_per_s)} of the required "
+        f"{format_rate(worst.required_bytes_per_s)}"
     )
     if others:
-        cause += f", and {len(others)} more resources are too slow"
+        cause += f", and {format_count(len(others), 'more resource is', 'more resources are')} too slow"
     remedy = "see `runctl get capacity`; repair or add hardware, or correct the declared rates; then run a drill"
     return [Condition(key=CAPACITY_CONDITION_KEY, health=Health.AT_RISK, cause=cause, remedy=remedy)]

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
-from runctl.model.formatting import format_bytes
+from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.spec import ClusterSpec, ServerSpec
@@ -65,7 +65,7 @@ def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
             yield f"losing rack {rack} leaves capacity for only {remaining_count} of slots {format_slots(slots)}"
     nodes = spec.list_nodes(NodeKind.STORAGE)
     if len(nodes) < sizing.disk_count:
-        yield f"the file has {len(nodes)} storage disks, and needs {sizing.disk_count}"
+        yield f"the file has {format_count(len(nodes), 'storage disk')}, and needs {sizing.disk_count}"
     if (capacity_bytes := sum(node.disk_capacity_bytes or math.inf for node in nodes)) < sizing.storage_bytes:
         yield f"the storage disks may use {format_bytes(capacity_bytes)}, and need {format_bytes(sizing.storage_bytes)}"
     servers = [server for server in spec.servers if server.slot_capacity or NodeKind.STORAGE in server.roles]

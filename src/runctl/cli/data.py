@@ -15,7 +15,7 @@ from runctl.api.targets import parse_slots_argument
 from runctl.cli.options import GLOBAL_OPTIONS, parse_optional_tick
 from runctl.cli.output import print_notice, print_result, print_text
 from runctl.cli.progress import show_transfer_progress
-from runctl.model.formatting import format_slot_time
+from runctl.model.formatting import format_count, format_slot_time
 from runctl.model.gaps import Gap
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Stream, StreamName
@@ -101,9 +101,11 @@ def export_data(
     print_result(report, "\n".join(report.files))
     _warn_of_missing_ticks(report.lost_ticks, report.pending_ticks)
     if report.corrupt_fragment_count:
+        mismatch = "does not match its" if report.corrupt_fragment_count == 1 else "do not match their"
         print_notice(
-            f"{report.corrupt_fragment_count:,} fragments of slots {format_slots(report.corrupt_slots)} do not match "
-            "their CRC-32C checksum. The files hold them as they were received; `runctl verify` locates them."
+            f"{format_count(report.corrupt_fragment_count, 'fragment')} of slots {format_slots(report.corrupt_slots)} "
+            f"{mismatch} CRC-32C checksum. "
+            "The files hold them as they were received; `runctl verify` locates them."
         )
     if not report.is_final:
         noun = "run" if run else "dump" if dump else "time range"

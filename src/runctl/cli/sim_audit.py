@@ -107,9 +107,10 @@ def audit_digests(
 def _print_report(report: "AuditReport") -> None:
     value = {name: str(item) if name.endswith("_ticks") else item for name, item in msgspec.to_builtins(report).items()}
     value["lost_ticks_by_reason"] = {reason: str(count) for reason, count in report.lost_ticks_by_reason.items()}
+    violations = format_count(sum(report.violation_counts.values()), "violation")
     fields = {
-        "Audit": "passed" if report.ok else f"FAILED with {sum(report.violation_counts.values())} violations",
-        "Compared": f"{format_bytes(report.compared_bytes)} in all copies of {report.log_count} logs",
+        "Audit": "passed" if report.ok else f"FAILED with {violations}",
+        "Compared": f"{format_bytes(report.compared_bytes)} in all copies of {format_count(report.log_count, 'log')}",
         "Verified ticks": report.verified_ticks,
         "Pending ticks": report.pending_ticks,
         "Lost ticks": report.lost_ticks,

@@ -8,6 +8,7 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.model.alarms import ISOLATION_KEY, STARVATION_KEY
+from runctl.model.formatting import format_count
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 
@@ -83,11 +84,11 @@ class ClusterHealth:
             if all(self._membership.spec.servers_by_name[server].site != site for server in live_servers):
                 cause = (
                     f"site {site} is unreachable: "
-                    f"no server answers in rack {rack} ({len(servers)} servers) or any other"
+                    f"no server answers in rack {rack} ({format_count(len(servers), 'server')}) or any other"
                 )
                 remedy = f"check the network link to site {site}, and its power"
             elif live_servers.isdisjoint(servers):
-                cause = f"rack {rack} is down ({len(servers)} servers)"
+                cause = f"rack {rack} is down ({format_count(len(servers), 'server')})"
             elif down_servers:
                 cause = f"in rack {rack}, servers {format_names(down_servers)} are down"
             else:
@@ -115,7 +116,8 @@ class ClusterHealth:
         if len(storage_racks) <= spec.replica_count:
             yield (
                 NodeKind.STORAGE,
-                f"storage works in only {len(storage_racks)} racks, and replica_count is {spec.replica_count}",
+                f"storage works in only {format_count(len(storage_racks), 'rack')}, "
+                f"and replica_count is {spec.replica_count}",
             )
         etcd_nodes = [member.node for member in membership.list_members(NodeKind.ETCD)]
         etcd_racks = Counter(node.server.rack for node in etcd_nodes if node.server.name in live_servers)

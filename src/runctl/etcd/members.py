@@ -9,6 +9,7 @@ from runctl.etcd.client import EtcdStore
 from runctl.etcd.requests import MessageFields
 from runctl.etcd.rpc import EtcdMember, MembersResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
+from runctl.model.formatting import format_count
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
 from runctl.protocol.store_members import GetMemberReport, MemberReport
 from runctl.transport.errors import TransportError
@@ -101,6 +102,7 @@ def explain_unsafe_member_change(
     if not removed or remaining_count >= quorum:
         return None
     return (
-        f"removing the etcd members on {', '.join(removed)} would leave {remaining_count} working members of "
-        f"{member_count}, and etcd needs {quorum}; add the new members first, then remove one member at a time"
+        f"removing the etcd members on {', '.join(removed)} would leave "
+        f"{format_count(remaining_count, 'working member')} of {member_count}, "
+        f"and etcd needs {quorum}; add the new members first, then remove one member at a time"
     )

@@ -31,6 +31,7 @@ from runctl.etcd.binary import (
 )
 from runctl.install.bundles import Bundle
 from runctl.install.frontend_check import FrontendChecker, ProtocolViolationError
+from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import format_names
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import DEFAULT_DISK_PATH, NodeSpec, iterate_server_nodes
@@ -112,7 +113,11 @@ async def check_frontends(bundle: Bundle, addresses: list[Address]) -> list[Chec
                 await checker.check_protocol(slots)
         except (TransportError, ProtocolViolationError) as error:
             return CheckResult(f"front-end {address}", Verdict.FAILED, str(error))
-        return CheckResult(f"front-end {address}", Verdict.OK, f"{len(slots)} slots follow the protocol")
+        return CheckResult(
+            f"front-end {address}",
+            Verdict.OK,
+            f"{format_count(len(slots), 'slot follows', 'slots follow')} the protocol",
+        )
 
     results = await asyncio.gather(*map(check_frontend, addresses))
     return [*results, check_clocks(offset_bounds)] if offset_bounds else results
@@ -181,12 +186,14 @@ def _check_disk(bundle: Bundle, check: str, directory: Path, roles: set[NodeKind
     mounts = [mount for mount in psutil.disk_partitions(all=True) if directory.is_relative_to(mount.mountpoint)]
     file_system = max(reversed(mounts), key=lambda mount: len(mount.mountpoint)).fstype
     free_bytes = shutil.disk_usage(directory).free
-    detail = f"{directory} is on {file_system}, has {free_bytes / 1e9:.1f} GB free and syncs in {1e3 * sync_s:.1f} ms"
+    detail = f"{directory} is on {file_system}, has {format_bytes(free_bytes)} free and syncs in {1e3 * sync_s:.1f} ms"
     flush_interval_s = derive_timing(bundle.spec).flush_interval_s
     if file_system in VOLATILE_FILE_SYSTEMS and roles & {NodeKind.STORAGE, NodeKind.ARCHIVER, NodeKind.ETCD}:
         return CheckResult(check, Verdict.FAILED, f"{detail}; it would lose saved data in a power cut")
     if NodeKind.STORAGE in roles and free_bytes < bundle.spec.dump_reserve_bytes:
-        return CheckResult(check, Verdict.FAILED, f"{detail}; dumps need {bundle.spec.dump_reserve_bytes / 1e9:.1f} GB")
+        return CheckResult(
+            check, Verdict.FAILED, f"{detail}; dumps need {format_bytes(bundle.spec.dump_reserve_bytes)}"
+        )
     if sync_s > flush_interval_s:
         return CheckResult(check, Verdict.WARNING, f"{detail}; writers flush every {1e3 * flush_interval_s:.0f} ms")
     return CheckResult(check, Verdict.OK, detail)

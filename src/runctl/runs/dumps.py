@@ -6,6 +6,7 @@ from functools import partial
 from msgspec.structs import astuple, replace
 
 from runctl.model.control import Alert, AlertRecord, ControlRecord, DumpRecord
+from runctl.model.formatting import format_tick
 from runctl.model.identifiers import DumpNumber, SlotId
 from runctl.model.schedule import MAX_TRIGGER_AGE_S, list_timely_ranges
 from runctl.model.spec import ClusterSpec
@@ -99,7 +100,7 @@ def record_alert(change: ControlChange, alert: Alert) -> DumpNumber:
     verb = "extended" if overlapping else "started"
     message = f"alert {alert.id} {verb} {'drill' if alert.is_drill else 'dump'} {dump.number}"
     if alert.is_clamped:
-        message += f"; its trigger_tick={alert.trigger_tick} was clamped"
+        message += f"; its trigger time of {format_tick(alert.trigger_tick, change.spec.utc_offset_s)} was clamped"
     change.add_event(f"dump_{verb}", message, actor=alert.source, dump_number=dump.number)
     return dump.number
 

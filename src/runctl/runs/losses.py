@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, RunRecord
+from runctl.model.formatting import format_slot_time
 from runctl.model.gaps import GapReason
 from runctl.model.health import Condition, Health, format_slots
 from runctl.model.outcomes import MAX_SMALL_LOSS_TICKS
@@ -28,7 +29,7 @@ class LossSummary:
 
     def describe_loss(self) -> str:
         return (
-            f"lost {to_seconds(self._tick_counts.total()):g} slot-seconds on slots {format_slots(self.slots)} "
+            f"lost {format_slot_time(self._tick_counts.total())} on slots {format_slots(self.slots)} "
             f"({', '.join(sorted(self._reasons))}){' and is incomplete' if self.kind == 'dump' else ''}"
         )
 

@@ -19,6 +19,7 @@ from runctl.api.errors import UnauthenticatedError
 from runctl.client.client import Client
 from runctl.client.settings import load_client_settings
 from runctl.etcd.binary import list_known_faults, read_etcd_version, resolve_etcd_binary
+from runctl.node.credentials import CLUSTER_KEY_FILE
 from runctl.sim.processes import CLUSTER_ID_VARIABLE, find_cluster_pids, is_process_alive, kill_processes
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.waiting import wait_until
@@ -200,3 +201,13 @@ def test_rotating_the_credentials_locks_out_the_old_ones(deployment):
     deployment.start_frontend(deployment.directory / "old" / "etc")
     expected_text = f"is rejected by {deployment.frontend_address}"
     wait_until(lambda: expected_text in run_cli(deployment, "status", expected_code=None).stdout)
+
+
+def test_status_names_a_server_that_has_another_cluster_key(deployment):
+    deployment.agents["s3"].send_signal(signal.SIGTERM)
+    assert deployment.agents["s3"].wait(60) == 0
+    key_path = deployment.directory / "s3" / "etc" / "credentials" / CLUSTER_KEY_FILE
+    key_path.write_bytes(bytes(len(key_path.read_bytes())))
+    deployment.agents["s3"] = deployment.start_command("agent", *deployment.list_server_options("s3"))
+    expected_text = "the cluster key or the protocol version is rejected by s3"
+    wait_until(lambda: expected_text in run_cli(deployment, "status", expected_code=None).stdout, 60)

@@ -63,7 +63,7 @@ def test_each_resource_is_sized_for_the_rack_loss_that_loads_it_most():
 def test_only_repeated_slow_samples_are_a_risk(rates, is_at_risk, is_measured_again):
     samples = build_samples(rates)
     conditions = list_capacity_conditions(list(iterate_node_margins(NODE, samples, REQUIREMENTS)))
-    expected_cause = "after losing rack b: the disk of storage-a reaches 50.0 of the required 100.0 MB/s"
+    expected_cause = "after losing rack b: the disk of storage-a reaches 50 MB/s of the required 100 MB/s"
     assert [expected_cause in condition.cause for condition in conditions] == [True] * is_at_risk
     assert bool(rank_measurement(NODE, 1, samples, REQUIREMENTS, 10.0)) == is_measured_again
 

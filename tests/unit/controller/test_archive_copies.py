@@ -190,7 +190,7 @@ async def test_drain_waits_while_only_draining_servers_hold_a_trimmed_file():
     await surface.commit_directives(Directives(draining_servers=("a",)))
     assert list(list_blockers("a")) == []
     await surface.commit_directives(Directives(draining_servers=("a", "b")))
-    assert list(list_blockers("a")) == ["it holds the only copy of 1 archive files"]
+    assert list(list_blockers("a")) == ["it holds the only copy of 1 archive file"]
 
 
 async def create_surface_with_trimmed_file():

@@ -31,7 +31,7 @@ from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.control import ControlRecord
-from runctl.model.formatting import format_count
+from runctl.model.formatting import format_bytes, format_count
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.protocol.maintenance import DrainState, GetDrainStatus
 from runctl.protocol.queries import GetSlots
@@ -165,7 +165,7 @@ async def _plan_apply(
     record = ConfigRecord(generation=generation, time=time.time(), operator=principal.name, changes=changes)
     puts |= {SPEC.build_key(): SPEC.encode(spec), CONFIGS.build_key(generation): CONFIGS.encode(record)}
     if sum(map(len, puts.values())) > MAX_TRANSACTION_BYTES // 2:
-        raise TooLargeError(f"the resolved configuration exceeds the limit of {MAX_TRANSACTION_BYTES // 2} bytes")
+        raise TooLargeError(f"the resolved configuration exceeds {format_bytes(MAX_TRANSACTION_BYTES // 2)}")
     return Decision(result, f"applied generation {generation}: {_summarize_changes(changes)}", compares, puts)
 
 
@@ -187,7 +187,8 @@ async def _plan_transition(
     causes += [cause async for cause in _list_undrained_nodes(context, removed_nodes, directives_revision)]
     if (control or ControlRecord()).list_records() and count_excess_slots(spec) > count_excess_slots(old_spec):
         causes.append(
-            f"{count_excess_slots(spec)} slots would have no capacity and lose data; stop the run or add capacity"
+            f"{format_count(count_excess_slots(spec), 'slot')} would have no capacity and lose data; "
+            "stop the run or add capacity"
         )
     if causes:
         raise CommandRefusedError("\n".join(causes))

@@ -18,6 +18,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
+from runctl.model.formatting import format_count
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.ticks import MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges
 from runctl.protocol.archive import CopyState
@@ -93,7 +94,7 @@ class CopyReconciler:
                 files = [file for file in self._catalogue.files.values() if file.state is FileState.STORED]
                 files = [file for file in files if not any(other.has_intact_copy(file) for other in remaining)]
                 if count := sum(view.has_intact_copy(file) and self.is_partly_trimmed(file) for file in files):
-                    yield f"it holds the only copy of {count} archive files"
+                    yield f"it holds the only copy of {format_count(count, 'archive file')}"
 
     def list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
         if not self._catalogue.loaded.is_set():

@@ -10,7 +10,7 @@ from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.shift_tables import ALARMS
-from runctl.model.formatting import format_count
+from runctl.model.formatting import format_bytes, format_count, format_duration
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds
@@ -80,7 +80,8 @@ class ArchiveHealth:
             yield Condition(
                 key="archive_backlog",
                 health=Health.HEALTHY,
-                cause=f"about {self._backlog_bytes / 1e6:,.0f} MB of data, up to {self._backlog_age_s:.0f} s old, "
+                cause=f"about {format_bytes(self._backlog_bytes)} of data, "
+                f"up to {format_duration(self._backlog_age_s)} old, "
                 f"is not archived on {format_count(replica_count, 'server')}, so its underground space is not freed",
                 remedy=f"declare at least {format_count(replica_count, 'archiver')}"
                 if archiver_count < replica_count
@@ -92,7 +93,7 @@ class ArchiveHealth:
             yield Condition(
                 key="surface_filling",
                 health=Health.HEALTHY,
-                cause=f"the archivers have only {free_bytes / 1e6:,.0f} MB free",
+                cause=f"the archivers have only {format_bytes(free_bytes)} free",
                 remedy="copy files off site (`runctl download`), then free them with `runctl release`",
             )
         if self._pool.has_all_inventories():
@@ -125,7 +126,7 @@ class ArchiveHealth:
                 key="archive_copy_unreachable",
                 health=Health.AT_RISK,
                 cause=f"the archivers on {format_names(servers)} do not answer, so their copies of "
-                f"{unreachable_count} archive files cannot be confirmed",
+                f"{format_count(unreachable_count, 'archive file')} cannot be confirmed",
                 remedy="restore the surface link, or those archivers",
                 subjects=tuple(servers),
             )
@@ -133,7 +134,8 @@ class ArchiveHealth:
             yield Condition(
                 key="archive_copy_missing",
                 health=Health.AT_RISK,
-                cause=f"{missing_count} archive files have fewer than {replica_count} intact copies",
+                cause=f"{format_count(missing_count, 'archive file has', 'archive files have')} fewer than "
+                f"{format_count(replica_count, 'intact copy', 'intact copies')}",
                 remedy="the copies are restored automatically if another archiver is up and has space",
             )
 

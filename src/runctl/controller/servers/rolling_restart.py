@@ -24,6 +24,7 @@ from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.members import fetch_member_reports
 from runctl.etcd.process_tables import RESTART
 from runctl.etcd.store import Outcome, Transaction
+from runctl.model.formatting import format_count
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import RESTART_ORDER, RestartRecord
@@ -195,7 +196,9 @@ class RestartReconciler:
         for node in others:
             if len(serving_racks) < required_count and await self._is_serving(self._agents.get_daemon_status(node)):
                 serving_racks.add(node.server.rack)
-        return f"{kind} to be serving in {required_count} other racks" if len(serving_racks) < required_count else None
+        if len(serving_racks) >= required_count:
+            return None
+        return f"{kind} to be serving in {format_count(required_count, 'other rack')}"
 
     def _count_required_racks(self, kind: NodeKind, nodes: list[NodeSpec]) -> int:
         counts = {

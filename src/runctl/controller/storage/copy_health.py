@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from runctl.controller.servers.membership import Membership
 from runctl.controller.storage.inventory import InventoryTracker
 from runctl.model.blocks import LogId
+from runctl.model.formatting import format_count
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind
 
@@ -15,13 +16,13 @@ REUSE_S_PER_COPY = 0.0002
 UNREADABLE = Condition(
     key="storage_unreadable",
     health=Health.AT_RISK,
-    cause="have ticks with no readable copy",
+    cause="some ticks have no readable copy",
     remedy="restore those servers; if their data is gone for good, `runctl declare-lost` them",
 )
 COPY_MISSING = Condition(
     key="storage_copy_missing",
     health=Health.AT_RISK,
-    cause="lack a copy",
+    cause="some ticks lack a copy",
     remedy="none while the count falls: repair is automatic if another rack has storage space",
 )
 
@@ -56,7 +57,7 @@ class CopyConditionCache:
         logs = {log for log, _ in copies}
         slots = tuple(sorted({slot for slot, _ in logs}))
         modules = {spec.module for slot in slots if (spec := self._membership.spec.slots_by_id.get(slot))}
-        cause = f"{len(logs)} logs of slots {format_slots(slots)} {condition.cause}"
+        cause = f"{format_count(len(logs), 'log')} of slots {format_slots(slots)}: {condition.cause}"
         if servers := sorted({node.removeprefix(f"{NodeKind.STORAGE}-") for _, node in copies if node}):
-            cause += f": the copies on servers {format_names(servers)} are unreachable, incomplete or damaged"
+            cause += f", because the copies on servers {format_names(servers)} are unreachable, incomplete or damaged"
         return replace(condition, cause=cause, modules=tuple(sorted(modules)), slots=slots)

@@ -6,7 +6,7 @@ from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.storage.replication import count_writable_domains
 from runctl.model.directives import Directives
-from runctl.model.formatting import format_count
+from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.protocol.maintenance import DiskState, DiskStatus
@@ -108,6 +108,6 @@ def list_disk_conditions(membership: Membership, directives: Directives) -> Iter
             key="storage_undersized",
             health=Health.HEALTHY,
             cause=f"the storage disks of servers {format_names(undersized_servers)} cannot reserve room for two dumps",
-            remedy=f"give each at least {2 * spec.dump_reserve_bytes} bytes, or add storage servers",
+            remedy=f"give each at least {format_bytes(2 * spec.dump_reserve_bytes)}, or add storage servers",
             subjects=tuple(undersized_servers),
         )

@@ -34,6 +34,7 @@ from runctl.etcd.store import (
 )
 from runctl.log.commit import MAX_CHANGE_COUNT
 from runctl.model.control import ControlRecord
+from runctl.model.formatting import format_tick
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
@@ -164,7 +165,8 @@ class StoreRecovery:
         if change.control.schedule_version < seen.marks.schedule_version:
             change.add_event(
                 "run_records_lost",
-                f"no daemon remembers the transitions after tick {change.control.last_tick}; their data is kept "
+                "no daemon remembers the transitions after "
+                f"{format_tick(change.control.last_tick, change.spec.utc_offset_s)}; their data is kept "
                 "and archived, but check the state of each partition with `runctl status`",
             )
         skip_used_numbers(change, seen.marks)
