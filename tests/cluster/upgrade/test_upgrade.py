@@ -1,5 +1,6 @@
-"""A cluster starts on the disks and etcd keys that `create_sample.py` wrote with format version 1."""
+"""A cluster starts on the disks and etcd keys that the `create_*_sample.py` scripts wrote with earlier releases."""
 
+import json
 import shutil
 import sys
 import tarfile
@@ -8,10 +9,12 @@ from pathlib import Path
 
 import h5py
 import yaml
+from msgspec.structs import replace
 
 from runctl.api.schemas.data import DataSelection
+from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.ticks import MAX_TICK
+from runctl.model.ticks import MAX_TICK, count_ticks, merge_ranges, subtract_ranges
 from runctl.storage.offline import iterate_stored_chunks
 from tests.support.archive import read_records
 from tests.support.progress import wait_for_capture
@@ -29,15 +32,24 @@ def read_epochs(path):
         }
 
 
-def install_sample(cluster, sample_directory):
+def start_sample_cluster(start_cluster, name, sample_directory):
+    """Start an empty cluster with the sample's configuration, and replace its keys. Return it without power."""
+    with tarfile.open(DIRECTORY / name) as archive:
+        archive.extractall(sample_directory, filter="data")
+    cluster = start_cluster(yaml.safe_load((sample_directory / "cluster.yaml").read_text()))
     cluster.inject_fault("pause", *(f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)))
     command = [sys.executable, DIRECTORY / "load_keys.py", cluster.directory, sample_directory / "keys.json.gz"]
     cluster.run_command(command, check=True)
     cluster.inject_fault("power-loss", "all")
-    for source in (sample_directory / "nodes").iterdir():
-        shutil.rmtree(cluster.get_node_directory(source.name))
-        shutil.copytree(source, cluster.get_node_directory(source.name))
-    cluster.restore("all")
+    return cluster
+
+
+def replace_path(source, destination):
+    if source.is_dir():
+        shutil.rmtree(destination)
+        shutil.copytree(source, destination)
+    else:
+        shutil.copy(source, destination)
 
 
 def find_first_ticks(sample_directory):
@@ -71,11 +83,11 @@ def check_exports(client, sample_directory, output_directory):
 
 def test_exports_are_equal_after_an_upgrade_from_version_1(start_cluster, tmp_path):
     sample_directory = tmp_path / "sample"
-    with tarfile.open(DIRECTORY / "version_1.tar.xz") as archive:
-        archive.extractall(sample_directory, filter="data")
-    cluster = start_cluster(yaml.safe_load((sample_directory / "cluster.yaml").read_text()))
+    cluster = start_sample_cluster(start_cluster, "version_1.tar.xz", sample_directory)
     client = cluster.client
-    install_sample(cluster, sample_directory)
+    for source in (sample_directory / "nodes").iterdir():
+        replace_path(source, cluster.get_node_directory(source.name))
+    cluster.restore("all")
     cluster.wait_until_healthy()
     wait_until(lambda: client.get_run_record(3).is_settled)
     assert {run.number for run in client.list_runs() if run.lost_ticks} == {1, 2}
@@ -90,3 +102,81 @@ def test_exports_are_equal_after_an_upgrade_from_version_1(start_cluster, tmp_pa
     wait_for_capture(cluster)
     assert client.stop_run().lost_ticks == 0
     assert client.verify_data(DataSelection(run=4)).ok
+
+
+def assert_contains(actual, expected, path):
+    """A reply may have gained fields."""
+    if isinstance(expected, dict):
+        for key, value in expected.items():
+            assert_contains(actual[key], value, f"{path}.{key}")
+    elif isinstance(expected, list):
+        assert len(actual) == len(expected), path
+        for index, value in enumerate(expected):
+            assert_contains(actual[index], value, f"{path}[{index}]")
+    else:
+        assert actual == expected, path
+
+
+def check_follower(client, records):
+    """Across the upgrade, the follower has received each stored fragment of `records` exactly once."""
+
+    def read_ranges(slot):
+        return sorted(map(tuple, json.loads(client.get_checkpoint("follower-0").state)[str(slot)]))
+
+    for (slot, stream), log_records in records.items():
+        if stream == Stream.REDUCED:
+            stored = [(start_tick, end_tick) for start_tick, end_tick, data in log_records if isinstance(data, bytes)]
+            wait_until(lambda slot=slot, stored=stored: not subtract_ranges(stored, read_ranges(slot)))
+            ranges = read_ranges(slot)
+            assert count_ticks(ranges) == count_ticks(merge_ranges(ranges))
+
+
+def test_data_and_records_are_equal_after_an_upgrade_from_version_2(start_cluster, tmp_path):
+    sample_directory = tmp_path / "sample"
+    cluster = start_sample_cluster(start_cluster, "version_2.tar.xz", sample_directory)
+    client, expected = cluster.client, json.loads((sample_directory / "expected.json").read_text())
+    for source in sample_directory.glob("servers/*/*"):
+        replace_path(source, cluster.get_server_directory(source.parent.name) / source.name)
+    expected_paths = sorted((sample_directory / "exports").iterdir())
+
+    def check_data(output_directory):
+        for selection in (DataSelection(run=1), DataSelection(run=2), DataSelection(dump=1)):
+            client.export_data(selection, output_directory)
+            assert client.verify_data(selection).violations == []
+        paths = sorted(output_directory.iterdir())
+        assert [path.name for path in paths] == [path.name for path in expected_paths]
+        assert read_records(paths) == read_records(expected_paths)
+        assert list(map(read_epochs, paths)) == list(map(read_epochs, expected_paths))
+
+    # With the archivers down, run 2 and the dump can only come from the sample's extents and log files.
+    archiver_servers = {node.server.name for node in cluster.spec.list_nodes(NodeKind.ARCHIVER)}
+    cluster.restore(
+        *(f"server/{server.name}" for server in cluster.spec.servers if server.name not in archiver_servers)
+    )
+    wait_until(lambda: sum(server.state == "down" for server in client.list_servers()) == len(archiver_servers), 60)
+    assert all(client.verify_data(selection).ok for selection in (DataSelection(run=2), DataSelection(dump=1)))
+    for path, reply in expected["replies"].items():
+        assert_contains(json.loads(client.get_bytes(path)), reply, path)
+
+    cluster.restore("all")
+    wait_until(lambda: all(server.state != "down" for server in client.list_servers()), 60)
+    wait_until(lambda: client.list_files(run_number=2), 60)
+    wait_until(lambda: not any(disk.backlog_bytes for disk in client.list_storage()), 60)
+    check_data(tmp_path / "archived")
+    assert {file.offsite_copy.location for file in client.list_files(run_number=1)} == {"tape:/run1"}
+    assert "store_older" not in [event.kind for event in client.list_events()]
+
+    with Client(replace(client.settings, token=expected["token"])) as operator:
+        assert [(run.id, run.comment) for run in operator.list_partitions()[0].queue] == [
+            ("q1", "first"),
+            ("q2", "second"),
+        ]
+        run = operator.start_run(from_queue=True)
+        assert (run.number, run.run_type, run.parameters) == (3, "calibration", {"threshold": 7})
+        assert [run.id for run in operator.enqueue_run(60).queue] == ["q2", "q3"]
+        operator.include_slots([3], "repaired")
+        wait_for_capture(cluster)
+        assert operator.stop_run().lost_ticks == 0
+    check_data(tmp_path / "after_a_run")
+    client.export_data(DataSelection(run=3), tmp_path / "after_a_run")
+    check_follower(client, read_records((tmp_path / "after_a_run").iterdir()))
