@@ -56,9 +56,9 @@ def test_new_copy_goes_to_a_writable_node_in_another_row():
         build_node("b4x", is_declared_lost=True),
     ]
     assert replication.is_copy_missing
-    assert replication.select_target(unsuitable, "") is None
-    assert replication.select_target([*unsuitable, build_node("b1y")], "").name == "b1y"
-    assert build_replication(*replication.copies, separates_rows=False).select_target(unsuitable, "").name == "a2x"
+    assert replication.list_targets(unsuitable) == []
+    assert replication.list_targets([*unsuitable, build_node("b1y")]) == [build_node("b1y")]
+    assert build_replication(*replication.copies, separates_rows=False).list_targets(unsuitable) == [build_node("a2x")]
 
 
 def test_restarted_node_does_not_count_until_it_has_answered():
@@ -79,16 +79,16 @@ def test_partial_copy_is_a_replica_only_for_the_ticks_that_it_holds():
 def test_two_incomplete_copies_complete_each_other():
     nodes = [build_node("a1x"), build_node("b1x")]
     parts = assess_extent(nodes, a1x=([(0, 6)], [(6, 10)]), b1x=([(4, 10)], [(0, 4)]))
-    assert [part.select_target(part.list_incomplete_nodes(), "") for part in parts] == [nodes[1], None, nodes[0]]
+    assert [part.list_targets(part.list_incomplete_nodes()) for part in parts] == [[nodes[1]], [], [nodes[0]]]
     assert not any(part.is_unreadable for part in parts)
 
 
 def test_damaged_copy_is_repaired_in_place_unless_its_disk_is_full():
     damaged = build_replication(build_copy("a1x", True), build_copy("b1x", False))
-    assert damaged.select_target(damaged.list_incomplete_nodes(), "").name == "b1x"
+    assert damaged.list_targets(damaged.list_incomplete_nodes()) == [build_node("b1x")]
     full = build_replication(build_copy("a1x", True), build_copy("b1x", False, min_priority=Priority.DUMP))
-    assert full.select_target(full.list_incomplete_nodes(), "") is None
-    assert full.select_target([build_node("c1x")], "").name == "c1x"
+    assert full.list_targets(full.list_incomplete_nodes()) == []
+    assert full.list_targets([build_node("c1x")]) == [build_node("c1x")]
 
 
 def test_ticks_are_lost_only_when_declared_and_no_node_can_have_them():

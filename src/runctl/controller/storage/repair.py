@@ -1,7 +1,6 @@
 """The repair reconciler: every committed tick has `replica_count` copies, or a `storage_lost` record."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -42,9 +41,8 @@ class RepairReconciler:
     def __post_init__(self) -> None:
         store, membership, slots = self._store, self._membership, self._slots
         self._tracker = tracker = InventoryTracker(store, membership, slots, self._work)
-        self._transfers = TransferScheduler(store, membership, tracker, self._work, self._finish_copies)
+        self._transfers = TransferScheduler(store, membership, tracker, self._work, self._queue_commit)
         self._scanned_snapshot: StorageSnapshot | None = None
-        self._failure_counts: Counter[LogId] = Counter()
         self.lost_nodes = LostNodeHandler(store, membership, slots, tracker, self._list_archived_ranges)
         self.list_conditions = CopyConditionCache(membership, tracker).list_conditions
 
@@ -82,11 +80,8 @@ class RepairReconciler:
         # A loss is irreversible, so it is never recorded from an earlier pass's assessment.
         await self._tracker.refresh_replications(() if lost_nodes else self._transfers.range_counts)
         await self.lost_nodes.apply_declarations(lost_nodes)
-        unsettled = self._tracker.unsettled
-        self._failure_counts = Counter({log: count for log, count in self._failure_counts.items() if log in unsettled})
         self._transfers.record_repairs()
-        logs = [log for log in unsettled if log not in self._transfers.range_counts]
-        logs.sort(key=lambda log: min(len(part.intact_copies) for part in unsettled[log]))
+        logs = [log for log in self._tracker.unsettled if log not in self._transfers.range_counts]
         windows = [window for log in logs for window in self._tracker.list_windows(log)]
         await self._work.run_for_keys(self._plan_copies, windows, WorkPriority.REPAIR)
 
@@ -94,17 +89,13 @@ class RepairReconciler:
         """Queue one more copy of each part that needs one."""
         log = window.slot, window.stream
         for part in self._tracker.find_unsettled_parts(window):
-            if target := self._select_target(log, part):
-                route = Route(target.name, tuple(source.name for source in part.list_sources()))
+            if targets := tuple(node.name for node in self._list_targets(part)):
+                route = Route(len(part.intact_copies), tuple(node.name for node in part.list_sources()), targets)
                 self._transfers.add_ranges(route, log, list_extent_ranges(part.extents))
         if window.end_tick == MAX_TICK and log not in self._transfers.range_counts:
-            self._queue_commit(log, MIN_TICK)
+            self._queue_commit(log)
 
-    def _finish_copies(self, log: LogId, has_failed: bool) -> None:
-        self._failure_counts[log] += has_failed
-        self._queue_commit(log, MIN_TICK)
-
-    def _queue_commit(self, log: LogId, start_tick: Tick) -> None:
+    def _queue_commit(self, log: LogId, start_tick: Tick = MIN_TICK) -> None:
         if start_tick < MAX_TICK:
             self._work.add_item(self._commit_replicas, LogRange(*log, start_tick, MAX_TICK), WorkPriority.REPAIR)
 
@@ -131,15 +122,14 @@ class RepairReconciler:
         commit = self._slots.commit_change(self._slots.get_record(slot), {stream: extents})
         commit.add_done_callback(lambda _: self._queue_commit(log, next_tick))
 
-    def _select_target(self, log: LogId, part: Replication) -> StorageNode | None:
+    def _list_targets(self, part: Replication) -> list[StorageNode]:
         is_evacuation = not part.is_copy_missing
         if is_evacuation and self._store.control.is_dump_in_progress:
-            return None
-        seed = f"{log} {self._failure_counts[log]}"
-        target = part.select_target(part.list_incomplete_nodes(), seed)
-        if target or self._has_recent_failure(part):
-            return target
-        return part.select_target(self._tracker.snapshot.nodes.values(), seed)
+            return []
+        targets = part.list_targets(part.list_incomplete_nodes())
+        if targets or self._has_recent_failure(part):
+            return targets
+        return part.list_targets(self._tracker.snapshot.nodes.values())
 
     def _has_recent_failure(self, part: Replication) -> bool:
         membership = self._membership

@@ -4,7 +4,6 @@ Invariant: a node becomes a replica only for ticks that it has reported to hold,
 `replica_count` others have.
 """
 
-import hashlib
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -99,24 +98,20 @@ class Replication:
     def list_incomplete_nodes(self) -> list[StorageNode]:
         return [copy.node for copy in self.copies if copy.node and copy.is_held is False]
 
-    def select_target(self, candidates: Iterable[StorageNode], seed: str) -> StorageNode | None:
-        """Return a node for one more copy, if one is needed. It depends on `seed`, so an interrupted copy resumes."""
+    def list_targets(self, candidates: Iterable[StorageNode]) -> list[StorageNode]:
+        """Return those of `candidates` that can take one more copy, if one is needed."""
         used_domains = {
             get_failure_domain(copy.node, self.separates_rows)
             for copy in self.copies
             if copy.node and can_keep_copies(copy.node) and copy.is_held is not False
         }
         if len(used_domains) >= self.replica_count or not self.list_sources():
-            return None
-        return min(
-            (
-                node
-                for node in candidates
-                if can_receive_copies(node) and get_failure_domain(node, self.separates_rows) not in used_domains
-            ),
-            key=lambda node: hashlib.sha256(f"{seed} {node.name}".encode()).digest(),
-            default=None,
-        )
+            return []
+        return [
+            node
+            for node in candidates
+            if can_receive_copies(node) and get_failure_domain(node, self.separates_rows) not in used_domains
+        ]
 
     def select_replicas(self) -> tuple[StorageReplica, ...]:
         """Return the replicas that etcd should list for `extents`."""

@@ -1,9 +1,15 @@
-"""Runs the copies that repair has planned, in bulk: one request has the ranges of many logs for one pair of nodes."""
+"""Runs the copies that repair has planned, in bulk: one request has the ranges of many logs for one pair of nodes.
+
+No range has a target in advance. Whichever eligible node is idle takes the next batch, so a slow disk gets less, and
+the data of one busy slot is spread over all disks.
+"""
 
 import asyncio
 import logging
+import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from runctl.controller.servers.membership import Membership
@@ -14,8 +20,8 @@ from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.extents import StorageReplica
 from runctl.model.health import format_names, format_slots
-from runctl.model.identifiers import SlotId
-from runctl.model.ticks import TickRange, subtract_ranges
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import TICKS_PER_SECOND, TickRange, ceil_to_grid, count_ticks, subtract_ranges
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.storage import CopyRanges
 from runctl.transport.errors import TransportError
@@ -23,6 +29,13 @@ from runctl.transport.errors import TransportError
 logger = logging.getLogger(__name__)
 
 MAX_REQUEST_RANGE_COUNT = 512
+# A batch is a fraction of the queued bytes, so a long log is cut into few extents, and all targets finish together.
+BATCHES_PER_NODE = 3
+MIN_BATCH_BYTES = 8 * 2**20
+# For a stream whose rate is not declared. It affects only the size of the batches.
+DEFAULT_BYTES_PER_S = 1e6
+# A target that fails at once would otherwise take every batch. This is longer than repair's interval between passes.
+FAILURE_BACKOFF_S = 2.0
 # A dead node's data is on a few partners. If every other node read from those at once, their links would carry no
 # appends. Two readers keep a source busy while one of them waits for the controller.
 MAX_TRANSFERS_PER_SOURCE = 2
@@ -39,10 +52,17 @@ class PlanInputs(NamedTuple):
 
 
 class Route(NamedTuple):
-    """Names of storage nodes. The target reads from a later source only what the earlier ones cannot provide."""
+    """Ranges that any one of `targets` can copy. It reads from a later source only what the earlier ones lack."""
 
-    target: str
+    intact_copy_count: int
     sources: tuple[str, ...]
+    targets: tuple[str, ...]
+
+
+@dataclass
+class RangeQueue:
+    ranges: deque[LogRange] = field(default_factory=deque)
+    estimated_bytes: float = 0.0
 
 
 def _group_by_log(ranges: Iterable[LogRange]) -> defaultdict[LogId, list[TickRange]]:
@@ -59,27 +79,30 @@ class TransferScheduler:
         membership: Membership,
         tracker: InventoryTracker,
         work: WorkQueue,
-        on_finished: Callable[[LogId, bool], None],
+        on_finished: Callable[[LogId], None],
     ) -> None:
-        """`on_finished` gets a log whose ranges have all been tried, and whether any could not be copied."""
+        """`on_finished` gets a log whose ranges have all been tried."""
         self._store = store
         self._membership = membership
         self._tracker = tracker
         self._work = work
         self._on_finished = on_finished
-        self._queued_ranges: dict[Route, deque[LogRange]] = {}
+        self._queues: defaultdict[Route, RangeQueue] = defaultdict(RangeQueue)
         self._inputs = self._get_inputs()
         # By target, which has one transfer at a time.
         self._running_routes: dict[str, Route] = {}
+        self._failed_targets: set[str] = set()
+        # Of several idle targets, the one with the fewest goes first, so that small repairs are spread too.
+        self._batch_counts: Counter[str] = Counter()
         # The number of each log's ranges that are queued or in a transfer.
         self.range_counts: Counter[LogId] = Counter()
-        self._failed_logs: set[LogId] = set()
         # By server, the slots whose copies are not in the event log yet.
         self._repaired_slots: defaultdict[str, set[SlotId]] = defaultdict(set)
 
     def add_ranges(self, route: Route, log: LogId, ranges: list[TickRange]) -> None:
         self._drop_outdated_ranges()
-        self._queued_ranges.setdefault(route, deque()).extend(LogRange(*log, *ticks) for ticks in ranges)
+        self._queues[route].ranges.extend(LogRange(*log, *ticks) for ticks in ranges)
+        self._queues[route].estimated_bytes += count_ticks(ranges) * self._estimate_bytes_per_tick(*log)
         self.range_counts[log] += len(ranges)
         self._work.add_item(self._start_transfers, None, WorkPriority.REPAIR)
 
@@ -98,8 +121,8 @@ class TransferScheduler:
     def _drop_outdated_ranges(self) -> None:
         if self._inputs != self._get_inputs():
             self._inputs = self._get_inputs()
-            while self._queued_ranges:
-                self._finish_ranges(self._queued_ranges.popitem()[1])
+            while self._queues:
+                self._finish_ranges(self._queues.popitem()[1].ranges)
 
     def _start_transfers(self, _key: None) -> None:
         self._drop_outdated_ranges()
@@ -107,44 +130,88 @@ class TransferScheduler:
         if self._inputs.is_dump_in_progress:
             max_count = max(MIN_DUMP_TRANSFER_COUNT, max_count // NODES_PER_DUMP_TRANSFER)
         reader_counts = Counter(route.sources[0] for route in self._running_routes.values())
-        for route, queued in list(self._queued_ranges.items()):
-            if len(self._running_routes) >= max_count:
-                return
-            if route.target in self._running_routes or reader_counts[route.sources[0]] >= MAX_TRANSFERS_PER_SOURCE:
-                continue
-            ranges = [queued.popleft() for _ in range(min(len(queued), MAX_REQUEST_RANGE_COUNT))]
-            if not queued:
-                del self._queued_ranges[route]
-            self._running_routes[route.target] = route
-            reader_counts[route.sources[0]] += 1
-            self._work.start_task(self._run_transfer(route, ranges, self._inputs))
+        queued_bytes = sum(queue.estimated_bytes for queue in self._queues.values())
+        batch_bytes = max(MIN_BATCH_BYTES, queued_bytes / (BATCHES_PER_NODE * max(1, max_count)))
+        # The source with the most data decides when the repair ends, so it must never wait for a target.
+        routes = sorted(self._queues, key=lambda route: (route.intact_copy_count, -self._queues[route].estimated_bytes))
+        for route in routes:
+            while route in self._queues and reader_counts[route.sources[0]] < MAX_TRANSFERS_PER_SOURCE:
+                if len(self._running_routes) >= max_count:
+                    return
+                target = self._select_idle_target(route)
+                if target is None:
+                    break
+                self._running_routes[target] = route
+                self._batch_counts[target] += 1
+                reader_counts[route.sources[0]] += 1
+                self._work.start_task(self._run_transfer(target, self._take_batch(route, batch_bytes), self._inputs))
 
-    async def _run_transfer(self, route: Route, ranges: list[LogRange], inputs: PlanInputs) -> None:
-        loop, missing = asyncio.get_running_loop(), ranges
+    def _select_idle_target(self, route: Route) -> str | None:
+        idle_targets = [
+            target
+            for target in route.targets
+            if target not in self._running_routes and target not in self._failed_targets
+        ]
+        return min(idle_targets, key=self._batch_counts.__getitem__, default=None)
+
+    def _take_batch(self, route: Route, max_bytes: float) -> list[LogRange]:
+        """Remove about `max_bytes` from the queue of `route`. The last range may be cut on the grid."""
+        queue, batch = self._queues[route], list[LogRange]()
+        while queue.ranges and max_bytes > 0 and len(batch) < MAX_REQUEST_RANGE_COUNT:
+            log_range = slot, stream, start_tick, end_tick = queue.ranges.popleft()
+            bytes_per_tick = self._estimate_bytes_per_tick(slot, stream)
+            cut_tick = ceil_to_grid(
+                start_tick + math.ceil(max_bytes / bytes_per_tick), self._membership.spec.grid_ticks
+            )
+            if cut_tick < end_tick:
+                queue.ranges.appendleft(log_range._replace(start_tick=cut_tick))
+                self.range_counts[slot, stream] += 1
+                end_tick = cut_tick
+            batch.append(log_range._replace(end_tick=end_tick))
+            queue.estimated_bytes -= (end_tick - start_tick) * bytes_per_tick
+            max_bytes -= (end_tick - start_tick) * bytes_per_tick
+        if not queue.ranges:
+            del self._queues[route]
+        return batch
+
+    def _estimate_bytes_per_tick(self, slot: SlotId, stream: Stream) -> float:
+        spec = self._membership.spec.slots_by_id.get(slot)
+        declared_rate = spec and (spec.raw_bytes_per_s if stream is Stream.RAW else spec.reduced_bytes_per_s)
+        return (declared_rate or DEFAULT_BYTES_PER_S) / TICKS_PER_SECOND
+
+    async def _run_transfer(self, target: str, ranges: list[LogRange], inputs: PlanInputs) -> None:
+        loop, missing, sources = asyncio.get_running_loop(), ranges, self._running_routes[target].sources
         try:
             while missing and inputs == self._get_inputs():
                 start_time = loop.time()
-                missing = await self._copy_ranges(route, missing, inputs.snapshot)
+                missing = await self._copy_ranges(target, sources, missing, inputs.snapshot)
                 if inputs.is_dump_in_progress:
                     await asyncio.sleep(loop.time() - start_time)
         except TransportError as error:
-            logger.warning("cannot copy %d ranges to node=%s: %s", len(missing), route.target, error)
-            self._failed_logs.update(_group_by_log(missing))
-        del self._running_routes[route.target]
+            logger.warning("cannot copy %d ranges to node=%s: %s", len(missing), target, error)
+            self._failed_targets.add(target)
+            self._work.add_delayed_item(self._readmit_target, target, WorkPriority.REPAIR, FAILURE_BACKOFF_S)
+        del self._running_routes[target]
         self._finish_ranges(ranges)
         self._work.add_item(self._start_transfers, None, WorkPriority.REPAIR)
 
-    async def _copy_ranges(self, route: Route, ranges: list[LogRange], snapshot: StorageSnapshot) -> list[LogRange]:
+    def _readmit_target(self, target: str) -> None:
+        self._failed_targets.discard(target)
+        self._start_transfers(None)
+
+    async def _copy_ranges(
+        self, target: str, sources: Iterable[str], ranges: list[LogRange], snapshot: StorageSnapshot
+    ) -> list[LogRange]:
         """Send one request, and return what the target still lacks. Raise TransportError if it made no progress."""
-        target, server = snapshot.nodes[route.target], self._membership.members[route.target].node.server.name
-        request = CopyRanges(ranges, [snapshot.nodes[source].address for source in route.sources])
-        progress = await self._membership.call_member(route.target, request, DISK_CALL_TIMEOUT_S)
-        replica, missing = StorageReplica(target.name, progress.boot_id, target.rack), _group_by_log(progress.missing)
+        server = self._membership.members[target].node.server
+        request = CopyRanges(ranges, [snapshot.nodes[source].address for source in sources])
+        progress = await self._membership.call_member(target, request, DISK_CALL_TIMEOUT_S)
+        replica, missing = StorageReplica(target, progress.boot_id, server.rack), _group_by_log(progress.missing)
         for log, requested in _group_by_log(ranges).items():
             if held := subtract_ranges(requested, missing[log]):
                 self._tracker.record_copy(log, replica, held)
                 if progress.copied_ticks:
-                    self._repaired_slots[server].add(log[0])
+                    self._repaired_slots[server.name].add(log[0])
         if progress.missing and not progress.copied_ticks:
             raise TransportError(f"it could not read {progress.missing[0]} from any source")
         return progress.missing
@@ -154,5 +221,4 @@ class TransferScheduler:
             self.range_counts[log] -= len(finished)
             if not self.range_counts[log]:
                 del self.range_counts[log]
-                self._on_finished(log, log in self._failed_logs)
-                self._failed_logs.discard(log)
+                self._on_finished(log)
