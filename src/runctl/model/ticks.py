@@ -120,6 +120,12 @@ def find_first_overlap(intervals: Sequence[TickInterval], start_tick: int, end_t
     return slice(overlap.start, min(overlap.stop, overlap.start + 1))
 
 
+def find_range_overlap(ranges: Sequence[TickRange], start_tick: int, end_tick: int) -> slice:
+    """Like `find_overlap`, for sorted, disjoint `ranges`."""
+    first_index = bisect_right(ranges, start_tick, key=itemgetter(1))
+    return slice(first_index, bisect_left(ranges, end_tick, first_index, key=itemgetter(0)))
+
+
 class TickSet:
     """An immutable set of ticks. A query costs a binary search, plus the ranges that it overlaps."""
 
@@ -142,8 +148,7 @@ class TickSet:
         return subtract_ranges([(start_tick, end_tick)], self._list_overlapping(start_tick, end_tick))
 
     def _list_overlapping(self, start_tick: Tick, end_tick: Tick) -> list[TickRange]:
-        first_index = bisect_right(self.ranges, start_tick, key=itemgetter(1))
-        return self.ranges[first_index : bisect_left(self.ranges, end_tick, first_index, key=itemgetter(0))]
+        return self.ranges[find_range_overlap(self.ranges, start_tick, end_tick)]
 
 
 def resolve_overlaps(ranges: Sequence[TickRange]) -> Iterator[tuple[Tick, Tick, int]]:

@@ -75,7 +75,7 @@ class StorageDaemon:
                 group.create_task(self._send_reports())
                 group.create_task(self._poll_settings())
                 group.create_task(self._maintain_files())
-                group.create_task(run_scrub(service.log, service.pacer, derive_scrub_read_interval(context.spec)))
+                group.create_task(run_scrub(service.log, derive_scrub_read_interval(context.spec)))
 
     def _build_router(self, copier: RangeCopier) -> Router:
         router, service = Router(tolerates_idle_peers=True), self.service

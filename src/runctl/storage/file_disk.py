@@ -25,7 +25,7 @@ from runctl.storage.disk import (
     find_misalignment,
     round_up_to_block,
 )
-from runctl.transport.buffers import BULK_BYTES, MAX_BUFFERS_PER_CALL, allocate_aligned, discard_prefix
+from runctl.transport.buffers import BULK_BYTES, MAX_BUFFERS_PER_CALL, acquire_buffer, allocate_aligned, discard_prefix
 from runctl.transport.threads import ThreadPool
 
 STAGING_BYTES = 8 * 2**20
@@ -95,11 +95,6 @@ def read_cached(path: Path, spans: Sequence[DiskSpan]) -> list[memoryview]:
         return [memoryview(os.pread(file.fileno(), size, offset)) for offset, size in spans]
 
 
-class Staging(threading.local):
-    def __init__(self) -> None:
-        self.buffer = allocate_aligned(STAGING_BYTES)
-
-
 class FileDisk:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -107,7 +102,6 @@ class FileDisk:
         # Commits have their own threads, so they never queue behind reads or deletions.
         self._commit_threads = ThreadPool(MAX_CONCURRENT_COMMITS, "commit")
         self._threads = ThreadPool(4, "disk")
-        self._staging = Staging()
         # The log files that are open and are not being written, by name.
         self._idle_files: dict[str, FileIO] = {}
         self._are_parents_synced = False
@@ -193,7 +187,8 @@ class FileDisk:
     def _write_staged(self, file: FileIO, offset: int, buffers: Sequence[Buffer]) -> None:
         """Write the aligned blocks of `buffers` in place, and the rest through aligned memory, as O_DIRECT requires."""
         parts: list[memoryview] = []
-        staging, listed_size, filled_size = self._staging.buffer, 0, 0
+        # It is pooled, and not kept by each commit thread, so that one backlog does not enlarge the process for good.
+        staging, listed_size, filled_size = acquire_buffer(STAGING_BYTES), 0, 0
         for piece, is_aligned in split_aligned_blocks(buffers, offset):
             if is_aligned:
                 parts += staging[listed_size:filled_size], piece

@@ -15,6 +15,7 @@ from runctl.model.ticks import (
     TickSet,
     clip_ranges,
     find_overlap,
+    find_range_overlap,
     merge_ranges,
     subtract_ranges,
 )
@@ -96,12 +97,21 @@ class NodeIndex:
             if is_intact:
                 self._clear_damage(log_id, served_range)
             else:
-                self.damaged_ranges[log_id] = merge_ranges([*self.damaged_ranges.get(log_id, []), served_range])
+                damaged = self.damaged_ranges.setdefault(log_id, [])
+                neighbours = find_range_overlap(damaged, served_range[0] - 1, served_range[1] + 1)
+                damaged[neighbours] = merge_ranges([*damaged[neighbours], served_range])
+
+    def list_damaged_ranges(self, log_id: LogId, start_tick: Tick, end_tick: Tick) -> list[TickRange]:
+        """Return the damaged ranges that overlap [start_tick, end_tick), unclipped."""
+        damaged = self.damaged_ranges.get(log_id, [])
+        return damaged[find_range_overlap(damaged, start_tick, end_tick)]
 
     def _clear_damage(self, log_id: LogId, tick_range: TickRange) -> None:
-        damaged = self.damaged_ranges.pop(log_id, None)
-        if damaged and (remaining := subtract_ranges(damaged, [tick_range])):
-            self.damaged_ranges[log_id] = remaining
+        if damaged := self.damaged_ranges.get(log_id):
+            overlap = find_range_overlap(damaged, *tick_range)
+            damaged[overlap] = subtract_ranges(damaged[overlap], [tick_range])
+            if not damaged:
+                del self.damaged_ranges[log_id]
 
     def drop_trimmed(self) -> None:
         for log_id, locations in list(self.locations.items()):
@@ -119,11 +129,12 @@ class NodeIndex:
         if not locations:
             return [(start_tick, end_tick)] if start_tick < end_tick else []
         stored = [(location.start_tick, location.end_tick) for location in locations]
-        return subtract_ranges([(start_tick, end_tick)], subtract_ranges(stored, self.damaged_ranges.get(log_id, [])))
+        intact = subtract_ranges(stored, self.list_damaged_ranges(log_id, start_tick, end_tick))
+        return subtract_ranges([(start_tick, end_tick)], intact)
 
     def describe_log(self, log_id: LogId, start_tick: Tick = MIN_TICK) -> LogInventory:
         """The result may omit ranges that end at or before `start_tick`."""
-        damaged = self.damaged_ranges.get(log_id, [])
+        damaged = self.list_damaged_ranges(log_id, MIN_TICK, MAX_TICK)
         trimmed_tick = self.get_trimmed_tick(log_id)
         excluded = TickSet([(MIN_TICK, trimmed_tick), *damaged])
         held: list[HeldRange] = []

@@ -33,9 +33,9 @@ def is_row_intact(row: Row, data: memoryview) -> bool:
 
 
 def report_damage(log: LogFiles, sequence: ChunkSequence, tick_range: TickRange) -> None:
-    known = log.index.damaged_ranges.get(sequence.log_id)
+    known = log.index.list_damaged_ranges(sequence.log_id, *tick_range)
     log.index.record_verification(sequence, tick_range, is_intact=False)
-    if log.index.damaged_ranges.get(sequence.log_id) != known:
+    if log.index.list_damaged_ranges(sequence.log_id, *tick_range) != known:
         name = build_file_name(sequence.file_number)
         logger.error(
             "ticks [%d, %d) of slot=%d stream=%s are unreadable in file=%s", *tick_range, *sequence.log_id, name

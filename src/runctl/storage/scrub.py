@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from itertools import groupby
 
-from runctl.node.pacing import FailoverPacer
 from runctl.storage.disk import DiskSpan
 from runctl.storage.file_index import ChunkSequence, FileIndex, Row
 from runctl.storage.log_files import LogFiles
@@ -18,13 +17,12 @@ PASS_INTERVAL_S = 5.0
 STARTUP_SCRUB_BYTES = 128 * 2**20
 
 
-async def run_scrub(log: LogFiles, pacer: FailoverPacer, read_interval_s: float = 0.0) -> None:
+async def run_scrub(log: LogFiles, read_interval_s: float = 0.0) -> None:
     """Reads are `read_interval_s` apart, however small, unless a pass would then outlast MAX_PASS_DURATION_S."""
 
     async def limit_rate(byte_count: int) -> None:
         bytes_per_s = max(MIN_SCRUB_BYTES_PER_S, log.space.used_bytes / MAX_PASS_DURATION_S)
         await asyncio.sleep(max(min_delay_s, byte_count / bytes_per_s))
-        await pacer.wait_until_quiet()
 
     # A restart often follows a disk fault, so the newest data is verified at once.
     remaining_bytes = STARTUP_SCRUB_BYTES

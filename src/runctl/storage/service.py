@@ -5,7 +5,6 @@ from collections.abc import Awaitable, Iterable
 
 from runctl.model.identifiers import Epoch, Incarnation, SlotId
 from runctl.model.ticks import MIN_TICK
-from runctl.node.pacing import FailoverPacer
 from runctl.protocol.storage import (
     Append,
     AppendEntry,
@@ -40,7 +39,6 @@ class StorageService:
         self.boot_id = boot_id
         self.log = LogFiles(disk, space, dump_streams)
         self.committer = GroupCommitter(self.log)
-        self.pacer = FailoverPacer()
         self.stale_write_count = 0
         self._fences = FenceTable(boot_id)
         # The highest epochs that requests have named since the start. `maintain_files` makes them durable.
@@ -76,7 +74,6 @@ class StorageService:
     def _check_entry(self, entry: AppendEntry) -> AppendResult | None:
         """Return the reason to refuse `entry`, or None."""
         if self._record_epoch(entry.slot, entry.epoch):
-            self.pacer.record_failover()
             self.committer.expedite_commit()
         refusal = self._fences.find_refusal(entry)
         if refusal is AppendResult.STALE_EPOCH:

@@ -19,6 +19,8 @@ MAX_BUFFERS_PER_CALL = 1024
 _free_buffers: defaultdict[tuple[int, bool], deque[memoryview]] = defaultdict(
     lambda: deque(maxlen=MAX_FREE_BUFFER_COUNT)
 )
+# For the same keys: the fewest buffers that were free at any time since `release_unused_buffers`.
+_min_free_counts: dict[tuple[int, bool], int] = {}
 
 
 class MemoryFile(mmap.mmap):
@@ -58,11 +60,13 @@ def acquire_buffer(size: int, aligned_offset: int = 0, *, is_memory_file: bool =
     """Return `size` bytes of arbitrary content, in which a page starts at `aligned_offset`."""
     skipped_size = -aligned_offset % mmap.PAGESIZE
     capacity = 1 << (skipped_size + size - 1).bit_length()
-    free_buffers = _free_buffers[capacity, is_memory_file]
+    key = capacity, is_memory_file
+    free_buffers = _free_buffers[key]
     try:
         memory = free_buffers.pop()
     except IndexError:
         memory = allocate_memory_file(capacity) if is_memory_file else allocate_aligned(capacity)
+    _min_free_counts[key] = min(_min_free_counts.get(key, 0), len(free_buffers))
     # Every slice of the result refers to this object, which a memoryview's slices do not do for their parent.
     exporter = (ctypes.c_ubyte * capacity).from_buffer(memory)
     vars(exporter)["file"] = memory.obj if is_memory_file else None
@@ -109,6 +113,11 @@ def get_address(view: memoryview | mmap.mmap) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(view))
 
 
-def release_free_buffers() -> None:
-    for free_buffers in list(_free_buffers.values()):
-        free_buffers.clear()
+def release_unused_buffers() -> None:
+    """Unmap the free buffers that nobody has acquired since the previous call. A steady flow keeps its own."""
+    for key, free_buffers in list(_free_buffers.items()):
+        # Buffers are acquired from the right. Another thread may take the last one meanwhile.
+        with suppress(IndexError):
+            for _ in range(_min_free_counts.get(key, 0)):
+                free_buffers.popleft()
+        _min_free_counts[key] = len(free_buffers)

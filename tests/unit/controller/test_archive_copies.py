@@ -1,5 +1,6 @@
 import asyncio
 import math
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,7 @@ from runctl.controller.archive.requests import ReleaseService
 from runctl.controller.archive.tasks import TaskAssigner
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
+from runctl.controller.work_queue import WorkQueue
 from runctl.etcd.keys import ARCHIVE_LOSSES, DIRECTIVES, LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import ALARMS
@@ -48,7 +50,7 @@ def build_file(name, start_tick, end_tick):
 
 FILE = build_file("first.hdf5", 0, 100)
 # The event loop references tasks weakly, so the task of a discarded Surface would be garbage-collected while pending.
-MIRROR_TASKS = set()
+BACKGROUND_TASKS = set()
 
 
 class Surface:
@@ -61,9 +63,10 @@ class Surface:
         self.membership = membership = Membership(spec)
         self.router = Router()
         table, progress, clock = None, None, SimpleNamespace(get_confirmed_tick=lambda: 2**62)
-        mirror_task = asyncio.create_task(mirror.run())
-        MIRROR_TASKS.add(mirror_task)
-        mirror_task.add_done_callback(MIRROR_TASKS.remove)
+        work = WorkQueue(time.monotonic)
+        for task in map(asyncio.create_task, (mirror.run(), work.run())):
+            BACKGROUND_TASKS.add(task)
+            task.add_done_callback(BACKGROUND_TASKS.remove)
         self.catalogue = Catalogue(self.store)
         pool = ArchiverPool(store, membership, progress, self.catalogue.unsettled_names)
         for member in membership.list_members(NodeKind.ARCHIVER):
@@ -73,10 +76,10 @@ class Surface:
             )
         self.views = list(pool.views.values())
         self.reconciler = CopyReconciler(store, membership, self.catalogue, pool)
-        self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler)
+        self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler, work)
         self.assigner = TaskAssigner(pool, term=1)
         self.health = ArchiveHealth(store, membership, table, progress, pool, self.reconciler)
-        lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses)
+        lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses, work)
         lookup.add_handlers(self.router)
         ReleaseService(store, membership, table, progress, clock, lookup, self.losses).add_handlers(self.router)
 

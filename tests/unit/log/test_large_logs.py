@@ -110,12 +110,24 @@ def prepare_follower_poll(flap_count):
     return lambda: list(iterate_readable_ranges(logs, [LogRange(SLOT, STREAM, 0, MAX_TICK)]))
 
 
-def prepare_inventory(damage_count):
-    index = NodeIndex()
-    for tick in range(0, 20 * damage_count, 20):
-        index.add_location(ChunkSequence(0, 0, (SLOT, STREAM), 1, tick, tick + 10), tick, tick + 10)
-    index.damaged_ranges[SLOT, STREAM] = [(tick, tick + 5) for tick in range(0, 20 * damage_count, 20)]
-    return lambda: index.describe_log((SLOT, STREAM))
+def prepare_damage_and_repair(damage_count):
+    """The scrub finds each second chunk damaged, the controller takes an inventory, and each chunk is copied again."""
+    log_id, index = (SLOT, STREAM), NodeIndex()
+    stored, copied = (ChunkSequence(number, 0, log_id, 1, 0, 20 * damage_count) for number in (1, 2))
+    damaged = [(tick, tick + 5) for tick in range(0, 20 * damage_count, 20)]
+    for start_tick, _ in damaged:
+        index.add_location(stored, start_tick, start_tick + 10)
+
+    def repair_damage():
+        for tick_range in damaged:
+            index.record_verification(stored, tick_range, is_intact=False)
+        assert index.describe_log(log_id).damaged == damaged
+        for tick_range in damaged:
+            assert index.list_missing_ranges(log_id, *tick_range) == [tick_range]
+            index.add_location(copied, *tick_range)
+        assert not index.damaged_ranges
+
+    return repair_damage
 
 
 def prepare_assessment(range_count):
@@ -128,7 +140,7 @@ def prepare_assessment(range_count):
 
 
 LINEAR_OPERATIONS = [prepare_gap_listing, prepare_sequential_read, prepare_follower_poll]
-LINEAR_OPERATIONS += [prepare_inventory, prepare_assessment]
+LINEAR_OPERATIONS += [prepare_damage_and_repair, prepare_assessment]
 
 
 @pytest.mark.parametrize("prepare_function", [prepare_decision, *LINEAR_OPERATIONS])

@@ -1,6 +1,5 @@
 """Finds archive files and their copies, by tick, name, run or dump."""
 
-import asyncio
 import zlib
 from dataclasses import dataclass
 
@@ -8,6 +7,7 @@ from runctl.controller.archive.archivers import ArchiverPool
 from runctl.controller.archive.catalogue import Catalogue, SpanHistory
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import Span, list_overlapping_spans
+from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.archive import ArchiveFile, FileState
 from runctl.protocol.archive import (
@@ -24,8 +24,6 @@ from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
 _PAGE_SIZE = 500
-# Of a file with a span, between two turns of the event loop. A controller that stalls loses its term.
-_COMPARISONS_PER_STEP = 500
 
 
 @dataclass(eq=False)
@@ -34,6 +32,7 @@ class FileLookup:
     history: SpanHistory
     _pool: ArchiverPool
     _losses: ArchiveLossRecorder
+    _work: WorkQueue
 
     def add_handlers(self, router: Router) -> None:
         router.add(LocateArchivedTick, self._locate_tick)
@@ -87,10 +86,10 @@ class FileLookup:
             if name not in files:
                 raise RefusedError(f"the catalogue has no file {name[:200]!r}; see `runctl get files`", "not_found")
         selected = {name: files[name] for name in selection.names}
-        candidates = list(files.values()) if spans else []
-        step = 1 + _COMPARISONS_PER_STEP // max(1, len(spans))
-        for index in range(0, len(candidates), step):
-            batch = candidates[index : index + step]
-            selected |= {file.name: file for file in batch if list_overlapping_spans(file, spans)}
-            await asyncio.sleep(0)
+
+        def select_if_overlapping(name: str) -> None:
+            if name in files and list_overlapping_spans(files[name], spans):
+                selected[name] = files[name]
+
+        await self._work.run_for_keys(select_if_overlapping, files if spans else (), WorkPriority.ARCHIVE)
         return selected

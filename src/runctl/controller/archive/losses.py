@@ -5,7 +5,6 @@ A damaged copy or a silent archiver proves nothing, so until then they are `pend
 from the loss index, because an intact copy that returns, on a disk that is mounted again, cancels them.
 """
 
-import asyncio
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -15,6 +14,7 @@ from runctl.controller.archive.archivers import ArchiverPool
 from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue
 from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.term_store import TermStore
+from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.etcd.keys import ARCHIVE_LOSSES
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.archive import (
@@ -38,6 +38,7 @@ class ArchiveLossRecorder:
     _catalogue: Catalogue
     _pool: ArchiverPool
     _copies: CopyReconciler
+    _work: WorkQueue
 
     def __post_init__(self) -> None:
         self._view = self._store.mirror.get_view(ARCHIVE_LOSSES)
@@ -47,10 +48,12 @@ class ArchiveLossRecorder:
         names = {file.name for file in self._copies.underreplicated_files if self._copies.has_no_usable_copy(file)}
         names.update(key.removeprefix(ARCHIVE_LOSSES.prefix) for key in self._view.values)
         changes: dict[str, ArchiveLoss | None] = {}
-        for name in sorted(names):
+
+        def collect_change(name: str) -> None:
             if len(changes) < KEYS_PER_TRANSACTION and (loss := self._assess_file(name)) != self._view.get(name):
                 changes[name] = loss
-            await asyncio.sleep(0)
+
+        await self._work.run_for_keys(collect_change, sorted(names), WorkPriority.ARCHIVE)
         if changes:
             await self._commit_losses(changes)
 

@@ -29,11 +29,9 @@ from runctl.transport.errors import TransportError
 logger = logging.getLogger(__name__)
 
 MAX_REQUEST_RANGE_COUNT = 512
-# A batch is a fraction of the queued bytes, so a long log is cut into few extents, and all targets finish together.
+# A batch is a fraction of the queued bytes, so a long log is cut into few extents, and the targets finish together.
 BATCHES_PER_NODE = 3
 MIN_BATCH_BYTES = 8 * 2**20
-# For a stream whose rate is not declared. It affects only the size of the batches.
-DEFAULT_BYTES_PER_S = 1e6
 # A target that fails at once would otherwise take every batch. This is longer than repair's interval between passes.
 FAILURE_BACKOFF_S = 2.0
 # A dead node's data is on a few partners. If every other node read from those at once, their links would carry no
@@ -160,13 +158,12 @@ class TransferScheduler:
         while queue.ranges and max_bytes > 0 and len(batch) < MAX_REQUEST_RANGE_COUNT:
             log_range = slot, stream, start_tick, end_tick = queue.ranges.popleft()
             bytes_per_tick = self._estimate_bytes_per_tick(slot, stream)
-            cut_tick = ceil_to_grid(
-                start_tick + math.ceil(max_bytes / bytes_per_tick), self._membership.spec.grid_ticks
-            )
-            if cut_tick < end_tick:
-                queue.ranges.appendleft(log_range._replace(start_tick=cut_tick))
+            if (end_tick - start_tick) * bytes_per_tick > max_bytes:
+                cut_tick = start_tick + math.ceil(max_bytes / bytes_per_tick)
+                end_tick = min(end_tick, ceil_to_grid(cut_tick, self._membership.spec.grid_ticks))
+            if end_tick < log_range.end_tick:
+                queue.ranges.appendleft(log_range._replace(start_tick=end_tick))
                 self.range_counts[slot, stream] += 1
-                end_tick = cut_tick
             batch.append(log_range._replace(end_tick=end_tick))
             queue.estimated_bytes -= (end_tick - start_tick) * bytes_per_tick
             max_bytes -= (end_tick - start_tick) * bytes_per_tick
@@ -175,9 +172,10 @@ class TransferScheduler:
         return batch
 
     def _estimate_bytes_per_tick(self, slot: SlotId, stream: Stream) -> float:
+        """It is 0 for a stream that declares no rate, whose ranges are therefore never cut."""
         spec = self._membership.spec.slots_by_id.get(slot)
         declared_rate = spec and (spec.raw_bytes_per_s if stream is Stream.RAW else spec.reduced_bytes_per_s)
-        return (declared_rate or DEFAULT_BYTES_PER_S) / TICKS_PER_SECOND
+        return (declared_rate or 0.0) / TICKS_PER_SECOND
 
     async def _run_transfer(self, target: str, ranges: list[LogRange], inputs: PlanInputs) -> None:
         loop, missing, sources = asyncio.get_running_loop(), ranges, self._running_routes[target].sources

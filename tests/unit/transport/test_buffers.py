@@ -1,0 +1,26 @@
+"""The pool of bulk buffers follows the flow: it keeps what is reused, and unmaps what a backlog has left."""
+
+import mmap
+
+import psutil
+
+from runctl.transport.buffers import acquire_buffer, release_unused_buffers
+
+BUFFER_BYTES = 16 * 2**20
+
+
+def fill_buffers(buffer_count):
+    buffers = [acquire_buffer(BUFFER_BYTES) for _ in range(buffer_count)]
+    for buffer in buffers:
+        buffer[:: mmap.PAGESIZE] = b"x" * (BUFFER_BYTES // mmap.PAGESIZE)
+
+
+def test_buffers_of_a_backlog_are_unmapped_while_a_smaller_flow_keeps_its_own():
+    fill_buffers(10)
+    peak_bytes = psutil.Process().memory_info().rss
+    for _ in range(2):
+        fill_buffers(2)
+        release_unused_buffers()
+    assert psutil.Process().memory_info().rss < peak_bytes - 7 * BUFFER_BYTES
+    # A newly mapped buffer is zero.
+    assert [buffer[0] for buffer in [acquire_buffer(BUFFER_BYTES) for _ in range(3)]] == [ord("x"), ord("x"), 0]
