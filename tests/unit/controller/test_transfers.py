@@ -11,12 +11,17 @@ from runctl.model.identifiers import Stream
 from runctl.model.ticks import count_ticks, merge_ranges, to_seconds, to_ticks
 from runctl.protocol.storage import CopyProgress
 from runctl.transport.errors import UnreachableError
-from tests.simulation.virtual_loop import run_on_virtual_time
+from tests.simulation.virtual_loop import VirtualLoop
 from tests.unit.controller.test_replication import build_node
 
 LOG = (0, Stream.RAW)
 LOG_BYTES_PER_S = 10e6
 GRID_TICKS = to_ticks(0.05)
+
+
+def run_on_virtual_time(coroutine):
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        return runner.run(coroutine)
 
 
 async def copy_log(ranges, disk_rates):
