@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import mmap
 import os
 from contextlib import closing
 
@@ -58,7 +57,7 @@ async def test_large_chunks_are_written_from_their_receive_buffers(disk, tmp_pat
     pwritev, copied_sizes = os.pwritev, []
 
     def record_copies(descriptor, parts, offset):
-        copied_sizes.extend(len(part) for part in parts if isinstance(part.obj, mmap.mmap))
+        copied_sizes.extend(len(part) for part in parts if len(part.obj) == STAGING_BYTES)
         return pwritev(descriptor, parts, offset)
 
     monkeypatch.setattr(os, "pwritev", record_copies)
