@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 # A node that a dump requires less of is not measured, unless it is the busiest.
 MIN_MEASURED_BYTES_PER_S = 1e6
-# Nodes are measured only while capture is below this fraction of a dump's rate.
+# Nodes are measured only while capture and repair are below this fraction of a dump's rate.
 MAX_CAPTURE_FRACTION = 0.25
 MEASUREMENT_TIMEOUT_S = 60.0
 # The pause after a measurement that failed or confirmed a shortfall.
@@ -83,7 +83,7 @@ class CapacityMonitor:
                     self._requirements = compute_requirements(self._assessed_spec, self._table.records.values())
                     self._update_margins()
                 is_due = self._membership.clock.time >= self._retry_time
-                if is_due and (member := self._select_member()) and self._is_capture_light():
+                if is_due and (member := self._select_member()) and self._is_load_light():
                     await self._measure_member(member)
                 await self._wait_for_reports()
                 # A failover has the controller's CPU and the nodes to itself.
@@ -120,10 +120,18 @@ class CapacityMonitor:
     def _sum_capture_rates(self) -> float:
         return sum(map(self._progress.get_rate, self._membership.spec.slots_by_id))
 
-    def _is_capture_light(self) -> bool:
+    def _sum_stored_rates(self) -> float:
+        reports = (
+            member.storage_report for member in self._membership.list_members(NodeKind.STORAGE) if member.is_alive
+        )
+        return sum(report.write_bytes_per_s for report in reports if report) / self._membership.spec.replica_count
+
+    def _is_load_light(self) -> bool:
+        """A repair loads the disks without any capture. A measurement would delay it, and show them as too slow."""
         dump_bytes_per_s = sum(slot.dump_bytes_per_s for slot in self._membership.spec.slots)
         has_open_dump = any(not dump.is_closed for dump in self._get_control().dumps.values())
-        return not has_open_dump and self._sum_capture_rates() < MAX_CAPTURE_FRACTION * dump_bytes_per_s
+        bytes_per_s = max(self._sum_capture_rates(), self._sum_stored_rates())
+        return not has_open_dump and bytes_per_s < MAX_CAPTURE_FRACTION * dump_bytes_per_s
 
     def _select_member(self) -> Member | None:
         members, now, ranks = self._membership.members, self._read_wall_clock().timestamp(), {}
