@@ -43,10 +43,12 @@ def find_hit_ticks(averages, fragments):
 
 
 def send_alert(client, burst_tick):
-    """Retry until the alert is accepted. Another replica, or a replay, sends the same ID or extends the same dump."""
+    """Retry until the alert is accepted. Another replica may place the same burst in a neighbouring second."""
+    second = burst_tick // TICKS_PER_SECOND
+    equivalent_ids = [f"burst-{second - 1}", f"burst-{second + 1}"]
     while True:
         try:
-            result = client.send_alert(f"burst-{burst_tick // TICKS_PER_SECOND}", trigger_tick=burst_tick)
+            result = client.send_alert(f"burst-{second}", trigger_tick=burst_tick, equivalent_ids=equivalent_ids)
         except OutcomeUnknownError as error:
             print(f"retrying the alert for tick {burst_tick}: {error}")
         else:

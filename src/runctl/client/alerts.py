@@ -4,7 +4,7 @@ import queue
 import shlex
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import datetime
 
 import httpx
@@ -118,11 +118,16 @@ class AlertMethods(ClientBase):
         *,
         trigger_tick: Tick | None = None,
         trigger_age_s: float | None = None,
+        equivalent_ids: Sequence[str] = (),
     ) -> AlertResult:
-        """The default trigger is the time of this call. Raise OutcomeUnknownError if no slot's writer was reached."""
+        """The default trigger is the time of this call. Raise OutcomeUnknownError if no slot's writer was reached.
+
+        An alert that is too late for its whole look-back is a duplicate if one of `equivalent_ids` is recorded.
+        """
         alert_id = generate_request_id() if alert_id is None else alert_id
         body = AlertRequest(
             id=alert_id,
+            equivalent_ids=list(equivalent_ids) or None,
             trigger_time=trigger_time,
             trigger_tick=trigger_tick,
             trigger_age_s=trigger_age_s,

@@ -3,13 +3,13 @@
 import sys
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.ticks import to_ticks
+from runctl.model.ticks import to_seconds, to_ticks
 from runctl.sim.faults import list_process_targets
 from runctl.sim.frontend.bursts import inject_burst
 from tests.support.declared_processes import declare_processes
 from tests.support.progress import get_present_tick, sleep_until_tick, wait_for_capture
 from tests.support.promises import check_promises
-from tests.support.trigger import NAME, check_dump_of_burst, declare_trigger
+from tests.support.trigger import NAME, check_dump_of_burst, declare_trigger, read_trigger_progress
 from tests.support.waiting import wait_until
 
 RECORDER_PROGRAM = """
@@ -57,4 +57,22 @@ def test_bursts_between_runs_and_in_a_pause_are_dumped(start_cluster):
     cluster.client.pause_run()
     burst = inject_burst(cluster.frontends_directory, delay_s=1)
     check_dump_of_burst(cluster, burst.start_tick, burst.end_tick)
+    check_promises(cluster)
+
+
+def test_late_replica_starts_no_second_dump_for_a_burst_that_another_placed_in_the_previous_second(start_cluster):
+    cluster = start_cluster(overrides={"dump.duration_s": 1, "processes": []})
+    client = cluster.client
+    declare_trigger(cluster, 1)
+    client.start_run()
+    read_trigger_progress(cluster, 1)
+    cluster.inject_fault("pause", f"process/{NAME}-0")
+    # The burst starts in the middle of a second, so the replica's ID is known.
+    burst = inject_burst(cluster.frontends_directory, delay_s=2.5 - to_seconds(get_present_tick(cluster) % to_ticks(1)))
+    sleep_until_tick(cluster, burst.end_tick)
+    first = client.send_alert(f"burst-{burst.start_tick // to_ticks(1) - 1}", trigger_tick=burst.start_tick)
+    sleep_until_tick(cluster, first.stop_tick + to_ticks(cluster.spec.ring_depth_s + 1))
+    cluster.restore(f"process/{NAME}-0")
+    wait_until(lambda: "burst at tick" in client.read_process_output(f"{NAME}-0").text)
+    assert [(dump.number, dump.state) for dump in client.list_dumps()] == [(1, "complete")]
     check_promises(cluster)

@@ -21,6 +21,8 @@ from runctl.api.schemas.runs import MAX_COMMENT_LENGTH, ExclusionInfo, RecordNum
 from runctl.model.ticks import MAX_TICK, to_seconds
 from runctl.runs.notices import MAX_ALERT_ID_LENGTH
 
+MAX_EQUIVALENT_ID_COUNT = 8
+
 
 class DumpState(StrEnum):
     CAPTURING = "capturing"
@@ -42,6 +44,9 @@ class AlertRequest(RequestModel):
     """Alerts are deduplicated by `id`. The trigger is given in at most one form; the default is `issued_tick`."""
 
     id: str = Field(default_factory=generate_request_id, max_length=MAX_ALERT_ID_LENGTH, pattern=r"\S")
+    # IDs that another sender may have given the same event. An alert that is too late for its whole look-back is a
+    # duplicate if one of them is recorded.
+    equivalent_ids: list[str] | None = Field(default=None, max_length=MAX_EQUIVALENT_ID_COUNT)
     trigger_time: RequestTime | None = None
     trigger_tick: JsonTick | None = None
     # Counted back from `issued_tick`.

@@ -24,7 +24,7 @@ from runctl.api.schemas.dumps import (
 )
 from runctl.api.schemas.tokens import Principal
 from runctl.api_server.alert_correction import AlertCorrector
-from runctl.api_server.alert_dispatch import Acknowledgement, AlertDispatcher
+from runctl.api_server.alert_dispatch import DIRECT_PATH_DELAY_S, Acknowledgement, AlertDispatcher
 from runctl.api_server.alert_log import MAX_REQUEST_ID_LENGTH, RefusalLog, log_ignored_alert
 from runctl.api_server.auth import AlertSource, AnyRole, Expert
 from runctl.api_server.context import ApiContext, Context
@@ -40,6 +40,7 @@ from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
 from runctl.runs import dumps
 from runctl.runs.change import ControlChange
 from runctl.runs.notices import decode_notice, parse_notice
+from runctl.runs.tables import build_alert_key
 
 router = APIRouter()
 SERVICES = [WindowDelivery, AlertDispatcher, AlertCorrector, RefusalLog]
@@ -90,7 +91,8 @@ async def send_alert(
     issued_tick = submission.issued_tick or present_tick
     trigger_tick = _compute_trigger_tick(context.spec, request, issued_tick)
     accepted_tick = dumps.choose_accepted_tick(issued_tick, present_tick)
-    alert = dumps.build_alert(context.spec, request.id, principal.name, trigger_tick, accepted_tick, request.is_drill)
+    alert_id = await _resolve_alert_id(context, request, to_seconds(present_tick - trigger_tick))
+    alert = dumps.build_alert(context.spec, alert_id, principal.name, trigger_tick, accepted_tick, request.is_drill)
     alert = replace(alert, request_id=submission.request_id)
     corrector = context.get_service(AlertCorrector)
     corrector.add_alert(alert, is_trigger_relative=request.trigger_time is None and request.trigger_tick is None)
@@ -168,6 +170,25 @@ def _compute_trigger_tick(spec: ClusterSpec, request: AlertRequest, issued_tick:
     if request.trigger_tick is not None:
         return request.trigger_tick
     return Tick(max(0, issued_tick - to_ticks(request.trigger_age_s or 0)))
+
+
+async def _resolve_alert_id(context: ApiContext, request: AlertRequest, trigger_age_s: float) -> str:
+    """Return the recorded ID that a late alert duplicates, or else its own.
+
+    Two replicas of a trigger see other slots, so they can name one burst differently. A timely second alert only
+    extends the dump, and must not wait for etcd. But a replica that was paused would start a new dump, whose look-back
+    has left the ring.
+    """
+    spec = context.spec
+    if not request.equivalent_ids or trigger_age_s <= spec.ring_depth_s - spec.dump.pretrigger_s:
+        return request.id
+    alert_ids = [request.id, *request.equivalent_ids]
+    keys = [build_alert_key(alert_id, request.is_drill) for alert_id in alert_ids]
+    try:
+        entries = (await context.store.get_keys(keys, DIRECT_PATH_DELAY_S)).entries
+    except StoreUnavailableError:
+        return request.id
+    return next((alert_id for alert_id, entry in zip(alert_ids, entries, strict=True) if entry.value), request.id)
 
 
 async def _fetch_progress(
