@@ -51,6 +51,13 @@ The cluster tests are in `tests/cluster/test_alarm_causes.py`, and `tests/unit/m
 | 93 | `drain --dry-run` | No such option. |
 | 94 | An alarm grows from 1 slot to 13 (`tests/console/test_overview.py`) | No sound. |
 
+The tests of the control plane's return pass on 0.2.0 too, because its needless alarms there depend on timing. In single trials, it
+raised `store_members_missing` after the three etcd servers were killed, and `storage_copy_missing` after a power loss of the etcd and
+controller servers. The same trials now raised neither.
+
+The cluster tests ignore `storage_slow` and `store_members_slow`. At a load average of 190, five disks were really slow for 3 s, 21 s
+after the control plane's return.
+
 ## Replaced tests
 
 - `test_lost_rack_absorbs_lost_redundancy_but_never_a_degradation` has moved to `test_consequences.py`. That a shortage without a failure

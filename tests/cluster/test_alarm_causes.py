@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from runctl.model.alarms import CONSEQUENCE_KEYS, RACK_KEY_PREFIX
 from runctl.model.identifiers import NodeKind
 from tests.support.cli import run_cli
 from tests.support.progress import wait_for_capture
@@ -12,6 +13,8 @@ from tests.support.waiting import wait_until
 
 # Longer than the delay before a shortage of capacity, standbys or copies raises an alarm.
 QUIET_PERIOD_S = 13
+# These alarms are right whenever other programs load the machine's disk.
+MACHINE_SPEED_KEYS = ("storage_slow", "store_members_slow")
 
 
 @pytest.fixture
@@ -23,7 +26,8 @@ def cluster(start_cluster):
 
 
 def list_announcements(cluster):
-    return [event.message for event in cluster.client.list_events() if event.kind == "alarm_raised"]
+    messages = [event.message for event in cluster.client.list_events() if event.kind == "alarm_raised"]
+    return [message for message in messages if not message.startswith(MACHINE_SPEED_KEYS)]
 
 
 def wait_for_alarm(cluster, key):
@@ -110,3 +114,15 @@ def test_return_of_the_control_plane_raises_no_alarm(cluster, fault):
     wait_for_recovery(cluster)
 
     assert list_announcements(cluster) == []
+
+
+def test_return_of_all_etcd_servers_raises_no_alarm_for_a_rack_or_for_redundancy(cluster):
+    """These servers are in three racks and own slots, so alarms for stalled slots and lost data can be right."""
+    targets = [f"server/{node.server.name}" for node in cluster.spec.list_nodes(NodeKind.ETCD)]
+    cluster.inject_fault("kill", *targets)
+    time.sleep(QUIET_PERIOD_S)
+
+    cluster.restore(*targets)
+    wait_for_recovery(cluster)
+
+    assert [text for text in list_announcements(cluster) if text.startswith((RACK_KEY_PREFIX, *CONSEQUENCE_KEYS))] == []
