@@ -3,17 +3,19 @@
 import asyncio
 from unittest.mock import patch
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SPEC, TRIMS
-from runctl.etcd.store import Transaction
+from runctl.etcd.store import MAX_OPERATION_COUNT, Transaction
+from runctl.log.commit import MAX_CHANGE_COUNT
 from runctl.log.reader import LogReader
-from runctl.model.extents import clip_extents, list_extent_ranges
+from runctl.model.extents import Extent, clip_extents, list_extent_ranges
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
-from runctl.model.ticks import clip_ranges, to_ticks
+from runctl.model.ticks import MAX_TICK, clip_ranges, to_ticks
 from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
@@ -21,6 +23,8 @@ from tests.simulation.commands import Operator, update_directives
 from tests.simulation.virtual_cluster import FRONTEND, build_payload, use_two_replicas
 
 LOG = (0, Stream.RAW)
+# A run of 10,000 fragments would take minutes, so two tests divide the limits of a transaction by this.
+LIMIT_DIVISOR = 200
 
 
 def list_nodes(extent):
@@ -275,6 +279,10 @@ async def avoid_slow_disk(cluster, operator, _extent):
     ],
 )
 def test_storage_scenario(play_script):
+    run_storage_script(play_script)
+
+
+def run_storage_script(play_script):
     async def play_scenario(cluster, *_):
         operator = Operator(cluster)
         await cluster.boot()
@@ -293,3 +301,48 @@ def test_storage_scenario(play_script):
         edit_spec=use_two_replicas,
     )
     assert not result.failure, result.failure
+
+
+def split_into_keys(cluster, extent):
+    """Store each fragment of the log's first extent under its own key, as format version 2 could."""
+    grid_ticks, page = cluster.spec.grid_ticks, read_values(cluster, EXTENTS)[0]
+    # The order of the replicas alternates, so that no two parts can be merged.
+    parts = [
+        Extent(tick, tick + grid_ticks, extent.epoch, extent.replicas[:: -1 if index % 2 else 1])
+        for index, tick in enumerate(range(extent.start_tick, extent.end_tick, grid_ticks))
+    ]
+    assert len(parts) > MAX_OPERATION_COUNT // LIMIT_DIVISOR
+    parts += clip_extents(page, extent.end_tick, MAX_TICK)
+    puts = {EXTENTS.build_key(*LOG, part.start_tick): msgspec.json.encode(part) for part in parts}
+    cluster.store.apply_transaction(Transaction({}, puts))
+
+
+async def repair_extents(cluster, extent):
+    cluster.kill_node(list_nodes(extent)[0])
+    await asyncio.sleep(8)
+    assert list_nodes(extent)[0] not in read_listed_nodes(cluster, extent)
+    check_copies(cluster, extent, 2)
+
+
+async def declare_extents_lost(cluster, extent):
+    for node in list_nodes(extent):
+        cluster.kill_node(node)
+    update_directives(cluster, lost_nodes=tuple(list_nodes(extent)))
+    await asyncio.sleep(8)
+    loss = read_values(cluster, LOSSES)[0]
+    assert (loss.start_tick, loss.reason) == (extent.start_tick, GapReason.STORAGE_LOST)
+    assert loss.end_tick >= extent.end_tick and not read_parts(cluster, extent)
+
+
+@pytest.mark.parametrize("change_extents", [repair_extents, declare_extents_lost])
+def test_more_extents_change_than_one_transaction_holds(change_extents, monkeypatch):
+    async def play_script(cluster, _operator, extent):
+        split_into_keys(cluster, extent)
+        extent = remove_duplicated_tail(cluster, extent)
+        await asyncio.sleep(cluster.spec.ring_depth_s)
+        monkeypatch.setattr("runctl.etcd.store.MAX_OPERATION_COUNT", MAX_OPERATION_COUNT // LIMIT_DIVISOR)
+        for module in ("runctl.log.commit", "runctl.controller.storage.inventory"):
+            monkeypatch.setattr(f"{module}.MAX_CHANGE_COUNT", MAX_CHANGE_COUNT // LIMIT_DIVISOR)
+        await change_extents(cluster, extent)
+
+    run_storage_script(play_script)

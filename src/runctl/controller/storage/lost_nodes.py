@@ -9,18 +9,19 @@ from msgspec.structs import replace
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.inventory import InventoryTracker
-from runctl.controller.storage.replication import count_writable_domains
+from runctl.controller.storage.replication import StorageSnapshot, count_writable_domains
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, Transaction
 from runctl.log.commit import limit_extent_changes
-from runctl.model.extents import list_extent_ranges, replace_extents, select_extents
+from runctl.model.blocks import LogId
+from runctl.model.extents import Extent, list_extent_ranges, replace_extents, select_extents
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.spec import parse_storage_node
-from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, intersect_ranges
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
@@ -73,23 +74,45 @@ class LostNodeHandler:
 
     async def _record_losses(self, lost_nodes: list[str]) -> bool:
         """Return whether every loss was in the loss index already."""
-        slots, is_complete = self._slots, True
-        commits: dict[SlotId, asyncio.Future[Outcome]] = {}
-        for (slot, stream), parts in self._tracker.unsettled.items():
+        lost_extents: dict[LogId, list[Extent]] = {}
+        for log, parts in self._tracker.unsettled.items():
             lost = [extent for part in parts if part.is_lost(lost_nodes) for extent in part.extents]
-            archived = self._list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK)) if lost else []
+            archived = self._list_archived_ranges(*log, (MIN_TICK, MAX_TICK)) if lost else []
             if lost := select_extents(lost, archived or []):
-                is_complete = False
-            if lost and archived is not None and not slots.is_busy(slot):
-                committed = slots.extents.list_values(slot, stream)
-                lost_ranges = list_extent_ranges(limit_extent_changes(committed, lost))
-                extents = replace_extents(committed, lost_ranges, [])
-                gaps = [Gap(*lost_range, GapReason.STORAGE_LOST) for lost_range in lost_ranges]
-                commits[slot] = slots.commit_change(slots.get_record(slot), {stream: extents}, {stream: gaps})
-        if applied := [slot for slot, commit in commits.items() if await commit is Outcome.APPLIED]:
-            message = f"saved data of slots {format_slots(applied)} was lost with {format_names(lost_nodes)}"
-            self._store.record_event("storage_lost", message, slots=tuple(applied))
-        return is_complete
+                lost_extents[log] = lost
+        snapshot = self._tracker.snapshot
+        results = await asyncio.gather(
+            *(self._commit_losses(log, lost, snapshot) for log, lost in lost_extents.items())
+        )
+        if slots := sorted({slot for (slot, _), is_applied in zip(lost_extents, results, strict=True) if is_applied}):
+            message = f"saved data of slots {format_slots(slots)} was lost with {format_names(lost_nodes)}"
+            self._store.record_event("storage_lost", message, slots=tuple(slots))
+        return not lost_extents
+
+    async def _commit_losses(self, log: LogId, lost: list[Extent], snapshot: StorageSnapshot) -> bool:
+        """Replace `lost` with gaps, in bounded commits. Return whether any was applied; the next pass does the rest.
+
+        It stops when `snapshot` is outdated, because a node that has returned meanwhile may hold the remaining ticks.
+        """
+        slot, stream = log
+        table, has_applied = self._slots, False
+        while lost and self._tracker.snapshot is snapshot and not table.is_busy(slot):
+            committed = table.extents.list_values(slot, stream)
+            included = limit_extent_changes(committed, lost)
+            ranges, lost = list_extent_ranges(included), lost[len(included) :]
+            # The catalogue may not be loaded yet, or may have gained a file with some of these ticks.
+            archived = self._list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK))
+            if archived is None or intersect_ranges(ranges, archived):
+                break
+            gaps = [Gap(*lost_range, GapReason.STORAGE_LOST) for lost_range in ranges]
+            extents = replace_extents(committed, ranges, [])
+            if (
+                await table.commit_change(table.get_record(slot), {stream: extents}, {stream: gaps})
+                is not Outcome.APPLIED
+            ):
+                break
+            has_applied = True
+        return has_applied
 
     def _is_serving(self, node: str) -> bool:
         member = self._membership.members.get(node)
