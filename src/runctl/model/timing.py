@@ -10,6 +10,8 @@ JITTER_S = 0.05
 # Time without any progress after which a writer reports a fault, so that its standby starts.
 STALL_TIMEOUT_S = 1.0
 MAX_EVICTION_TIMEOUT_S = 3.0
+# A writer with nothing to save checks its front-ends, and reports to its slots' other writers, only this often.
+IDLE_INTERVAL_S = 0.5
 # A stall of this length changes neither health nor the active controller.
 STALL_TOLERANCE_S = 0.25
 MIN_HEARTBEAT_INTERVAL_S = 0.1

@@ -97,6 +97,12 @@ class PeerReport(Message, array_like=True):
 
     node: str
     slots: list[SlotProgress]
+    # The sender has nothing to save, so its next report is due only after IDLE_INTERVAL_S.
+    is_idle: bool = False
+
+
+class WakePeer(Message):
+    """From a writer with ticks to save to an idle one that precedes it, which then reports after each flush interval."""
 
 
 class GetPeerReport(Request[PeerReport]):

@@ -142,6 +142,14 @@ class SlotCapture:
         return not self.is_preceded or self.has_unreported_extent or self.has_claims
 
     @property
+    def is_idle(self) -> bool:
+        """Whether every requested tick, future ones included, is saved or lost."""
+        return not self.has_claims and not any(
+            writer.resave_ranges or writer.list_unsaved_ranges(self._requests[stream].ranges)
+            for stream, writer in self.writers.items()
+        )
+
+    @property
     def has_claims(self) -> bool:
         return bool(self.reads) or self._has_queued_data()
 

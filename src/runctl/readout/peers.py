@@ -1,18 +1,28 @@
-"""The reports between the writers of each slot, and the detection of a writer's silence or exit."""
+"""The reports between the writers of each slot, and the detection of a writer's silence or exit.
+
+Between runs no tick waits for a failed owner, so writers report to each other only every IDLE_INTERVAL_S. When an alert
+arrives, a standby must again notice its owner's silence within the standby delay. It cannot just shorten its timer: if
+the alert reached the owner a little later, the standby would take it for dead and read the whole look-back too. So it
+also wakes the owner, whose report then proves that it is alive.
+"""
 
 import asyncio
 import contextlib
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
 from runctl.model.identifiers import Address
 from runctl.model.jitter import JitterEstimator
-from runctl.model.timing import JITTER_S, Timing
-from runctl.protocol.leases import GetPeerReport, PeerReport, ReportProgress, SlotProgress
+from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S, Timing
+from runctl.protocol.leases import GetPeerReport, PeerReport, ReportProgress, SlotProgress, WakePeer
 from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError
 from runctl.transport.network import Network
 from runctl.transport.standing import StandingConnections
+
+# An idle writer that has been woken reports at the flush interval for this long. The peer then wakes it again.
+WAKE_DURATION_S = 2.0
 
 
 class PeerExchange:
@@ -41,6 +51,10 @@ class PeerExchange:
         self._report_timer: asyncio.Handle | None = None
         self._report_time = 0.0
         self._informed_peers: list[str] = []
+        self._is_idle = False
+        self._wake_time = -math.inf
+        # The peers whose latest report said that they are idle.
+        self._idle_peers: set[str] = set()
         self._silence_times: dict[str, float] = {}
         self._silence_timers: dict[str, asyncio.TimerHandle] = {}
         # For each peer, the connection of its latest report and the task that waits for it to close.
@@ -49,6 +63,18 @@ class PeerExchange:
     def set_addresses(self, addresses: Mapping[str, Address]) -> None:
         self._addresses = addresses
         self._connections.set_addresses(addresses)
+        self.request_report()
+
+    def set_idle(self, is_idle: bool) -> None:
+        """`is_idle` says that none of this process's slots has requested ticks left to save, now or later."""
+        was_idle, self._is_idle = self._is_idle, is_idle
+        if was_idle and not is_idle:
+            self.request_report()
+            for node in sorted(self._idle_peers & self._silence_timers.keys()):
+                self._wake_peer(node)
+
+    def handle_wake(self, _connection: Connection, _message: WakePeer) -> None:
+        self._wake_time = self._loop.time()
         self.request_report()
 
     def relay_report(self, report: ReportProgress) -> None:
@@ -75,7 +101,8 @@ class PeerExchange:
         self._apply_report(report)
 
     def build_report(self, _: Connection, request: GetPeerReport) -> PeerReport:
-        return PeerReport(self._node, [progress for names, progress in self._list_progress() if request.node in names])
+        slots = [progress for names, progress in self._list_progress() if request.node in names]
+        return PeerReport(self._node, slots, self._is_quiet())
 
     async def fetch_missed_reports(self, read_duration_s: float) -> None:
         """After a read so slow that a standby has started, learn what the peers have saved.
@@ -99,6 +126,14 @@ class PeerExchange:
     def _get_standby_delay(self) -> float:
         return self._get_timing().flush_interval_s + self._jitter.get_allowance(self._loop.time())
 
+    def _is_quiet(self) -> bool:
+        return self._is_idle and self._loop.time() - self._wake_time > WAKE_DURATION_S
+
+    def _wake_peer(self, node: str) -> None:
+        self.expect_report(node, self._get_standby_delay())
+        if connection := self._connections.get_connection(node):
+            connection.send(WakePeer())
+
     def _send_reports(self) -> None:
         reports: defaultdict[str, list[SlotProgress]] = defaultdict(list)
         for names, progress in self._list_progress():
@@ -108,11 +143,12 @@ class PeerExchange:
         finished, self._informed_peers = self._informed_peers, list(reports)
         for name in finished:
             reports.setdefault(name, [])
+        is_quiet = self._is_quiet()
         for name, slots in reports.items():
             if connection := self._connections.get_connection(name):
-                connection.send(PeerReport(self._node, slots))
+                connection.send(PeerReport(self._node, slots, is_quiet))
         # A process whose flush is not saved by then reports anyway, so that only silence starts a standby.
-        delay_s = self._get_timing().flush_interval_s + JITTER_S / 5
+        delay_s = IDLE_INTERVAL_S if is_quiet else self._get_timing().flush_interval_s + JITTER_S / 5
         self._report_time, self._report_timer = self._loop.time(), self._loop.call_later(delay_s, self._send_reports)
 
     async def _fetch_report(self, address: Address, timeout_s: float) -> None:
@@ -123,10 +159,17 @@ class PeerExchange:
             self._apply_report(report)
 
     def _apply_report(self, report: PeerReport) -> None:
-        if report.slots:
+        self._idle_peers.discard(report.node)
+        if not report.slots:
+            if timer := self._silence_timers.pop(report.node, None):
+                timer.cancel()
+        elif not report.is_idle:
             self.expect_report(report.node, self._get_standby_delay())
-        elif timer := self._silence_timers.pop(report.node, None):
-            timer.cancel()
+        elif self._is_idle:
+            self._idle_peers.add(report.node)
+            self.expect_report(report.node, IDLE_INTERVAL_S + self._get_standby_delay())
+        else:
+            self._wake_peer(report.node)
         self._on_report(report)
 
     async def _watch_exit(self, node: str, connection: Connection) -> None:

@@ -16,7 +16,7 @@ from runctl.model.chunks import split_chunks
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import MAX_TICK, to_seconds
-from runctl.model.timing import JITTER_S, MIN_TIMER_DELAY_S
+from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S, MIN_TIMER_DELAY_S
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingData, RingRead
@@ -65,11 +65,13 @@ class ReadScheduler:
         replicator: Replicator,
         create_frontend: Callable[[Address], FrontendClient],
         request_flush: Callable[[], None],
+        set_idle: Callable[[bool], None],
     ) -> None:
         self._link = link
         self._replicator = replicator
         self._create_frontend = create_frontend
         self._request_flush = request_flush
+        self._set_idle = set_idle
         self._loop = asyncio.get_running_loop()
         self._group = asyncio.TaskGroup()
         self._pass_requested = Signal()
@@ -131,7 +133,10 @@ class ReadScheduler:
                 if not self._captures:
                     self._poll_time = math.inf
                 elif is_poll:
-                    self._poll_time = now + self._link.get_phase_delay(self._link.timing.flush_interval_s)
+                    is_idle = all(capture.is_idle for capture in self._captures.values())
+                    self._set_idle(is_idle)
+                    interval_s = IDLE_INTERVAL_S if is_idle else self._link.timing.flush_interval_s
+                    self._poll_time = now + self._link.get_phase_delay(interval_s)
                 self._run_pass(is_poll, now)
                 await self._pass_requested.wait(self._poll_time - self._loop.time() if self._captures else None)
 

@@ -49,7 +49,6 @@ class CaptureSet:
         self._omission_times: dict[SlotId, float] = {}
         self.writer = Writer(context.node.name, context.incarnation)
         self.captures: dict[SlotId, SlotCapture] = {}
-        self.scheduler = ReadScheduler(link, self._replicator, create_frontend, self._request_flush)
         self.peers = PeerExchange(
             context.node.name,
             context.network,
@@ -57,6 +56,9 @@ class CaptureSet:
             self._replicator.jitter,
             self._list_peer_progress,
             self._apply_peer_report,
+        )
+        self.scheduler = ReadScheduler(
+            link, self._replicator, create_frontend, self._request_flush, self.peers.set_idle
         )
         # Notified when the controller should hear of a change at once.
         self.changed = Signal()
