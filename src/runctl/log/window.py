@@ -25,9 +25,16 @@ class SaveWindow:
         """The time in which a saturated process saves a full window."""
         return CLAIM_S + self.latency_s
 
-    def set_minimum(self, flush_bytes: float, is_helped: bool) -> None:
-        """`flush_bytes` is what the process's logs produce in one flush interval."""
-        self._min_bytes = max(flush_bytes, MIN_WINDOW_BYTES if is_helped else MIN_UNSHARED_WINDOW_BYTES)
+    def set_minimum(self, bytes_per_s: float, flush_interval_s: float, is_helped: bool) -> None:
+        """`bytes_per_s` is the rate of the process's own logs.
+
+        At an alert the process has saved nothing yet, and a window that had to grow from there would waste a second of
+        the look-back's headroom. So a process is assumed to keep up with its logs until another writer has to help.
+        """
+        if is_helped:
+            self._min_bytes = max(bytes_per_s * flush_interval_s, MIN_WINDOW_BYTES)
+        else:
+            self._min_bytes = max(bytes_per_s * max(CLAIM_S, flush_interval_s), MIN_UNSHARED_WINDOW_BYTES)
 
     def record_save(self, byte_count: int, now: float) -> None:
         self._recent_bytes, self._save_time = self._count_recent_bytes(now) + byte_count, now

@@ -251,7 +251,8 @@ class ReadScheduler:
     def _measure_window(self, now: float) -> float:
         leading = [capture for capture in self._captures.values() if capture.is_leading and not capture.is_blocked]
         self._replicator.window.set_minimum(
-            self._link.timing.flush_interval_s * sum([capture.estimate_rate() for capture in leading]),
+            sum([capture.estimate_rate() for capture in leading]),
+            self._link.timing.flush_interval_s,
             is_helped=any(now - capture.statistics.peer_save_time < HELP_MEMORY_S for capture in leading),
         )
         return self._replicator.window.get_size(now)
