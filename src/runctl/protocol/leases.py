@@ -102,7 +102,7 @@ class PeerReport(Message, array_like=True):
 
 
 class WakePeer(Message):
-    """From a writer with ticks to save to an idle one that precedes it, which then reports after each flush interval."""
+    """From a writer with ticks to save to an idle one, which then reports at the flush interval."""
 
 
 class GetPeerReport(Request[PeerReport]):
