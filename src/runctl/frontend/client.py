@@ -55,6 +55,10 @@ class FrontendClient:
         """Whether no stream can be read, for any cause."""
         return self._failure_count >= DOWN_FAILURE_COUNT or self._checker.fault is not None
 
+    def is_suspected(self, slot: SlotSpec) -> bool:
+        """Return whether further requests must soon confirm a fault of `slot`, or show its end."""
+        return self._failure_count > 0 or self._checker.is_suspected(slot)
+
     def get_slot_fault(self, slot: SlotSpec) -> FrontendFault | None:
         now = get_monotonic_time()
         if self._failure_count >= DOWN_FAILURE_COUNT or self._is_silent(self._request_time or now, OVERDUE_S, now):

@@ -17,10 +17,12 @@ from runctl.model.frontend_faults import FrontendFault
 from runctl.model.identifiers import Address, SlotId, Stream
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, to_ticks
+from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S
 from runctl.protocol.base import Message
 from runctl.protocol.frontend import MAX_LATENCY_TICKS, PROBE_BYTES, RingData, RingRead
 
-PROBE_INTERVAL_S = 1.0
+# Just under two idle intervals, so that every second request of an idle writer includes the probes.
+PROBE_INTERVAL_S = 2 * IDLE_INTERVAL_S - JITTER_S
 # Sums of a front-end's tick and a duration must stay below MAX_TICK. This is in the year 4308.
 MAX_FRONTEND_TICK = 2**62
 
@@ -51,6 +53,11 @@ class ReplyChecker:
         # The fault in the latest reply that makes every stream unreadable.
         self.fault: FrontendFault | None = None
         self.latency_ticks = 0
+
+    def is_suspected(self, slot: SlotSpec) -> bool:
+        """Return whether `slot` cannot be read, or has begun to return only gaps."""
+        states = [self._streams[slot.slot, stream] for stream in slot.streams]
+        return bool(self.fault) or any(state.gap_time or state.blocking_fault for state in states)
 
     def get_slot_fault(self, slot: SlotSpec, now: float) -> FrontendFault | None:
         """Return a fault that blocks reading, if there is one."""

@@ -133,12 +133,18 @@ class ReadScheduler:
                 if not self._captures:
                     self._poll_time = math.inf
                 elif is_poll:
-                    is_idle = all(capture.is_idle for capture in self._captures.values())
+                    is_idle = self._is_idle()
                     self._set_idle(is_idle)
                     interval_s = IDLE_INTERVAL_S if is_idle else self._link.timing.flush_interval_s
                     self._poll_time = now + self._link.get_phase_delay(interval_s)
                 self._run_pass(is_poll, now)
                 await self._pass_requested.wait(self._poll_time - self._loop.time() if self._captures else None)
+
+    def _is_idle(self) -> bool:
+        return all(
+            capture.is_idle and not self.get_frontend(capture).is_suspected(capture.spec)
+            for capture in self._captures.values()
+        )
 
     def _continue_backlogs(self) -> None:
         if any(capture.backlog_ticks for capture in self._captures.values()):
