@@ -17,12 +17,12 @@ from runctl.model.frontend_faults import FrontendFault
 from runctl.model.identifiers import Address, SlotId, Stream
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, to_ticks
-from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S
+from runctl.model.timing import IDLE_INTERVAL_S
 from runctl.protocol.base import Message
 from runctl.protocol.frontend import MAX_LATENCY_TICKS, PROBE_BYTES, RingData, RingRead
 
-# Just under two idle intervals, so that every second request of an idle writer includes the probes.
-PROBE_INTERVAL_S = 2 * IDLE_INTERVAL_S - JITTER_S
+# Every second request of an idle writer includes the probes.
+PROBE_INTERVAL_S = 1.5 * IDLE_INTERVAL_S
 # Sums of a front-end's tick and a duration must stay below MAX_TICK. This is in the year 4308.
 MAX_FRONTEND_TICK = 2**62
 
