@@ -68,3 +68,41 @@ That is about 0.1 core more for a slot of 1.7 GB/s. Sampling would be cheaper, b
 Seed 20579 found that a cold start with the only front-end a day ahead can save a few fragments there. When the run stopped, the
 log reconciler took the day before them for `not_requested` and fenced it, so every later run of that day was recorded as lost. Only
 ticks that the confirmed clock has passed can now be skipped.
+
+## A server's clock that is slewed
+
+chrony corrects a large error by changing the clock's rate, by default by up to 8.3%, and that applies to `CLOCK_MONOTONIC` too. To
+52dfffc, every front-end then drifted: `at_risk` after 3 s, with the advice to exclude healthy slots. All nine cases of
+`tests/simulation/test_server_clock.py` fail there.
+
+| Option | Result |
+|---|---|
+| Blame a front-end only if it also disagrees with the other controllers, and step as before | Built, and dropped. At 8% health still left `healthy`, up to 20 times in 25 s. It also cannot work when the time source steps and all servers slew together. |
+| Use `CLOCK_MONOTONIC_RAW` as the time base | Not built. On a virtual machine whose oscillator is wrong by over 0.1%, it would cause the fault that it should cure. |
+| Widen the offset's bounds by the difference between the two clocks, and let the front-ends narrow them | Chosen. It trusts neither clock, needs no peer, and works in every process. |
+| Also widen them toward another controller that has moved with most front-ends, from 0.05 s on | Chosen, for a wrong oscillator. It never goes beyond the other controller's clock, so front-ends alone move nothing. |
+
+The stored samples are widened too. Otherwise a sample from before the slew would narrow the bounds back to the old offset. The
+server is named once the corrections add up to 0.25 s, which one correction toward a peer cannot reach.
+
+## A writer that kept a wrong first clock
+
+A readout process that started while its front-end was wrong took that time after 2 s, and only a controller could correct it. The
+request had a timeout of 0.5 s, so under slow controllers it never did. On 52dfffc, with replies delayed by 0.7 s, such writers
+stayed 30 s or an hour wrong for the rest of the test. They reported `frontend_unreachable`, and a headroom of 10 s or -3,590 s. The
+timeout is now 4 s, since a late reply only has wider bounds, and the wall clock can overrule a time that no controller has seen.
+
+This was found while looking for the 10.8 s without progress of the [promise check](promise-check.md), and at first taken for its
+cause. It is not: those writers went on saving. The record of that run was not kept, so these virtual-time experiments on 52dfffc
+are all the evidence. The front-end is wrong or unreachable for 5 s, and an alert arrives meanwhile.
+
+| Experiment | The run's data is saved again after | Lowest headroom | Loss |
+|---|---|---|---|
+| An offset of +3,600 s or -30 s, or a stopped clock; the owner and the controller are killed; unlimited disks | 5.1 s | 1.5 s or more | None |
+| Unreachable; disks with 3 and 1.2 times the dump's rate | 5.8 and 6.8 s | 2.6 and 2.2 s | None |
+| The same with 0.9 times | 7.1 s | -0.9 s | None |
+| The same with 0.7 times | 7.4 s | -6.3 s | `ring_overrun` |
+
+So the clock explains 5 s. When it is right again, the look-back has 30% of its headroom and goes before all run data, which waits
+in the writers' memory. A contended disk thus gives a negative headroom without loss, as was seen. The check's figure also includes
+the time that a slow controller takes to answer `get slots`, which probably accounts for the rest. That last part is not proven.

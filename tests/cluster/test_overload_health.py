@@ -20,7 +20,10 @@ def test_slot_that_storage_cannot_keep_up_with_is_at_risk_and_then_degraded_befo
     )
 
     def is_overrun_near():
-        statuses.append(client.get_status())
+        if (status := client.get_status()).min_ring_headroom_s is None:
+            assert status.health != "healthy" or not statuses or statuses[-1].min_ring_headroom_s >= 6
+            return False
+        statuses.append(status)
         return statuses[-1].min_ring_headroom_s < 0.5
 
     wait_until(is_overrun_near, 120)

@@ -33,7 +33,10 @@ def test_isolated_control_plane_raises_one_alarm_and_none_for_a_rack():
     async def play_script(cluster, operator):
         await operator.start_run()
         await asyncio.sleep(2)
-        await hold_fault(cluster, isolate_control_plane, 20)
+        for _ in isolate_control_plane(cluster):
+            await asyncio.sleep(20)
+            conditions = cluster.daemons[get_active_controller(cluster)].active._list_conditions()
+            assert [condition.key for condition in conditions] == ["controller_isolated"]
         await asyncio.sleep(15)
         assert list(read_alarms(cluster)) == ["controller_isolated"]
         assert read_alarms(cluster)["controller_isolated"].cleared_time

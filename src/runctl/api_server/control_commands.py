@@ -70,7 +70,7 @@ async def commit_control_command(
             return Decision(StoredResult(refusal=str(error)))
         control, revision = await read_control_for_change(context, kind not in DUMP_INDEPENDENT_KINDS)
         # After the reads of etcd, which can take seconds, so that health is current at `present_tick`.
-        conditions = await _fetch_conditions(context) if needs_health else []
+        conditions = await _fetch_conditions(context, control or ControlRecord()) if needs_health else []
         clock = context.clock
         present_tick = clock.get_confirmed_tick() if clock.get_present_tick() else await fetch_present_tick(context)
         change = ControlChange(control, context.spec, present_tick, principal.name)
@@ -152,8 +152,8 @@ async def wait_for_transition(
     return True
 
 
-async def _fetch_conditions(context: ApiContext) -> list[Condition]:
+async def _fetch_conditions(context: ApiContext, control: ControlRecord) -> list[Condition]:
     try:
-        return (await fetch_health_report(context, HEALTH_TIMEOUT_S)).conditions
+        return (await fetch_health_report(context, control.schedule_version, HEALTH_TIMEOUT_S)).conditions
     except TransportError as error:
         raise UnavailableError(f"health cannot be checked: {error}; see `runctl status`") from error

@@ -14,12 +14,15 @@ from runctl.model.timing import derive_timing
 from runctl.protocol.queries import GetHealth, HealthReport
 
 
-async def fetch_health_report(context: ApiContext, timeout_s: float) -> HealthReport:
-    """Raise TransportError if no controller answers. A late reply, as after an election, is requested once more."""
+async def fetch_health_report(context: ApiContext, schedule_version: int, timeout_s: float) -> HealthReport:
+    """Raise TransportError if no controller answers. A late reply, as after an election, is requested once more.
+
+    `schedule_version` is the newest that the caller has read. A controller that stays behind it reports `degraded`.
+    """
     loop, max_age_s = asyncio.get_running_loop(), 2 * derive_timing(context.spec).progress_interval_s
     for _ in range(2):
         request_time = loop.time()
-        report = await context.controller.call(GetHealth(), timeout_s)
+        report = await context.controller.call(GetHealth(schedule_version), timeout_s)
         if (age_s := loop.time() - request_time) <= max_age_s:
             return report
     condition = Condition(

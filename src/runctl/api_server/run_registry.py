@@ -1,7 +1,6 @@
 """Reading runs and dumps, and what is needed to account for their ticks."""
 
 import asyncio
-import contextlib
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Generic
@@ -9,16 +8,17 @@ from typing import Generic
 from runctl.api.errors import NotFoundError
 from runctl.api_server.context import ApiContext
 from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
-from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, TERM, Table, parse_log_key
+from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, SLOTS, TERM, Table, parse_log_key
 from runctl.etcd.store import LIST_TIMEOUT_S, Store
 from runctl.model.archive import ArchiveLoss, SlotRanges, expand_slots
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
-from runctl.model.gaps import Gap, merge_gaps
+from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import Stream
+from runctl.model.leases import LogState
 from runctl.model.run_state_cache import RecordT
-from runctl.model.ticks import MAX_TICK
-from runctl.protocol.runs import GetLogProgress
+from runctl.model.ticks import MAX_TICK, Tick
+from runctl.protocol.runs import GetLogProgress, LogProgress
 from runctl.runs.accounting import CaptureSnapshot, LogGap
 from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 from runctl.transport.errors import TransportError
@@ -83,12 +83,10 @@ async def read_numbered_record(context: ApiContext, table: Table[RecordT], numbe
 
 
 async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -> CaptureSnapshot:
-    progress, (rebuild_tick, _) = None, await context.read_record(REBUILD)
+    rebuild_tick, _ = await context.read_record(REBUILD)
     rebuild_tick = MAX_TICK if rebuild_tick is None else rebuild_tick
     undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]
-    if start_ticks := [record.start_tick for record in undecided]:
-        with contextlib.suppress(TransportError):
-            progress = (await context.controller.call(GetLogProgress(min(start_ticks)), PROGRESS_TIMEOUT_S)).logs
+    progress = await _fetch_progress(context, min(record.start_tick for record in undecided)) if undecided else []
     present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
     (entries, _), (archive_entries, _) = await asyncio.gather(
         context.store.get_range(LOSSES.prefix, LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S),
@@ -99,6 +97,27 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
     losses += expand_archive_losses(ARCHIVE_LOSSES.decode(value) for _, value, _ in archive_entries if value)
     latest_records = await _read_unsettled_again(context.store, records)
     return CaptureSnapshot(losses, progress, present_tick, latest_records, rebuild_tick)
+
+
+async def _fetch_progress(context: ApiContext, start_tick: Tick) -> list[LogProgress]:
+    try:
+        return (await context.controller.call(GetLogProgress(start_tick), PROGRESS_TIMEOUT_S)).logs
+    except TransportError:
+        return await _read_committed_progress(context)
+
+
+async def _read_committed_progress(context: ApiContext) -> list[LogProgress]:
+    """Without a controller, etcd still proves what is saved before each log's final tick."""
+    entries, _ = await context.store.get_range(SLOTS.prefix, SLOTS.prefix_end, timeout_s=LIST_TIMEOUT_S)
+    records = [SLOTS.decode(value) for _, value, _ in entries if value]
+    states = {(record.slot, stream): state for record in records for stream, state in record.logs.items()}
+    logs = []
+    for slot in context.spec.slots:
+        for stream in slot.streams:
+            state = states.get((slot.slot, stream), LogState())
+            skipped = [Gap(*tick_range, GapReason.PENDING) for tick_range in state.skipped]
+            logs.append(LogProgress(slot.slot, stream, state.final_tick, skipped, is_current=False))
+    return logs
 
 
 async def _read_unsettled_again(store: Store, records: Sequence[CaptureRecord]) -> list[CaptureRecord]:

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
+from msgspec import Struct
 from msgspec.structs import asdict
 
 from runctl.api.schemas.dumps import DumpInfo, DumpState
@@ -15,6 +16,12 @@ from runctl.model.spec import ClusterSpec, PartitionSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, count_ticks
 from runctl.runs.accounting import LogGap
 from runctl.runs.coverage import compute_coverage, group_equivalent_slots
+
+
+class MissingTicks(Struct):
+    lost_ticks: int
+    # None if the controller has not confirmed what is saved. A lower bound would mislead a script that waits for 0.
+    pending_ticks: int | None
 
 
 def omit_max_tick(tick: Tick) -> Tick | None:
@@ -37,33 +44,38 @@ def build_run_info(spec: ClusterSpec, run: RunRecord, missing: Iterable[LogGap] 
         ],
         "start_time": spec.convert_tick_to_time(run.start_tick),
     }
-    return RunInfo.model_validate({**asdict(run), **asdict(run.settings), **fields, **count_missing_ticks(missing)})
+    counts = count_missing_ticks(missing)
+    return RunInfo.model_validate({**asdict(run), **asdict(run.settings), **fields, **asdict(counts)})
 
 
 def build_dump_info(spec: ClusterSpec, dump: DumpRecord, missing: Sequence[LogGap], present_tick: Tick) -> DumpInfo:
     counts = count_missing_ticks(missing)
-    late_ticks = count_missing_ticks(row for row in missing if row.gap.reason is GapReason.ALERT_LATE)["lost_ticks"]
+    late_ticks = count_missing_ticks(row for row in missing if row.gap.reason is GapReason.ALERT_LATE).lost_ticks
     requested_ticks = elapsed_ticks = 0
     for _, slots in group_equivalent_slots(dump):
         (coverage,) = compute_coverage(dump, slots[0]).values()
         requested_ticks += len(slots) * count_ticks(coverage.requested)
         elapsed_ticks += len(slots) * count_ticks(clip_ranges(coverage.requested, MIN_TICK, present_tick))
-    finished_ticks = (requested_ticks if dump.is_settled else elapsed_ticks) - counts["pending_ticks"]
-    if dump.is_closed and counts["lost_ticks"]:
+    saved_ticks = progress = None
+    if counts.pending_ticks is not None:
+        finished_ticks = (requested_ticks if dump.is_settled else elapsed_ticks) - counts.pending_ticks
+        saved_ticks = max(0, finished_ticks - counts.lost_ticks)
+        progress = finished_ticks / requested_ticks if requested_ticks else 1.0
+    if dump.is_closed and counts.lost_ticks:
         state = DumpState.INCOMPLETE
     else:
-        state = DumpState.COMPLETE if dump.is_settled and not counts["pending_ticks"] else DumpState.CAPTURING
+        state = DumpState.COMPLETE if dump.is_settled and counts.pending_ticks == 0 else DumpState.CAPTURING
     fields = {
         "state": state,
         "start_time": spec.convert_tick_to_time(dump.start_tick),
         "is_clamped": any(alert.is_clamped for alert in dump.alerts),
         "requested_ticks": requested_ticks,
-        "saved_ticks": max(0, finished_ticks - counts["lost_ticks"]),
+        "saved_ticks": saved_ticks,
         "alert_late_ticks": late_ticks,
-        "system_lost_ticks": counts["lost_ticks"] - late_ticks,
-        "progress": finished_ticks / requested_ticks if requested_ticks else 1.0,
+        "system_lost_ticks": counts.lost_ticks - late_ticks,
+        "progress": progress,
     }
-    return DumpInfo.model_validate({**asdict(dump), **counts, **fields})
+    return DumpInfo.model_validate({**asdict(dump), **asdict(counts), **fields})
 
 
 def list_overlapping_numbers(record: CaptureRecord, others: Iterable[CaptureRecord]) -> list[int]:
@@ -72,11 +84,12 @@ def list_overlapping_numbers(record: CaptureRecord, others: Iterable[CaptureReco
     ]
 
 
-def count_missing_ticks(missing: Iterable[LogGap]) -> dict[str, int]:
-    counts = {"lost_ticks": 0, "pending_ticks": 0}
+def count_missing_ticks(missing: Iterable[LogGap]) -> MissingTicks:
+    counts: Counter[GapReason] = Counter()
     for _, _, gap in missing:
-        counts["pending_ticks" if gap.reason is GapReason.PENDING else "lost_ticks"] += gap.end_tick - gap.start_tick
-    return counts
+        counts[gap.reason] += gap.end_tick - gap.start_tick
+    lost_ticks = sum(tick_count for reason, tick_count in counts.items() if reason.is_loss)
+    return MissingTicks(lost_ticks, None if counts[GapReason.UNKNOWN] else counts[GapReason.PENDING])
 
 
 def list_slot_losses(missing: Iterable[LogGap]) -> list[SlotLoss]:

@@ -132,8 +132,9 @@ class StatusCache:
 
     async def _fetch_health(self) -> None:
         inputs, request_time = self._get_health_inputs(), asyncio.get_running_loop().time()
+        schedule_version = self._control.schedule_version if self._control else 0
         try:
-            self._health = await fetch_health_report(self._context, SOURCE_TIMEOUT_S)
+            self._health = await fetch_health_report(self._context, schedule_version, SOURCE_TIMEOUT_S)
         except TransportError:
             self._health = None
         self._is_controller_available = self._health is not None

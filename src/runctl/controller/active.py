@@ -9,7 +9,7 @@ from runctl.controller.alerts import AlertRecorder
 from runctl.controller.archive.reconciler import ArchiveReconciler
 from runctl.controller.capacity_monitor import CapacityMonitor
 from runctl.controller.clock_health import ClockHealth
-from runctl.controller.health import ClusterHealth
+from runctl.controller.health import ClusterHealth, select_known_conditions
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.lag import LagEstimator
 from runctl.controller.observations import SlotObserver
@@ -26,6 +26,7 @@ from runctl.controller.queries import HealthQueries, ServerQueries, SlotQueries
 from runctl.controller.record_closer import RecordCloser
 from runctl.controller.rejected_keys import RejectedKeyMonitor
 from runctl.controller.runs import RunReconciler
+from runctl.controller.schedule_lag import ScheduleLagMonitor
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.drain import DrainReconciler
 from runctl.controller.servers.hazards import DrainHazards
@@ -117,6 +118,7 @@ class ActiveTerm:
         self._transitions = TransitionReports()
         self._outcomes = OutcomeTracker()
         self._lag = LagEstimator(self.membership, self._progress, self._requests)
+        self._schedule_lag = ScheduleLagMonitor(self.store, self._progress)
         self._hazards = DrainHazards(self.store, self.membership, self.slots, self._progress)
         self._followers = FollowerMonitor(self.store, membership, self.slots, self._progress, clock)
         # Queries are answered while the store is recovered, so these lists grow when the reconcilers are created.
@@ -155,7 +157,7 @@ class ActiveTerm:
         return self.store.is_reachable
 
     def _list_conditions(self) -> list[Condition]:
-        return [condition for source in self._condition_sources for condition in source()]
+        return select_known_conditions([condition for source in self._condition_sources for condition in source()])
 
     def _list_disks(self, *_: object) -> DiskStatusList:
         return DiskStatusList([disk for source in self._disk_sources for disk in source()])
@@ -166,11 +168,20 @@ class ActiveTerm:
 
     def _create_services(self, detector: RollbackDetector) -> None:
         store, membership, slots, progress, clock = self.store, self.membership, self.slots, self._progress, self._clock
-        observer = SlotObserver(membership, slots, progress, self._requests, clock, self._outcomes)
-        node, lag, followers = self._node, self._lag, self._followers.statuses
+        observer = SlotObserver(membership, slots, progress, self._requests, clock, self._outcomes, self._lag)
+        node, lag, outcomes, followers = self._node, self._lag, self._outcomes, self._followers.statuses
         for queries in (
             HealthQueries(
-                store, membership, progress, clock, node, lag, self._outcomes, followers, self._list_conditions
+                store,
+                membership,
+                progress,
+                clock,
+                node,
+                lag,
+                outcomes,
+                self._schedule_lag,
+                followers,
+                self._list_conditions,
             ),
             ServerQueries(store, membership, slots, self._list_drain_blockers),
             SlotQueries(membership, slots, progress, clock, lag),
@@ -206,13 +217,14 @@ class ActiveTerm:
         drain = DrainReconciler(
             store, membership, slots, self.router, self._node, self._hazards, self._list_drain_blockers
         )
-        self._condition_sources += [runs.list_conditions, closer.list_conditions]
+        self._condition_sources += [runs.list_conditions, closer.list_conditions, self._schedule_lag.list_conditions]
         self._drain_blocker_sources.append(drain.list_drain_blockers)
         return [
             alerts,
             runs,
             closer,
             drain,
+            self._schedule_lag,
             *self._create_process_reconcilers(),
             (archive := self._create_archive_reconciler()),
             *self._create_store_monitors(),

@@ -15,6 +15,8 @@ class Failover:
 
     start_time: float
     min_ring_headroom_s: float
+    # False if a slot's lag was unknown at some time, so that its headroom may have been lower.
+    is_headroom_known: bool = True
     slots: set[SlotId] = field(default_factory=set)
     servers: set[str] = field(default_factory=set)
     # The new epoch of each slot whose headroom may still be falling.

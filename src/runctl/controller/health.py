@@ -7,12 +7,19 @@ from dataclasses import dataclass
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
-from runctl.model.alarms import ISOLATION_KEY, STARVATION_KEY
+from runctl.model.alarms import ISOLATION_KEY, OUTAGE_KEYS, STARVATION_KEY
 from runctl.model.formatting import format_count
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 
 MONITORED_KINDS = (NodeKind.AGENT, NodeKind.CONTROLLER, NodeKind.STORAGE, NodeKind.READOUT)
+
+
+def select_known_conditions(conditions: list[Condition]) -> list[Condition]:
+    """To a controller that is cut off, slots have no owner and data has no copy. It reports none of that."""
+    if not any(condition.key == ISOLATION_KEY for condition in conditions):
+        return conditions
+    return [condition for condition in conditions if condition.key in (ISOLATION_KEY, *OUTAGE_KEYS)]
 
 
 @dataclass(eq=False)

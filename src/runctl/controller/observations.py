@@ -12,6 +12,7 @@ from operator import itemgetter
 
 from msgspec import Struct
 
+from runctl.controller.lag import LagEstimator
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.requests import RequestIndex
@@ -20,7 +21,7 @@ from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.frontend.clock import DetectorClock
 from runctl.model.gaps import Gap, GapReason, list_gap_ranges
 from runctl.model.identifiers import SlotId
-from runctl.model.outcomes import STALL_TIMEOUT_S, OutcomeTracker, SlotObservation
+from runctl.model.outcomes import OVERRUN_HORIZON_S, STALL_TIMEOUT_S, OutcomeTracker, SlotObservation
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import (
     MAX_TICK,
@@ -51,6 +52,7 @@ class SlotObserver:
     _requests: RequestIndex
     _clock: DetectorClock
     _tracker: OutcomeTracker
+    _lag: LagEstimator
 
     def __post_init__(self) -> None:
         self._positions: dict[SlotId, SlotPosition] = {}
@@ -72,13 +74,15 @@ class SlotObserver:
             return
         for report in message.slots:
             slot = self._membership.spec.slots_by_id.get(report.slot)
-            if slot and self._progress.reports.get(report.slot) is report:
-                observation = self._build_observation(slot, report, now, present_tick)
+            if slot is None or self._progress.reports.get(report.slot) is not report:
+                continue
+            if observation := self._build_observation(slot, report, now, present_tick):
                 self._tracker.record_observation(observation, now, self._membership.timing)
 
     def _build_observation(
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
-    ) -> SlotObservation:
+    ) -> SlotObservation | None:
+        """Return None for an overrun that may not have happened. The slot is then `degraded` for lack of a report."""
         saved_ticks, unsaved_tick, due_tick = self._inspect_logs(slot, present_tick)
         self.leading_slots.pop(slot.slot, None)
         if max(saved_ticks) > present_tick:
@@ -103,6 +107,9 @@ class SlotObserver:
         # The owner's headroom includes `alert_late` ticks, until it has recorded them with its next flush.
         if report.unsaved_age_s > STALL_TIMEOUT_S / 2:
             headroom_s = min(headroom_s, report.ring_headroom_s)
+        is_overstated = self._lag.check_report(self._table.get_record(slot.slot), report.unsaved_age_s, measured_age_s)
+        if is_overstated and headroom_s <= OVERRUN_HORIZON_S:
+            return None
         # A writer with full headroom lacks the window or the time, so its low age does not show a delayed report.
         is_measuring = report.ring_headroom_s < self._membership.spec.ring_depth_s
         return SlotObservation(

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from runctl.controller.lag import LagEstimator
+from runctl.controller.schedule_lag import ScheduleLagMonitor
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_unreachable_nodes
 from runctl.controller.slots.capacity import list_owned_slots
@@ -63,6 +64,7 @@ class HealthQueries:
     _node: NodeSpec
     _lag: LagEstimator
     _outcomes: OutcomeTracker
+    _schedule_lag: ScheduleLagMonitor
     _follower_statuses: list[FollowerStatus]
     _list_conditions: Callable[[], list[Condition]]
 
@@ -76,8 +78,9 @@ class HealthQueries:
     def add_handlers(self, router: Router) -> None:
         router.add(GetHealth, self._get_health)
 
-    async def _get_health(self, _connection: Connection, _request: GetHealth) -> HealthReport:
+    async def _get_health(self, _connection: Connection, request: GetHealth) -> HealthReport:
         """A slot is `degraded` until it has reported in this term, which an ordinary failover need not show."""
+        self._schedule_lag.observe_version(request.schedule_version)
         deadline, outcomes = self._start_time + FIRST_HEALTH_TIMEOUT_S, self._outcomes
         while self._get_time() < deadline and not outcomes.has_observed_slots(self._membership.spec.slots_by_id.keys()):
             await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
@@ -151,7 +154,11 @@ class ServerQueries:
         is_draining = server.name in self._store.directives.draining_servers
         is_drained = is_draining and not self._list_drain_blockers(server.name)
         if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
-            state = ServerState.OFF if is_drained else ServerState.DOWN
+            # A readout process that sends heartbeats is about to reconnect.
+            if not self._membership.is_silence_conclusive() or any(member.is_alive for member in readouts):
+                state = ServerState.UNKNOWN
+            else:
+                state = ServerState.OFF if is_drained else ServerState.DOWN
         elif is_draining:
             state = ServerState.DRAINED if is_drained else ServerState.DRAINING
         else:
@@ -208,7 +215,10 @@ class SlotQueries:
     def _describe_slot(self, spec: SlotSpec) -> SlotStatus:
         slot = spec.slot
         record, report = self._table.get_record(slot), self._progress.reports.get(slot)
-        state = self._progress.get_state(slot)
+        state: CaptureState | None = self._progress.get_state(slot)
+        is_unheard = not self._membership.is_silence_conclusive() and not self._lag.is_known(slot)
+        if is_unheard and record.owner and state in (CaptureState.UNOWNED, CaptureState.RECOVERING):
+            state = None
         owner = None if state is CaptureState.UNOWNED else _find_owner(self._membership, self._table, slot)
         # A restarted process has the owner's name, but not its lease.
         if owner and owner.writer != record.owner:
@@ -300,5 +310,7 @@ class SlotQueries:
                 # A request for skipped ticks is about to become a loss.
                 holes += self._table.get_log_state(slot.slot, stream).skipped
                 pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > request.start_tick]
-                logs.append(LogProgress(slot.slot, stream, saved_tick, pending))
+                may_be_saved = bool(pending) and not self._lag.has_heard_all_writers(slot.slot)
+                is_current = self._lag.is_known(slot.slot) and not may_be_saved
+                logs.append(LogProgress(slot.slot, stream, saved_tick, pending, is_current))
         return LogProgressList(self._clock.get_confirmed_tick(), logs)

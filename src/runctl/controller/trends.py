@@ -1,10 +1,11 @@
 """Stores samples of the data rate and the ring headroom, and an event with the lowest headroom of each failover."""
 
 import asyncio
+import math
 from dataclasses import dataclass
 
 from runctl.controller.failovers import Failover
-from runctl.controller.lag import LagEstimator
+from runctl.controller.lag import UNKNOWN_LAG, LagEstimator
 from runctl.controller.outages import OutageRecorder
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
@@ -60,6 +61,7 @@ class TrendRecorder:
             self._failover = self._failover or Failover(self._membership.clock.time, spec.ring_depth_s)
             nodes = filter(None, map(spec.nodes_by_name.get, (old.owner.node, new.owner.node)))
             self._failover.record_move(new.slot, new.epoch, [node.server.name for node in nodes])
+            self._failover.is_headroom_known &= self._lag.estimate_lag([new.slot]) != UNKNOWN_LAG
             headroom_s, expiry_time = self._recent_minima.get(new.slot, _NO_MINIMUM)
             if self._membership.clock.time <= expiry_time:
                 self._failover.min_ring_headroom_s = min(self._failover.min_ring_headroom_s, headroom_s)
@@ -68,6 +70,10 @@ class TrendRecorder:
     def _observe_reports(self, message: ReportProgress) -> None:
         now = self._membership.clock.time
         for report in message.slots:
+            if not self._lag.is_known(report.slot):
+                if self._failover and report.slot in self._failover.unfinished_epochs:
+                    self._failover.is_headroom_known = False
+                continue
             headroom_s, expiry_time = self._recent_minima.get(report.slot, _NO_MINIMUM)
             if report.ring_headroom_s <= headroom_s or now > expiry_time:
                 expiry_time = now + 2 * self._membership.timing.eviction_timeout_s
@@ -82,8 +88,13 @@ class TrendRecorder:
     def _record_failover(self, failover: Failover) -> None:
         self._failover = None
         unfinished = failover.unfinished_epochs
-        headroom_s = min(failover.min_ring_headroom_s, self._lag.estimate_lag(unfinished)[1])
-        message = f"slots {format_slots(failover.slots)} changed owner; lowest reported headroom {headroom_s:.2f} s"
+        headroom_s = self._lag.estimate_lag(unfinished).ring_headroom_s if failover.is_headroom_known else None
+        message = f"slots {format_slots(failover.slots)} changed owner; "
+        if headroom_s is None:
+            message += "the lowest headroom is unknown"
+        else:
+            headroom_s = min(headroom_s, failover.min_ring_headroom_s)
+            message += f"lowest reported headroom {headroom_s:.2f} s"
         self._store.record_event(
             "failover",
             message + (f"; slots {format_slots(unfinished)} have not recovered yet" if unfinished else ""),
@@ -93,10 +104,12 @@ class TrendRecorder:
         )
 
     def _store_sample(self) -> None:
-        """While nothing can be stored, the minimum carries over to the next sample."""
+        """While nothing can be stored, the minimum carries over to the next sample. It leaves out unknown lags."""
         slots = self._membership.spec.slots_by_id
-        self._min_headroom_s = min(self._min_headroom_s, self._lag.estimate_lag(slots)[1])
-        if self._store.is_reachable and (tick := self._clock.get_present_tick()):
+        if known_slots := list(filter(self._lag.is_known, slots)):
+            headroom_s = self._lag.estimate_lag(known_slots).ring_headroom_s
+            self._min_headroom_s = min(self._min_headroom_s, math.inf if headroom_s is None else headroom_s)
+        if self._store.is_reachable and self._min_headroom_s < math.inf and (tick := self._clock.get_present_tick()):
             time_s = to_seconds(tick) - self._membership.spec.utc_offset_s
             sample = SampleRecord(time_s, sum(map(self._progress.get_rate, slots)), self._min_headroom_s)
             key = SAMPLES.build_key(int(sample.time * 1e6))

@@ -21,6 +21,8 @@ class DiskState(StrEnum):
     # The node sends heartbeats, but its data network is cut.
     UNREACHABLE = "unreachable"
     DOWN = "down"
+    # The controller does not hear the node, but may be at fault itself.
+    UNKNOWN = "unknown"
     LOST = "lost"
 
 

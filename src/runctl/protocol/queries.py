@@ -23,21 +23,24 @@ class HealthReport(Message, kw_only=True):
     present_tick: Tick | None
     conditions: list[Condition]
     bytes_per_s: float
-    max_unsaved_age_s: float
-    min_ring_headroom_s: float
+    # Both are None while the lag of any slot is unknown.
+    max_unsaved_age_s: float | None
+    min_ring_headroom_s: float | None
     stale_write_count: int
     followers: list[FollowerStatus] = []
 
 
 class GetHealth(Request[HealthReport]):
-    pass
+    # The newest version of the schedule that the caller has read from etcd.
+    schedule_version: int = 0
 
 
 class SlotStatus(Struct, kw_only=True):
     slot: SlotId
     module: str
     epoch: Epoch
-    state: CaptureState
+    # None if the controller does not hear the slot's writers, but may be at fault itself.
+    state: CaptureState | None
     server: str | None
     process: str | None
     pid: int | None
@@ -47,8 +50,8 @@ class SlotStatus(Struct, kw_only=True):
     saved_ticks: dict[Stream, Tick]
     final_ticks: dict[Stream, Tick] = {}
     bytes_per_s: dict[Stream, float]
-    unsaved_age_s: float
-    ring_headroom_s: float
+    unsaved_age_s: float | None
+    ring_headroom_s: float | None
 
 
 class SlotStatusList(Message):
@@ -69,6 +72,8 @@ class ServerState(StrEnum):
     # It is drained and does not answer, which is no failure.
     OFF = "off"
     DOWN = "down"
+    # The controller does not hear it, but may be at fault itself.
+    UNKNOWN = "unknown"
 
 
 class ServerStatus(Struct, kw_only=True):

@@ -42,6 +42,8 @@ class LogProgress(Struct, array_like=True, gc=False):
     saved_tick: Tick
     # The `pending`, `ring_overrun` and recent `not_requested` ranges that the loss index may lack.
     skipped: list[Gap]
+    # If False, the `pending` ranges and the ticks from `saved_tick` on may be saved already.
+    is_current: bool = True
 
 
 class LogProgressList(Message):

@@ -32,16 +32,15 @@ class CaptureSnapshot:
     def __init__(
         self,
         losses: Sequence[LogGap],
-        progress: Iterable[LogProgress] | None,
+        progress: Iterable[LogProgress],
         present_tick: Tick,
         latest_records: Iterable[CaptureRecord] = (),
         rebuild_tick: Tick = MAX_TICK,
     ) -> None:
-        """`progress=None` means unknown, so that every tick of an unsettled record is pending unless it is lost."""
         self.present_tick = present_tick
         self._rebuild_tick = rebuild_tick
         self._latest_records = {(type(record), record.number): record for record in latest_records}
-        self._progress = None if progress is None else {(log.slot, log.stream): log for log in progress}
+        self._progress = {(log.slot, log.stream): log for log in progress}
         # Losses that overlap in time form one outage, so that a lookup is a binary search.
         outages = merge_ranges((loss.gap.start_tick, loss.gap.end_tick) for loss in losses)
         self._outage_starts = [start for start, _ in outages]
@@ -69,7 +68,7 @@ class CaptureSnapshot:
         return losses
 
     def iterate_missing(self, record: CaptureRecord) -> Iterator[LogGap]:
-        """Yield the lost and pending ranges of `record`. Ticks in the future are neither."""
+        """Yield the lost, pending and unknown ranges of `record`. Ticks in the future are none of these."""
         record = self.refresh_record(record)
         losses = self.find_losses(record.start_tick, record.stop_tick)
         if record.is_settled and record.stop_tick <= self._rebuild_tick:
@@ -78,13 +77,13 @@ class CaptureSnapshot:
                     for gap in compute_gaps(coverage, gaps, (), MAX_TICK, MAX_TICK):
                         yield LogGap(slot, stream, gap)
             return
-        # The controller lists no progress for a removed slot, all of whose requested ticks are saved.
-        default_tick = MIN_TICK if self._progress is None else MAX_TICK
         for slot, stream, coverage in iterate_logs(record):
-            log = self._progress.get((slot, stream)) if self._progress else None
-            skipped, saved_tick = (log.skipped, log.saved_tick) if log else ([], default_tick)
-            for gap in compute_gaps(coverage, losses.get((slot, stream), ()), skipped, saved_tick, self.present_tick):
-                yield LogGap(slot, stream, gap)
+            # No progress is listed for a removed slot, all of whose requested ticks are saved.
+            log = self._progress.get((slot, stream)) or LogProgress(slot, stream, MAX_TICK, [])
+            log_losses = losses.get((slot, stream), ())
+            for gap in compute_gaps(coverage, log_losses, log.skipped, log.saved_tick, self.present_tick):
+                is_unknown = gap.reason is GapReason.PENDING and not log.is_current
+                yield LogGap(slot, stream, replace(gap, reason=GapReason.UNKNOWN) if is_unknown else gap)
 
 
 def list_record_gaps(record: CaptureRecord, snapshot: CaptureSnapshot) -> list[LogGap]:

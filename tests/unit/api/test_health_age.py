@@ -6,6 +6,7 @@ import pytest
 
 from runctl.api.errors import CommandRefusedError
 from runctl.protocol.queries import GetHealth
+from runctl.runs.tables import CONTROL
 from tests.support.waiting import wait_until
 
 
@@ -31,3 +32,13 @@ def test_one_late_report_is_requested_again(api):
     delay_health_reports(api, delays_s)
     while delays_s:
         assert api.client.get_status().health == "healthy"
+
+
+def test_controller_is_told_the_schedule_version_that_the_api_has_read(api):
+    versions = []
+    api.router.add(GetHealth, lambda _, request: versions.append(request.schedule_version) or api._report_health())
+    api.client.exclude_slots([0], "noisy")
+    api.client.include_slots([0])
+    api.client.get_status()
+    control = CONTROL.decode(api.store.entries[CONTROL.prefix].value)
+    assert versions[-1] == control.schedule_version > 0

@@ -4,10 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError, TooLargeError
+from runctl.etcd.keys import SLOTS
 from runctl.etcd.store import Entry, Transaction
 from runctl.model.control import ControlRecord, PartitionRecord, PartitionState, RunState
 from runctl.model.health import Condition, Health
+from runctl.model.leases import LogState, SlotRecord
 from runctl.model.ticks import to_ticks
+from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
 from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 
 
@@ -49,8 +52,23 @@ def test_settled_dump_is_pending_while_its_logs_are_rebuilt(api):
     api.store.apply_transaction(Transaction({}, {DUMPS.build_key(1): DUMPS.encode(dump)}))
     assert api.client.get_dump(1).state == "complete"
     api.run_coroutine(api.store.commit(Transaction({REBUILD.prefix: 0}, {REBUILD.prefix: REBUILD.encode(0)})))
+    logs = [LogProgress(slot.slot, stream, 0, []) for slot in api.spec.slots for stream in slot.streams]
+    api.router.add(GetLogProgress, lambda *_: LogProgressList(None, logs))
     info = api.client.get_dump(1)
     assert info.state == "capturing" and info.pending_ticks > 0
+
+
+def test_without_a_controller_committed_ticks_stay_saved_and_the_rest_is_unknown(api):
+    dump = api.client.get_dump_record(api.client.send_alert().number)
+    final_tick = dump.start_tick + to_ticks(0.5)
+    for slot in api.spec.slots:
+        record = SlotRecord(slot.slot, logs=dict.fromkeys(slot.streams, LogState(final_tick)))
+        api.store.apply_transaction(Transaction({}, {SLOTS.build_key(slot.slot): SLOTS.encode(record)}))
+    api.stop_controller()
+    assert {(gap.start_tick, gap.reason) for gap in api.client.list_gaps(dump_number=1)} == {(final_tick, "unknown")}
+    info = api.client.get_dump(1)
+    assert (info.state, info.lost_ticks) == ("capturing", 0)
+    assert (info.pending_ticks, info.saved_ticks, info.progress) == (None, None, None)
 
 
 def test_registry_of_10_000_runs_is_listed_and_gap_queries_are_bounded(api):

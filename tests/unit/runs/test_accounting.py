@@ -2,7 +2,7 @@
 
 import pytest
 
-from runctl.api_server.run_views import build_dump_info
+from runctl.api_server.run_views import build_dump_info, build_run_info
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import FRONTEND_STREAMS, Stream
 from runctl.model.ticks import to_ticks
@@ -38,10 +38,13 @@ def test_dump_report_separates_late_alerts_from_system_losses_and_pending_ticks(
     assert build_dump_info(scenario.spec, scenario.get_dump(1), rows[:1], to_ticks(1101)).state == "incomplete"
 
 
-def test_unknown_progress_is_pending(scenario):
+def test_progress_that_is_not_current_is_unknown_and_counts_neither_as_saved_nor_as_pending(scenario):
     scenario.start_run(100)
-    rows = list_record_gaps(scenario.get_run(1), CaptureSnapshot([], None, to_ticks(110)))
-    assert describe_gaps(rows) == [(0, "reduced", 100, 110, "pending"), (1, "reduced", 100, 110, "pending")]
+    progress = [LogProgress(slot, Stream.REDUCED, to_ticks(104), [], is_current=slot == 0) for slot in (0, 1)]
+    rows = list_record_gaps(scenario.get_run(1), CaptureSnapshot([], progress, to_ticks(110)))
+    assert describe_gaps(rows) == [(0, "reduced", 104, 110, "pending"), (1, "reduced", 104, 110, "unknown")]
+    info = build_run_info(scenario.spec, scenario.get_run(1), rows)
+    assert (info.lost_ticks, info.pending_ticks) == (0, None)
 
 
 def test_pause_after_the_read_of_a_record_is_no_loss(scenario):
@@ -83,7 +86,7 @@ def test_uptime_counts_each_cause_once(scenario):
     scenario.finish_run(190)
     scenario.finish_run(200, "b")
     losses = [LogGap(2, stream, build_gap(150, 151, "no_capacity")) for stream in FRONTEND_STREAMS]
-    snapshot = CaptureSnapshot(losses, None, to_ticks(300))
+    snapshot = CaptureSnapshot(losses, [], to_ticks(300))
     runs = [scenario.get_run(1), scenario.get_run(2)]
     detector, (first, second) = compute_uptime(runs, snapshot, SPEC, to_ticks(100), to_ticks(200))
     assert first.downtime_slot_s == {"between_runs": 20, "excluded": 10, "paused": 6}

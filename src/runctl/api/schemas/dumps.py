@@ -143,7 +143,8 @@ class AlertResult(ResponseModel):
     start_tick: JsonTick | None = None
     stop_tick: JsonTick | None = None
     lost_ticks: JsonTickCount = 0
-    pending_ticks: JsonTickCount | None = 0
+    # An upper bound while no controller can say what is saved.
+    pending_ticks: JsonTickCount = 0
     # The included slots whose writers have not confirmed the window. The server keeps trying to reach them.
     unconfirmed_slots: list[int] = []
     warnings: list[str] = []

@@ -180,7 +180,8 @@ class RunInfo(RunSettingsInfo):
     stop_tick: JsonTick | None
     start_time: datetime
     lost_ticks: JsonTickCount
-    pending_ticks: JsonTickCount
+    # Null while no controller can say what is saved.
+    pending_ticks: JsonTickCount | None
     deferred_action: DeferredAction | None
     end_reason: str
     stopped_by: str

@@ -202,7 +202,8 @@ async def _fetch_progress(
         with contextlib.suppress(TimeoutError, StoreUnavailableError):
             async with asyncio.timeout(_PROGRESS_TIMEOUTS_S[disposition]):
                 description = await describe_dump(context, principal, number)
-            return description.model_dump(include={"state", "start_tick", "stop_tick", "lost_ticks", "pending_ticks"})
+            names = {"state", "start_tick", "stop_tick", "lost_ticks", "pending_ticks"}
+            return description.model_dump(include=names, exclude_none=True)
     if dump is None or dump.stop_tick < acknowledgement.alert.stop_tick:
         return {}
     return {"start_tick": min(dump.start_tick, acknowledgement.alert.start_tick), "stop_tick": dump.stop_tick}

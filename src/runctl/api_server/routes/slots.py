@@ -31,7 +31,8 @@ class _StoredOrigins(ResponseModel):
 
 
 def _build_slot_info(status: SlotStatus) -> SlotInfo:
-    return SlotInfo(**asdict(status), saved_tick=max(status.saved_ticks.values(), default=MIN_TICK))
+    fields = {"state": status.state or "unknown", "saved_tick": max(status.saved_ticks.values(), default=MIN_TICK)}
+    return SlotInfo.model_validate(asdict(status) | fields)
 
 
 @router.get("/servers")

@@ -350,7 +350,7 @@ async def _change_current_run(
     was_incomplete = outcome.run.state is RunState.STOPPING or outcome.run.deferred_action
     info = build_run_info(context.spec, run) if is_finished and was_incomplete else outcome.run
     counts = count_missing_ticks((await read_snapshot(context, [run])).iterate_missing(run))
-    return RunResult.model_validate({**dict(info), **counts, "is_finished": is_finished})
+    return RunResult.model_validate({**dict(info), **asdict(counts), "is_finished": is_finished})
 
 
 async def _wait_for_run(context: ApiContext, outcome: _RunOutcome) -> bool:

@@ -8,6 +8,7 @@ from runctl.controller.archive.copies import CopyReconciler
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
+from runctl.controller.storage.health import classify_silent_disk
 from runctl.controller.term_store import TermStore
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.formatting import format_bytes, format_count, format_duration
@@ -55,7 +56,7 @@ class ArchiveHealth:
                 site=server.site,
                 rack=server.rack,
                 kind=NodeKind.ARCHIVER,
-                state=_classify_disk(view) if member.is_alive else DiskState.DOWN,
+                state=_classify_disk(view) if member.is_alive else classify_silent_disk(self._membership),
                 capacity_bytes=report.capacity_bytes if report else 0,
                 used_bytes=report.used_bytes if report else 0,
                 free_bytes=report.free_bytes if report else 0,

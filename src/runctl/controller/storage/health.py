@@ -36,12 +36,16 @@ DISK_CONDITIONS = {
 }
 
 
+def classify_silent_disk(membership: Membership) -> DiskState:
+    return DiskState.DOWN if membership.is_silence_conclusive() else DiskState.UNKNOWN
+
+
 def classify_disk(membership: Membership, directives: Directives, member: Member) -> DiskState:
     report = member.storage_report
     if member.node.name in directives.lost_nodes:
         return DiskState.LOST
     if not member.is_alive or report is None:
-        return DiskState.DOWN
+        return classify_silent_disk(membership)
     if report.is_disk_failed:
         return DiskState.FAILED
     if report.is_data_link_down:

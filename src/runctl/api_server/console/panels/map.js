@@ -14,7 +14,7 @@ const SLOT_LEGEND = {
   excluded: "excluded",
   spare: "spare",
 };
-const SERVER_LEGEND = { normal: "ready", warning: "on probation", critical: "down", notice: "drained" };
+const SERVER_LEGEND = { normal: "ready", warning: "on probation or unknown", critical: "down", notice: "drained" };
 // A slot that has less than this fraction of its ring left is at risk.
 const MIN_HEADROOM_FRACTION = 0.5;
 // A larger cluster gets one cell per server, so that it fits on a screen.
@@ -30,8 +30,9 @@ const describeServer = ({ name, state, slot_count: slotCount, roles }) =>
 
 function classifySlot(slot) {
   if (excludedSlots.value.has(slot.slot)) return "excluded";
-  if (slot.state === "recovering") return "warning";
+  if (["recovering", "unknown"].includes(slot.state)) return "warning";
   if (slot.state !== "capturing") return "critical";
+  if (slot.ring_headroom_s === null) return "warning";
   return slot.ring_headroom_s < MIN_HEADROOM_FRACTION * settings.value.ring_depth_s ? "warning" : "normal";
 }
 
@@ -75,7 +76,7 @@ function renderServerRow(server, slots) {
 }
 
 function renderRack([name, servers], renderServers) {
-  const upCount = servers.filter((server) => !["down", "off"].includes(server.state)).length;
+  const upCount = servers.filter((server) => !["down", "off", "unknown"].includes(server.state)).length;
   const hasFailed = !upCount && servers.some((server) => server.state === "down");
   return html`
     <div key=${name} class=${hasFailed ? "rack critical" : "rack"} data-rack=${name}>
