@@ -43,6 +43,60 @@ groups:
         annotations:
           summary: No API server answers, so a supernova alert cannot be delivered.
           remedy: Check the API servers, and the token and certificate that Prometheus uses.
+      - alert: RunctlSupernovaBlind
+        # An operator has chosen an exclusion, and `runctl status` shows it.
+        expr: min by (cause) (runctl_supernova_blind{cause!="slots_excluded"}) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: A supernova would not be seen or not be completely dumped ({{ $labels.cause }}).
+          remedy: "`runctl report uptime --since 10m` names the slots or the process, and `runctl status` the remedy."
+      - alert: RunctlSupernovaLiveTimeLow
+        # 1% of a day.
+        expr: min(sum without (cause) (runctl_supernova_dead_seconds{cause!="slots_excluded"})) > 864
+        labels: {severity: warning}
+        annotations:
+          summary: The last 24 hours had {{ $value | humanizeDuration }} of supernova dead time.
+          remedy: "`runctl report uptime --since 1d` lists the causes."
+      - alert: RunctlFollowerBehind
+        expr: min by (process) (max without (replica) (runctl_follower_lag_seconds)) > scalar(max(runctl_follower_lag_limit_seconds))
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: Process {{ $labels.process }} is {{ $value | humanizeDuration }} behind the data that it follows.
+          remedy: Read its output with `runctl logs`; if it is too slow, add replicas.
+      - alert: RunctlRequiredProcessDown
+        expr: >-
+          min by (process) (sum without (state) (runctl_replicas{state!="running"})) > 0
+          and on (process) runctl_process_required == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: The required process {{ $labels.process }} lacks {{ $value }} of its replicas.
+          remedy: "`runctl get processes` gives the state and the last error."
+      - alert: RunctlProcessFailing
+        expr: >-
+          min by (process) (sum without (state) (runctl_replicas{state=~"backoff|unplaced"})) > 0
+          or min by (kind) (runctl_daemons{state="backoff"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }}{{ $labels.kind }} keeps failing, or has no server."
+          remedy: "`runctl get processes` gives the state and the last error."
+      - alert: RunctlFeedSilent
+        expr: min by (process) (runctl_silent_feed_replicas) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of the replicas of listener {{ $labels.process }} would miss a notice."
+          remedy: "`runctl get alarms` names the topic and the cause."
+      - alert: RunctlFeedLost
+        expr: >-
+          min by (process) (runctl_silent_feed_replicas) > 0
+          and min by (process) (runctl_silent_feed_replicas) >= max by (process) (runctl_replicas{state="running"})
+        labels: {severity: critical}
+        annotations:
+          summary: No running replica of listener {{ $labels.process }} would receive a notice.
+          remedy: "`runctl get alarms` names the topic and the cause."
       - alert: RunctlRingHeadroomLow
         expr: min(runctl_min_ring_headroom_seconds) < 2
         labels: {severity: critical}

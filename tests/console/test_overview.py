@@ -12,8 +12,10 @@ from runctl.etcd.shift_tables import ALARMS
 from runctl.model.alarms import advance_alarm
 from runctl.model.gaps import GapReason
 from runctl.model.health import Health
+from runctl.model.live_time import LiveState
 from runctl.model.ticks import to_ticks
 from tests.support.browser import click_button, click_link, confirm_command, find_button, select_page, submit_dialog
+from tests.support.live_time import store_live_time
 from tests.support.waiting import wait_until
 
 
@@ -88,6 +90,15 @@ def test_timeline_has_the_ranges_of_the_gaps(api, page):
     expect(select_page(page, "Uptime").get_by_role("row", name="m1")).to_contain_text("frontend down: 120 slot-s")
     click_button(page, "Since the first run")
     expect(page.locator("#uptime")).to_contain_text(f"From {api.client.list_runs()[0].start_time:%Y-%m-%d %H:%M:%S}")
+
+
+def test_uptime_page_shows_supernova_live_time_and_its_causes(api, page):
+    states = [(LiveState.UNWATCHED, 7200), (LiveState.FOLLOWER_ABSENT, 45), (LiveState.LIVE, 30_000)]
+    store_live_time(api, states, age_s=9 * 3600, subject="supernova-0")
+    select_page(page, "Uptime")
+    expect(page.locator("#live-time")).to_contain_text(re.compile(r"99\.84\d*%.*follower absent: 45 s", re.DOTALL))
+    expect(page.locator("#live-time")).to_contain_text("no required follower was declared")
+    expect(page.get_by_role("row", name="supernova-0")).to_contain_text("follower absent45 s")
 
 
 def test_plots_cover_a_shift_and_can_be_read_sample_by_sample(api, page):

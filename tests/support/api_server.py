@@ -82,6 +82,7 @@ class ApiHarness:
         self.ca_path = self.credentials_directory / CA_BUNDLE_FILE
         self.expert_token = read_expert_token(self.credentials_directory)
         self.conditions = []
+        self.followers = []
         self.health_request_count = 0
         self.router = Router()
         self.router.add(GetLeadership, lambda *_: None)
@@ -194,6 +195,7 @@ class ApiHarness:
             max_unsaved_age_s=0.125,
             min_ring_headroom_s=9.875,
             stale_write_count=3,
+            followers=self.followers,
         )
 
 

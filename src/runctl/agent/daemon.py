@@ -110,6 +110,8 @@ class Agent:
         await self._check_startup(is_restart=bool(adopted))
         # Adopted replicas run until a controller says otherwise. Others wait for one, because they may have moved.
         self._replicas = [status.identity for status in adopted if status.identity.replica]
+        for dump in filter(None, (status.dump for status in adopted)):
+            self._dumps.adopt_dump(dump)
         router = Router()
         router.add(ReadOutput, self._read_output)
         router.add(CheckCredentials, self._credentials.check_credentials)

@@ -18,6 +18,13 @@ class DumpTracker:
         self._windows: dict[tuple[Tick, Tick], Window] = {}
         # The detector time minus the monotonic time.
         self._offset_s: float | None = None
+        # The dump that the processes were told of before this agent started.
+        self._adopted: ActiveDump | None = None
+
+    def adopt_dump(self, dump: ActiveDump) -> None:
+        """Without the control plane nothing repeats an alert, and a process that restarts must be told of it again."""
+        if self._adopted is None or dump.end_time > self._adopted.end_time:
+            self._adopted = dump
 
     def observe_schedule(self, schedule: Schedule, present_tick: Tick | None, now: float) -> None:
         if present_tick is not None:
@@ -25,6 +32,9 @@ class DumpTracker:
         for window in schedule.windows:
             if window.is_dump:
                 self._windows[window.start_tick, window.accepted_tick] = window
+                # The schedule knows more about this dump, such as that it was a drill and has been cancelled.
+                if self._adopted and self._adopted.start_tick == window.start_tick:
+                    self._adopted = None
 
     def observe_alert(self, window: Window, now: float) -> None:
         """An alert arrives after its acceptance, so a late one can only delay the end that processes are told."""
@@ -33,6 +43,10 @@ class DumpTracker:
         self._windows.setdefault((window.start_tick, window.accepted_tick), window)
 
     def find_active_dump(self, now: float) -> ActiveDump | None:
+        dumps = [dump for dump in (self._find_observed_dump(now), self._adopted) if dump and now < dump.end_time]
+        return max(dumps, key=lambda dump: dump.end_time, default=None)
+
+    def _find_observed_dump(self, now: float) -> ActiveDump | None:
         if self._offset_s is None:
             return None
         present_s = now + self._offset_s

@@ -109,7 +109,6 @@ class SupervisedProcess:
         self._send_desired_state()
 
     def send_dump(self) -> None:
-        """A monitor keeps the dump of an earlier agent until this one knows of a dump too."""
         dump = self._context.find_active_dump()
         if self._monitor and self.identity.replica and dump != self._sent_dump:
             self._sent_dump = dump

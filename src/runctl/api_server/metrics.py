@@ -1,7 +1,7 @@
 """The cluster's state as Prometheus metrics."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from prometheus_client import generate_latest
@@ -9,12 +9,20 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 
 from runctl.api.schemas.status import ClusterStatus
 from runctl.model.control import DumpRecord, RunRecord
+from runctl.model.followers import derive_lag_limit_s
 from runctl.model.gaps import GapReason
+from runctl.model.identifiers import NodeKind
+from runctl.model.live_time import DEAD_TIME_CAUSES, LiveSegment, LiveState
+from runctl.model.processes import list_replica_names
+from runctl.model.replica_alarms import ReplicaAlarm
+from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import to_seconds
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.maintenance import DiskStatus
+from runctl.protocol.processes import ProcessState, ProcessStatus
 from runctl.protocol.queries import ServerState, ServerStatus, SlotStatus
 from runctl.runs.accounting import CaptureSnapshot
+from runctl.runs.live_time_records import compute_live_time
 
 
 class MetricSet:
@@ -87,6 +95,67 @@ class MetricSet:
                 if reason.is_loss:
                     family.add_metric([kind, reason], to_seconds(tick_counts[reason]))
         self._families.append(family)
+
+    def add_live_time(self, segments: Sequence[LiveSegment]) -> None:
+        """`segments` tile the last 24 hours. There are none before the first record."""
+        latest_states = segments[-1].tick_counts.keys() if segments else {LiveState.UNKNOWN}
+        rows = ((cause, cause in latest_states) for cause in DEAD_TIME_CAUSES)
+        self._add_gauge("supernova_blind", "1 for the cause of the latest tick's dead time.", ["cause"], rows)
+        live_time = compute_live_time(segments)
+        self._add_gauge(
+            "supernova_live_fraction",
+            "The share of the last 24 hours in which a burst would have been seen and completely dumped.",
+            [],
+            [[live_time.live_fraction]],
+        )
+        self._add_gauge(
+            "supernova_dead_seconds",
+            "The supernova dead time of the last 24 hours.",
+            ["cause"],
+            ((cause, live_time.dead_s.get(cause, 0.0)) for cause in DEAD_TIME_CAUSES),
+        )
+
+    def add_followers(self, spec: ClusterSpec, status: ClusterStatus) -> None:
+        self._add_gauge(
+            "follower_lag_seconds",
+            "The data that a replica has not processed, on its slot that is furthest behind.",
+            ["process", "replica"],
+            ((follower.process, follower.name, follower.lag_s) for follower in status.followers),
+        )
+        description = "The lag beyond which a trigger's alert is too late for the whole look-back."
+        self._add_gauge("follower_lag_limit_seconds", description, [], [[derive_lag_limit_s(spec)]])
+
+    def add_processes(self, spec: ClusterSpec, statuses: Sequence[ProcessStatus]) -> None:
+        """Daemons are counted by kind and replicas by process, so the number of series does not grow with servers."""
+        daemons = [status for status in statuses if status.kind is not NodeKind.DECLARED]
+        counts = Counter((status.kind, status.state) for status in daemons)
+        kinds = dict.fromkeys(status.kind for status in daemons)
+        rows = ((kind, state, counts[kind, state]) for kind in kinds for state in ProcessState)
+        self._add_gauge("daemons", "Built-in daemons by kind and state.", ["kind", "state"], rows)
+        states = {status.name: status.state for status in statuses if status.kind is NodeKind.DECLARED}
+        replica_rows = []
+        for process in spec.processes:
+            state_counts = Counter(states.get(name, ProcessState.UNPLACED) for name in list_replica_names(process))
+            replica_rows += [(process.name, state, state_counts[state]) for state in ProcessState]
+        self._add_gauge("replicas", "Replicas of each declared process by state.", ["process", "state"], replica_rows)
+        required_rows = ((process.name, process.required) for process in spec.processes)
+        self._add_gauge("process_required", "1 if the declared process is required.", ["process"], required_rows)
+
+    def add_feeds(
+        self, spec: ClusterSpec, statuses: Sequence[ProcessStatus], alarms: Mapping[str, ReplicaAlarm]
+    ) -> None:
+        """`alarms` are by replica name. One of an earlier epoch has lapsed."""
+        silent_names = {
+            status.name
+            for status in statuses
+            if (alarm := alarms.get(status.name)) and alarm.is_feed_silent and alarm.epoch == status.epoch
+        }
+        self._add_gauge(
+            "silent_feed_replicas",
+            "Replicas that listen to an alert feed, and would now miss a notice.",
+            ["process"],
+            ((process.name, len(silent_names.intersection(list_replica_names(process)))) for process in spec.processes),
+        )
 
     def add_servers(self, servers: Sequence[ServerStatus]) -> None:
         counts = Counter((server.rack, server.state) for server in servers)

@@ -28,12 +28,13 @@ from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
 from runctl.model.ticks import Tick, TickRange, TickSet
+from runctl.runs.live_time_records import LIVE_TIME
 from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, settle_record
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS
 
 RESTORED_TABLES: tuple[Table[Any], ...] = (
     *(SPEC, CONTROL, TOKENS, LOSSES, ARCHIVE_LOSSES, RUNS, DUMPS, ALERTS, RESTORED_OFFSITE_COPIES),
-    *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX, SAMPLES, RUN_TAGS),
+    *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX, SAMPLES, RUN_TAGS, LIVE_TIME),
 )
 
 

@@ -2,7 +2,8 @@
 
 It carries alerts, and every schedule that etcd commits, whether for this server, another one or a controller. So a
 transition takes effect even if the controllers fail or are starved just after it. A request that opens a window waits
-for the writers' confirmation.
+for the writers' confirmation. The agents of servers that only run declared processes get the same messages, so that
+those processes learn of a dump, but no request waits for them.
 """
 
 import asyncio
@@ -98,14 +99,19 @@ class WindowDelivery:
 
         Agents that have not replied by then are retried in the background for `remaining_s`.
         """
+        # A calibration source must not wait until a slot without a writer has timed out.
+        self._start_redelivery(alert, self._list_slotless_agents(), remaining_s)
         confirmation = await self._collect_confirmations(DeliverWindows(alert, needs_sync), required_slots, timeout_s)
-        unreached = [address for address in self._list_agents() if address not in confirmation.replies]
+        unreached = [address for address in self._list_all_agents() if address not in confirmation.replies]
+        self._start_redelivery(alert, unreached, remaining_s)
+        return confirmation
+
+    def _start_redelivery(self, alert: Alert, addresses: list[Address], timeout_s: float) -> None:
         self._redeliveries = {key: task for key, task in self._redeliveries.items() if not task.done()}
         if previous := self._redeliveries.get(alert.key):
             previous.cancel()
         request = DeliverWindows(alert, needs_confirmation=False)
-        self._redeliveries[alert.key] = asyncio.create_task(self._retry_delivery(request, unreached, remaining_s))
-        return confirmation
+        self._redeliveries[alert.key] = asyncio.create_task(self._retry_delivery(request, addresses, timeout_s))
 
     async def confirm_schedule(self, version: int, required_slots: Set[SlotId], timeout_s: float) -> list[SlotId]:
         """Return those of `required_slots` for which no writer confirms the committed `version`, or a later one."""
@@ -137,6 +143,19 @@ class WindowDelivery:
     def _list_agents(self) -> list[Address]:
         return [agent.address for agent in self._context.spec.list_nodes(NodeKind.AGENT) if agent.server.slot_capacity]
 
+    def _list_slotless_agents(self) -> list[Address]:
+        """Return the agents that have no writers, but may have declared processes."""
+        spec = self._context.spec
+        return [
+            agent.address
+            for agent in spec.list_nodes(NodeKind.AGENT)
+            if not agent.server.slot_capacity
+            and any(process.placement.matches_server(agent.server) for process in spec.processes)
+        ]
+
+    def _list_all_agents(self) -> list[Address]:
+        return [*self._list_agents(), *self._list_slotless_agents()]
+
     def _get_version(self) -> int:
         control = self._context.mirror.get_view(CONTROL).get()
         return control.schedule_version if control else 0
@@ -149,7 +168,7 @@ class WindowDelivery:
     async def _maintain_connections(self) -> None:
         """Keep a connection to every agent, so that no delivery waits for a handshake."""
         while True:
-            addresses = self._list_agents()
+            addresses = self._list_all_agents()
             for index in range(0, len(addresses) + 1, DIAL_BATCH_SIZE):
                 for address in addresses[index : index + DIAL_BATCH_SIZE]:
                     connection = self._peers.get_connection(address)
@@ -171,7 +190,8 @@ class WindowDelivery:
             if forwarding:
                 forwarding.cancel()
             forwarded_version = self._get_version()
-            outdated = [agent for agent in self._list_agents() if self._agent_versions.get(agent) != forwarded_version]
+            agents = self._list_all_agents()
+            outdated = [agent for agent in agents if self._agent_versions.get(agent) != forwarded_version]
             request = DeliverWindows(update=self._build_update(), needs_confirmation=False)
             forwarding = group.create_task(self._retry_delivery(request, outdated, None))
 

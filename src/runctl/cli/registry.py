@@ -38,7 +38,7 @@ COMMANDS = {
     "describe run": "runs:describe_run",
     "tag": "runs:tag_run",
     "get gaps": "runs:list_gaps",
-    "report uptime": "runs:report_uptime",
+    "report uptime": "uptime:report_uptime",
     "exclude": "exclusions:exclude_slots",
     "include": "exclusions:include_slots",
     "get exclusions": "exclusions:list_exclusions",

@@ -1,10 +1,10 @@
-"""Commands that read the run registry, gaps and uptime."""
+"""Commands that read the run registry and gaps."""
 
 from typing import Annotated
 
 import typer
 
-from runctl.api.schemas.runs import ExclusionInfo, GapInfo, ProcessAbsenceInfo, RunInfo, SlotLoss, TagChoice, UptimeInfo
+from runctl.api.schemas.runs import ExclusionInfo, GapInfo, ProcessAbsenceInfo, RunInfo, SlotLoss, TagChoice
 from runctl.api.targets import parse_slots_argument
 from runctl.cli.exclusions import EXCLUSION_COLUMNS
 from runctl.cli.options import BeforeNumberOption, RequestIdOption, SearchOption, create_client, parse_optional_tick
@@ -13,13 +13,12 @@ from runctl.cli.output import (
     build_tick_formatter,
     format_fields,
     format_table,
-    format_value,
     print_notice,
     print_result,
     print_table,
 )
 from runctl.model.formatting import format_duration
-from runctl.model.ticks import convert_tick_to_time, to_seconds
+from runctl.model.ticks import to_seconds
 
 RUN_COLUMNS: list[Column[RunInfo]] = [
     "number",
@@ -138,19 +137,3 @@ def list_gaps(
     print_table(gaps, [*columns, ("length_s", lambda gap: to_seconds(gap.end_tick - gap.start_tick)), "is_open"])
     if (run, dump, start) == (None, None, None) and all(gap.start_tick for gap in gaps):
         print_notice("Only the period of the latest runs and dumps is listed; use --from or --to for earlier ones.")
-
-
-def report_uptime(start: FromOption = None, end: ToOption = None) -> None:
-    """Report live time per module, and downtime by cause. The default period starts with the first run."""
-    client = create_client()
-    report = client.report_uptime(parse_optional_tick(start), parse_optional_tick(end))
-    columns: list[Column[UptimeInfo]] = [
-        ("module", lambda row: row.module or "(detector)"),
-        ("live_slot_time", lambda row: f"{row.live_fraction:.3%}"),
-        ("all_slots_live", lambda row: f"{row.all_live_fraction:.3%}"),
-        (f"meets_{report.goal:.0%}", lambda row: row.meets_goal),
-        ("downtime_slot_s", lambda row: [f"{cause}={seconds:.1f}" for cause, seconds in row.downtime_slot_s.items()]),
-    ]
-    utc_offset_s, ticks = client.get_clock().utc_offset_s, (report.start_tick, report.end_tick)
-    period = " to ".join(format_value(convert_tick_to_time(tick, utc_offset_s)) for tick in ticks)
-    print_result(report, f"Uptime from {period}\n\n{format_table([*report.modules, report.detector], columns)}")

@@ -9,9 +9,11 @@ from runctl.controller.alerts import AlertRecorder
 from runctl.controller.archive.reconciler import ArchiveReconciler
 from runctl.controller.capacity_monitor import CapacityMonitor
 from runctl.controller.clock_health import ClockHealth
+from runctl.controller.dump_readiness import DumpReadiness
 from runctl.controller.health import ClusterHealth, select_known_conditions
 from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.lag import LagEstimator
+from runctl.controller.live_time import LiveTimeRecorder
 from runctl.controller.observations import SlotObserver
 from runctl.controller.processes.absence_observer import AbsenceObserver
 from runctl.controller.processes.failures import FailureRecorder
@@ -21,6 +23,7 @@ from runctl.controller.processes.rollout_records import RolloutRecorder
 from runctl.controller.processes.service import ProcessService
 from runctl.controller.processes.transition_reports import TransitionReports
 from runctl.controller.processes.transitions import TransitionReconciler
+from runctl.controller.processes.trigger_readiness import TriggerReadiness
 from runctl.controller.publisher import DesiredStatePublisher
 from runctl.controller.queries import HealthQueries, ServerQueries, SlotQueries
 from runctl.controller.record_closer import RecordCloser
@@ -264,7 +267,13 @@ class ActiveTerm:
         self.publisher.senders += [agents.send_spec_version, replicas.send_desired_state, transitions.forget_agent]
         rejected_keys = RejectedKeyMonitor(membership, agents, self._progress, self._clock, self._network)
         self._condition_sources.append(rejected_keys.list_conditions)
-        return [rejected_keys, replicas, transitions, restart, failures, self._followers]
+        live_time = self._create_live_time_recorder(agents)
+        return [rejected_keys, replicas, transitions, restart, failures, self._followers, live_time]
+
+    def _create_live_time_recorder(self, agents: AgentTable) -> Reconciler:
+        dumps = DumpReadiness(self.membership, self._progress, self._requests, self._outcomes)
+        triggers = TriggerReadiness(self.store, self.membership, agents, self._followers)
+        return LiveTimeRecorder(self.store, self.membership, self._clock, [dumps.build_summary, triggers.build_summary])
 
     def _create_archive_reconciler(self) -> ArchiveReconciler:
         archive = ArchiveReconciler(

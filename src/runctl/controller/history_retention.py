@@ -13,6 +13,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, Table
 from runctl.etcd.shift_tables import ALARM_HISTORY, COMMAND_INDEX, COMMANDS, SAMPLES
 from runctl.etcd.store import Entry, StoreUnavailableError, Transaction
+from runctl.runs.live_time_records import LIVE_TIME
 
 PRUNE_INTERVAL_S = 900.0
 PAGE_SIZE = 500
@@ -22,6 +23,8 @@ MAX_RECORD_COUNTS: dict[Table[Any], int] = {
     ALARM_HISTORY: 10_000,
     COMMAND_INDEX: 50_000,
     SAMPLES: 20_000,
+    # One record for each day.
+    LIVE_TIME: 3_660,
 }
 
 

@@ -9,12 +9,15 @@ from collections.abc import Container, Iterable, Mapping
 from msgspec import Struct
 
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 
 # For each slot, the ticks that have not been processed, in order. The last range ends at MAX_TICK.
 UnreadRanges = dict[SlotId, list[TickRange]]
 # The state of a follower that has stored none.
 EMPTY_STATE = "{}"
+# A follower that keeps up can be behind by its checkpoint interval and a few progress reports.
+MIN_LAG_LIMIT_S = 3.0
 
 
 class Checkpoint(Struct, frozen=True):
@@ -37,6 +40,11 @@ class FollowerStatus(Struct, frozen=True):
     slot_count: int
     # The most seconds of saved data that any one of its slots has after the checkpoint.
     lag_s: float
+
+
+def derive_lag_limit_s(spec: ClusterSpec) -> float:
+    """Return the lag beyond which a trigger's alert comes too late for the whole look-back."""
+    return max(MIN_LAG_LIMIT_S, spec.ring_depth_s - spec.dump.pretrigger_s)
 
 
 def find_live_position(checkpoint: Checkpoint, ignored_slots: Container[SlotId] = ()) -> Tick:

@@ -6,7 +6,7 @@ requested ticks, or was readable and had none to save. A missing or late observa
 
 import math
 from bisect import bisect_left
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -105,6 +105,18 @@ class OutcomeTracker:
 
     def has_observed_slots(self, slots: Set[SlotId]) -> bool:
         return self._histories.keys() >= slots
+
+    def get_progress_time(self, slot: SlotId) -> float:
+        """Return the latest time at which `slot` is known to have saved, or been readable with nothing to save."""
+        return history.progress_time if (history := self._histories.get(slot)) else -math.inf
+
+    def list_overrunning_slots(self, now: float) -> set[SlotId]:
+        expiry_times = self._expiry_times.items()
+        return {slot for (slot, outcome), time in expiry_times if outcome is SlotOutcome.OVERRUNNING and time > now}
+
+    def get_recent_losses(self) -> Mapping[SlotId, list[TickRange]]:
+        """Return each slot's lost ranges of about the last LOSS_WINDOW_S. They may overlap."""
+        return self._lost_ranges
 
     def record_observation(self, observation: SlotObservation, now: float, timing: Timing) -> None:
         slot = observation.slot

@@ -22,6 +22,10 @@ from runctl.sdk.follower_state import decode_state, encode_state
 logger = logging.getLogger(__name__)
 
 CHECKPOINT_INTERVAL_S = 1.0
+# After a stall, the first checkpoint still has the position from before it. The next one follows this much later,
+# because until it does, the time since the stall counts as supernova dead time.
+RECOVERY_CHECKPOINT_INTERVAL_S = 0.3
+MIN_STALL_S = 2.5
 # A follower that does not require its checkpoint starts without it after this long.
 CHECKPOINT_WAIT_S = 0.5
 # After a batch of this size, more data is probably readable already.
@@ -69,7 +73,7 @@ class SlotFollower:
         return list(self._unread)
 
     def __iter__(self) -> Iterator[Batch]:
-        save_time = time.monotonic()
+        save_time, interval_s = time.monotonic(), CHECKPOINT_INTERVAL_S
         blocks: list[Block] = []
         while True:
             if self._save and self._save.done():
@@ -77,7 +81,8 @@ class SlotFollower:
                 self._save = None
             # This runs after every batch, so that a state that cannot be stored fails at the batch that caused it.
             encoded_state = encode_state(self.state)
-            if self._save is None and time.monotonic() - save_time >= CHECKPOINT_INTERVAL_S:
+            if self._save is None and (elapsed_s := time.monotonic() - save_time) >= interval_s:
+                interval_s = RECOVERY_CHECKPOINT_INTERVAL_S if elapsed_s > MIN_STALL_S else CHECKPOINT_INTERVAL_S
                 request = self._request.model_copy(update={"unread": dict(self._unread), "state": encoded_state})
                 self._save, save_time = self._start_save(request), time.monotonic()
             has_backlog = sum(block.size_bytes for block in blocks) >= _BACKLOG_BATCH_BYTES

@@ -1,8 +1,13 @@
 """A calibration source learns of each dump's start and end, with or without the control plane."""
 
 import json
+import os
+import signal
 import time
 
+from runctl.agent.output import get_output_path
+from runctl.model.identifiers import NodeKind
+from runctl.sim.faults import list_process_targets
 from tests.support.declared_processes import build_shell_process, wait_for_replicas
 from tests.support.promises import check_promises
 from tests.support.waiting import wait_until
@@ -50,3 +55,30 @@ def test_processes_are_told_of_a_dump_without_the_control_plane_and_after_a_rest
     cluster.client.send_alert(alert.alert_id)
     check_promises(cluster)
     assert len(python_path.read_text().splitlines()) == 2
+
+
+def test_a_server_without_slots_is_told_and_its_restarted_agent_still_knows_the_dump(start_cluster, tmp_path):
+    """The alert's direct path must not end at the readout servers, and the pulser must not resume with its restart."""
+    events_path = tmp_path / "events"
+    events_path.touch()
+    pulser = build_shell_process("pulser", f"exec cat <&4 >> {events_path}", placement={"site": "surface"})
+    cluster = start_cluster("small", {"processes": [pulser], "dump.duration_s": 15, "dump.pretrigger_s": 0})
+
+    def list_events():
+        return [json.loads(line)["event"] for line in events_path.read_text().splitlines()]
+
+    replica = wait_for_replicas(cluster)["pulser-0"]
+    assert cluster.spec.servers_by_name[replica.server].slot_capacity == 0
+    cluster.inject_fault("pause", *list_process_targets(cluster.spec, NodeKind.CONTROLLER, NodeKind.ETCD))
+    cluster.client.send_alert()
+    wait_until(lambda: list_events() == ["dump_start"], timeout_s=5)
+
+    cluster.inject_fault("kill", f"process/agent-{replica.server}")
+    output_path = get_output_path(cluster.get_server_directory(replica.server), f"agent-{replica.server}")
+    wait_until(lambda: output_path.exists() and "adopting pulser-0" in output_path.read_text())
+    os.kill(replica.pid, signal.SIGKILL)
+    wait_until(lambda: list_events() == ["dump_start", "dump_start", "dump_end"])
+
+    cluster.restore("all")
+    cluster.wait_until_healthy()
+    check_promises(cluster)

@@ -89,3 +89,18 @@ def test_a_version_that_never_becomes_ready_halts_its_rollout(cluster):
     assert "ready_timeout_s=3" in wait_until(lambda: find_condition(cluster, "rollout_halted/unready")).cause
     assert time.monotonic() - start_time > 3
     wait_until(lambda: list_running_versions(cluster) == ["good"])
+
+
+def test_a_version_that_fits_on_no_server_halts_its_rollout(cluster):
+    config = cluster.read_config()
+    server = config["sites"][-1]["racks"][0]["servers"][0]
+    server["cpus"] = 4
+    placement, environment = {"server": server["name"]}, {"VERSION": "good"}
+    good = build_shell_process("large", "exec sleep 1000", placement=placement, environment=environment)
+    cluster.apply_config(config | {"processes": [good]})
+    wait_for_replicas(cluster)
+    oversized = good | {"resources": {"cpus": 8}, "ready_timeout_s": 3, "environment": {}}
+    declare_processes(cluster, oversized)
+    assert "no server had its resources" in wait_until(lambda: find_condition(cluster, "rollout_halted/large")).cause
+    declare_processes(cluster, oversized | {"replicas": 2})
+    wait_until(lambda: list_running_versions(cluster) == ["good", "good"])

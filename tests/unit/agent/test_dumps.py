@@ -4,6 +4,7 @@ import json
 
 from runctl.agent.dump_announcer import DumpAnnouncer
 from runctl.agent.dumps import DumpTracker
+from runctl.agent.monitor_protocol import ActiveDump
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Schedule, Window
 from runctl.model.ticks import to_ticks
@@ -16,8 +17,10 @@ def build_window(accepted_s, stop_s):
     )
 
 
-def list_events(inputs_by_time):
+def list_events(inputs_by_time, adopted=None):
     tracker, announcer, events = DumpTracker(), DumpAnnouncer(), []
+    if adopted:
+        tracker.adopt_dump(adopted)
     for now in range(300):
         if isinstance(item := inputs_by_time.get(now), Schedule):
             tracker.observe_schedule(item, to_ticks(1000 + now), now)
@@ -42,3 +45,10 @@ def test_a_window_from_a_clock_that_was_a_day_ahead_does_not_prolong_the_dump():
     wrong = build_window(87_400, 87_500)
     corrected = Schedule(windows=(wrong, build_window(1000, 1100)))
     assert list_events({0: wrong, 3: corrected}) == [(0, "dump_start"), (100, "dump_end")]
+
+
+def test_a_restarted_agent_keeps_the_dump_of_its_monitors_until_a_schedule_corrects_it():
+    adopted = ActiveDump(to_ticks(995), to_ticks(1100), end_time=100)
+    assert list_events({5: Schedule()}, adopted) == [(0, "dump_start"), (100, "dump_end")]
+    cancelled = Schedule(windows=(build_window(1000, 1010),))
+    assert list_events({10: cancelled}, adopted) == [(0, "dump_start"), (10, "dump_end")]

@@ -29,6 +29,8 @@ _DECIMAL_SCHEMA = WithJsonSchema({"type": "string", "pattern": "^[0-9]+$"})
 
 # Integers in Python and decimal strings in JSON, because they exceed 2^53.
 JsonTick = Annotated[Tick, Field(ge=0, le=MAX_TICK), _DECIMAL_SERIALIZER, _DECIMAL_SCHEMA]
+# A tick in a query string.
+QueryTick = Annotated[Tick, Field(ge=0, le=MAX_TICK)]
 JsonTickCount = Annotated[int, Field(ge=0), _DECIMAL_SERIALIZER, _DECIMAL_SCHEMA]
 Name = Annotated[str, AfterValidator(validate_name)]
 # A name to look up. It is not validated, so that a misspelt one gets a suggestion.

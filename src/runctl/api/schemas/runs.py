@@ -19,6 +19,7 @@ from runctl.api.schemas.base import (
 from runctl.model.control import MAX_RUN_DURATION_S, MIN_RUN_DURATION_S, DeferredAction, PartitionState, RunState
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.live_time import LiveState
 from runctl.model.names import MAX_SLOT_COUNT
 
 MAX_COMMENT_LENGTH = 1000
@@ -281,9 +282,32 @@ class UptimeInfo(ResponseModel):
     downtime_slot_s: dict[str, float]
 
 
+class DeadIntervalInfo(ResponseModel):
+    """`dead_s` is less than the interval's length if several short intervals were merged into it."""
+
+    start_tick: JsonTick
+    end_tick: JsonTick
+    cause: LiveState
+    dead_s: float
+    subject: str
+
+
 class UptimeReport(ResponseModel):
+    """`supernova_live_fraction` is the share of time in which a burst would have been seen and completely dumped.
+
+    The period's seconds are the sum of `supernova_live_s`, `supernova_dead_s` and `supernova_pending_s`. The last is
+    its end that is not decided yet, which the fraction leaves out. `supernova_unwatched_s` is the part of the live time
+    in which no required follower was declared. `supernova_dead_intervals` has the latest 1,000 at most.
+    """
+
     start_tick: JsonTick
     end_tick: JsonTick
     goal: float
     detector: UptimeInfo
     modules: list[UptimeInfo]
+    supernova_live_fraction: float
+    supernova_live_s: float
+    supernova_unwatched_s: float
+    supernova_pending_s: float
+    supernova_dead_s: dict[LiveState, float]
+    supernova_dead_intervals: list[DeadIntervalInfo]

@@ -8,12 +8,17 @@ from fastapi.responses import PlainTextResponse
 from msgspec.structs import replace
 
 from runctl.api_server.auth import Viewer
-from runctl.api_server.context import Context
+from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.live_time import read_recent_segments
 from runctl.api_server.metrics import MetricSet
 from runctl.api_server.run_registry import RunRegistry, read_snapshot
 from runctl.api_server.status_cache import StatusCache
+from runctl.etcd.replica_tables import REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import StoreUnavailableError
+from runctl.model.processes import format_replica_name
+from runctl.model.replica_alarms import ReplicaAlarm
 from runctl.protocol.maintenance import GetDisks
+from runctl.protocol.processes import GetProcesses
 from runctl.protocol.queries import GetServers, GetSlots
 from runctl.transport.errors import TransportError
 
@@ -28,16 +33,33 @@ async def get_metrics(context: Context, _: Viewer) -> Response:
     metrics = MetricSet()
     status = (await context.get_service(StatusCache).get_snapshot()).status
     metrics.add_status(status)
+    metrics.add_followers(context.spec, status)
+    processes = None
     if status.active_controller:
         with contextlib.suppress(TransportError):
             metrics.add_servers((await context.controller.call(GetServers())).servers)
             metrics.add_disks((await context.controller.call(GetDisks())).disks)
             metrics.add_slots((await context.controller.call(GetSlots())).slots)
+            processes = (await context.controller.call(GetProcesses())).processes
+            metrics.add_processes(context.spec, processes)
     if status.is_store_available:
         with contextlib.suppress(StoreUnavailableError):
             registry = context.get_service(RunRegistry)
             # A settled record has only the losses in the index, so the counter does not fall without a controller.
             runs = [replace(run, is_settled=True) for run in await registry.list_runs()]
             dumps = [replace(dump, is_settled=True) for dump in await registry.list_dumps()]
-            await asyncio.to_thread(metrics.add_losses, runs, dumps, await read_snapshot(context, []))
+            snapshot = await read_snapshot(context, [])
+            await asyncio.to_thread(metrics.add_losses, runs, dumps, snapshot)
+            metrics.add_live_time(await read_recent_segments(context, snapshot.present_tick))
+            if processes is not None:
+                metrics.add_feeds(context.spec, processes, await _read_replica_alarms(context))
     return Response(await asyncio.to_thread(metrics.encode), media_type=_MEDIA_TYPE)
+
+
+async def _read_replica_alarms(context: ApiContext) -> dict[str, ReplicaAlarm]:
+    entries = (await context.store.get_range(REPLICA_ALARMS.prefix, REPLICA_ALARMS.prefix_end)).entries
+    return {
+        format_replica_name(*parse_replica_key(REPLICA_ALARMS, key)): REPLICA_ALARMS.decode(value)
+        for key, value, _ in entries
+        if value
+    }

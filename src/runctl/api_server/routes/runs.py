@@ -1,13 +1,12 @@
-"""The run registry, gaps and uptime."""
+"""The run registry and gaps."""
 
 import asyncio
 from typing import Annotated
 
 from fastapi import APIRouter, Depends
-from pydantic import Field
 
 from runctl.api.errors import BadInputError, TooLargeError
-from runctl.api.schemas.base import NormalizedName
+from runctl.api.schemas.base import NormalizedName, QueryTick
 from runctl.api.schemas.events import MAX_ROW_LIMIT
 from runctl.api.schemas.runs import (
     GapGroup,
@@ -19,7 +18,6 @@ from runctl.api.schemas.runs import (
     StoredRecord,
     TagChoice,
     TagRunRequest,
-    UptimeReport,
 )
 from runctl.api.targets import parse_slots_argument, resolve_partition
 from runctl.api_server.auth import Operator, Viewer
@@ -45,15 +43,12 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.accounting import CaptureSnapshot, LogGap, list_all_gaps, list_record_gaps
 from runctl.runs.coverage import list_record_modules
 from runctl.runs.tables import DUMPS, RUNS
-from runctl.runs.uptime import UPTIME_GOAL, compute_uptime
 
 router = APIRouter()
 
 # Limits on the number of runs and dumps times the number of slots, which is about the number of gap rows.
 DEFAULT_GAP_QUERY_SIZE = 20_000
 MAX_GAP_QUERY_SIZE = 200_000
-
-QueryTick = Annotated[Tick, Field(ge=0, le=MAX_TICK)]
 
 
 @router.get("/partitions")
@@ -187,24 +182,6 @@ async def list_gaps(
 async def list_gap_groups(_: Viewer, gaps: Annotated[list[GapInfo], Depends(list_gaps)]) -> list[GapGroup]:
     """List the ranges of `GET /gaps`, with one row for the slots whose gaps agree to the second."""
     return await asyncio.to_thread(group_gaps, gaps)
-
-
-@router.get("/reports/uptime")
-async def report_uptime(
-    context: Context, _: Viewer, start_tick: QueryTick | None = None, end_tick: QueryTick = MAX_TICK
-) -> UptimeReport:
-    """Report live time and downtime by cause. The default range is from the start of the first run to the present."""
-    runs = await context.get_service(RunRegistry).list_runs()
-    snapshot = await read_snapshot(context, runs)
-    end_tick = min(end_tick, snapshot.present_tick)
-    if start_tick is None:
-        start_tick = min([end_tick, *(run.start_tick for run in runs)])
-    if start_tick > end_tick:
-        raise BadInputError(f"start_tick={start_tick} is after end_tick={end_tick}")
-    detector, modules = await asyncio.to_thread(compute_uptime, runs, snapshot, context.spec, start_tick, end_tick)
-    return UptimeReport.model_validate(
-        {"start_tick": start_tick, "end_tick": end_tick, "goal": UPTIME_GOAL, "detector": detector, "modules": modules}
-    )
 
 
 async def _list_detector_gaps(

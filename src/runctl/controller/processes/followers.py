@@ -16,16 +16,14 @@ from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replic
 from runctl.etcd.store import Transaction
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
 from runctl.model.extents import list_extent_ranges
-from runctl.model.followers import Checkpoint, FollowerStatus, find_live_position
+from runctl.model.followers import Checkpoint, FollowerStatus, derive_lag_limit_s, find_live_position
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Address
 from runctl.model.processes import format_replica_name
-from runctl.model.ticks import MIN_TICK, Tick, count_ticks, intersect_ranges, to_seconds
+from runctl.model.ticks import MIN_TICK, Tick, count_ticks, intersect_ranges, to_seconds, to_ticks
 from runctl.runs.transitions import get_partition_spec
 
 SCAN_INTERVAL_S = 1.0
-# A follower that keeps up can be behind by its checkpoint interval and a few progress reports.
-MIN_LAG_LIMIT_S = 3.0
 # Followers go on working while etcd is down, but their checkpoints show that only this long after it has returned.
 CHECKPOINT_RECOVERY_S = 3.0
 
@@ -46,6 +44,8 @@ class FollowerMonitor:
         self._heartbeats: dict[str, tuple[Tick, float]] = {}
         # The last monotonic time at which each front-end was faulty.
         self._fault_times: dict[Address, float] = {}
+        # The present tick at which `progress` was measured.
+        self._scan_tick = MIN_TICK
         self.statuses: list[FollowerStatus] = []
         # By replica name.
         self.progress: dict[str, FollowerProgress] = {}
@@ -60,10 +60,23 @@ class FollowerMonitor:
             if not self._store.is_reachable or get_monotonic_time() - scan_time > 2 * SCAN_INTERVAL_S:
                 self._outage_time = self._membership.clock.time
 
+    def are_checkpoints_current(self) -> bool:
+        """Return False while an outage of etcd, or a change of controller, can explain an old checkpoint."""
+        return self._store.is_reachable and self._membership.clock.time - self._outage_time > CHECKPOINT_RECOVERY_S
+
+    def find_processed_tick(self, name: str, checkpoint: Checkpoint, present_tick: Tick) -> Tick:
+        """Return the tick up to which replica `name` is known to have processed all that it could get."""
+        if checkpoint.is_live:
+            return Tick(present_tick - to_ticks(self._compute_live_lag(checkpoint)))
+        # The lag behind saved data costs too much to measure more often than once in a scan.
+        progress = self.progress.get(name)
+        return Tick(self._scan_tick - to_ticks(progress.lag_s)) if progress else MIN_TICK
+
     async def _assess_followers(self) -> None:
         statuses, progress = [], {}
         replica_counts = {process.name: process.replicas for process in self._membership.spec.processes}
-        is_current = self._membership.clock.time - self._outage_time > CHECKPOINT_RECOVERY_S
+        is_current, lag_limit_s = self.are_checkpoints_current(), derive_lag_limit_s(self._membership.spec)
+        scan_tick = self._clock.get_present_tick() or MIN_TICK
         for key, checkpoint in sorted(self._mirror.get_view(CHECKPOINTS).values.items()):
             process, index = parse_replica_key(CHECKPOINTS, key)
             if index < replica_counts.get(process, 0):
@@ -72,12 +85,13 @@ class FollowerMonitor:
                     self._compute_live_lag(checkpoint) if checkpoint.is_live else self._compute_saved_lag(checkpoint)
                 )
                 # A follower that hangs between runs has no saved data to fall behind on.
-                if (silence_s := self._measure_silence(name, checkpoint)) > self._get_lag_limit_s():
+                if (silence_s := self._measure_silence(name, checkpoint)) > lag_limit_s:
                     lag_s = max(lag_s, silence_s)
                 statuses.append(FollowerStatus(name, process, len(checkpoint.unread), lag_s))
                 processed_tick = max((unread[-1][0] for unread in checkpoint.unread.values() if unread), default=0)
-                progress[name] = FollowerProgress(lag_s, self._get_lag_limit_s(), processed_tick, is_current)
+                progress[name] = FollowerProgress(lag_s, lag_limit_s, processed_tick, is_current)
                 await asyncio.sleep(0)
+        self._scan_tick = scan_tick
         self.statuses[:] = statuses
         self.progress.clear()
         self.progress.update(progress)
@@ -119,11 +133,6 @@ class FollowerMonitor:
                 saved = [(MIN_TICK, self._table.get_trimmed_tick(slot, stream)), *list_extent_ranges(extents)]
                 tick_count = max(tick_count, count_ticks(intersect_ranges(unread, saved)))
         return to_seconds(tick_count)
-
-    def _get_lag_limit_s(self) -> float:
-        """Return the lag beyond which a trigger's alert comes too late for the whole look-back."""
-        spec = self._membership.spec
-        return max(MIN_LAG_LIMIT_S, spec.ring_depth_s - spec.dump.pretrigger_s)
 
     def _list_lag_conditions(self) -> Iterator[Condition]:
         spec = self._membership.spec

@@ -60,6 +60,8 @@ class ProcessPlan:
     removals: list[str] = field(default_factory=list)
     # False while some replica is not as declared, whether or not this plan changes it.
     is_converged: bool = True
+    # By process name: a replica that keeps its old version, because no server has the resources for the new one.
+    oversized_replicas: dict[str, str] = field(default_factory=dict)
 
 
 def build_template(process: ProcessSpec) -> ProcessSpec:
@@ -179,6 +181,8 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
                 loads.processes[old.server].remove(old.process)
             loads.processes[server].append(version)
             plan.placements.append(ReplicaPlacement(version, index, server, cause))
+        elif old and old.process != version and old.server in eligible:
+            plan.oversized_replicas.setdefault(process.name, old.name)
 
 
 def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan) -> dict[int, str]:

@@ -95,6 +95,7 @@ class ReplicaReconciler:
             return True
         snapshot = self._build_snapshot(assessment)
         plan = plan_processes(snapshot)
+        self._rollouts.observe_oversized_replicas(plan.oversized_replicas)
         await self._commit_plan(plan)
         self.planned_generation = snapshot.spec.generation
         used_servers = (server for server, replicas in self._replicas_by_server.items() if replicas)

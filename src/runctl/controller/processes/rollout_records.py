@@ -65,6 +65,9 @@ class RolloutRecorder:
         are_stored = all(await asyncio.gather(*(self._commit_record(*change) for change in changes.items())))
         return assessment if are_stored and self._membership.spec is spec else None
 
+    def observe_oversized_replicas(self, replicas_by_process: Mapping[str, str]) -> None:
+        self._tracker.observe_oversized_replicas(replicas_by_process, self._membership.clock.time)
+
     def list_conditions(self) -> Iterator[Condition]:
         for record in self._view.values.values():
             if record.failure:

@@ -6,7 +6,7 @@ a new controller starts the waits again and forgets no verdict.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -71,6 +71,13 @@ class _ReplicaHistory:
 class RolloutTracker:
     def __init__(self) -> None:
         self._histories: dict[str, _ReplicaHistory] = {}
+        # By process name: a replica for whose new version no server has the resources, and since when that is so.
+        self._oversized: dict[str, tuple[str, float]] = {}
+
+    def observe_oversized_replicas(self, replicas_by_process: Mapping[str, str], now: float) -> None:
+        self._oversized = {
+            process: self._oversized.get(process, (name, now)) for process, name in replicas_by_process.items()
+        }
 
     def observe_replica(self, replica: ReplicaObservation, now: float) -> None:
         record, status, progress = replica
@@ -104,6 +111,7 @@ class RolloutTracker:
             self.observe_replica(replica, now)
         if record.failure and record.failure.version != version:
             record = replace(record, failure=None)
+            self._oversized.pop(process.name, None)
         if record.good_version is None:
             # A version that is replaced within `min_ready_s` of its first start is still better than a failed one.
             versions = (replica.record.process for replica in replicas if replica.is_ready)
@@ -116,7 +124,8 @@ class RolloutTracker:
         # Without a good version there is nothing to return to, and the agents keep restarting this one.
         if record.good_version and not record.failure:
             failures = (self._find_failure(process, replica, now) for replica in updated)
-            record = replace(record, failure=next(filter(None, failures), None))
+            failure = next(filter(None, failures), None) or self._find_placement_failure(process, now)
+            record = replace(record, failure=failure)
         is_complete = bool(updated) and len(updated) == len(replicas) and not unproven and not record.failure
         if is_complete and (record.good_version is None or any(map(self._has_processed_data, updated))):
             record = RolloutRecord(good_version=version)
@@ -132,6 +141,14 @@ class RolloutTracker:
         history = self._histories[replica.record.name]
         processing_s = history.last_advance_time - history.first_advance_time
         return replica.progress is None or processing_s >= replica.progress.lag_limit_s
+
+    def _find_placement_failure(self, process: ProcessSpec, now: float) -> RolloutFailure | None:
+        """A version that fits on no server never runs, so none of its replicas can fail."""
+        name, start_time = self._oversized.get(process.name, ("", now))
+        if now - start_time <= process.ready_timeout_s:
+            return None
+        cause = f"no server had its resources within ready_timeout_s={process.ready_timeout_s:g}"
+        return RolloutFailure(build_template(process), name, cause)
 
     def _find_failure(self, process: ProcessSpec, replica: ReplicaObservation, now: float) -> RolloutFailure | None:
         history = self._histories[replica.record.name]

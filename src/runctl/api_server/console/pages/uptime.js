@@ -1,11 +1,12 @@
-// Live time per module and downtime by cause, with the gaps of the same period.
+// Uptime per module and supernova live time, each with its causes, and the gaps of the same period.
 
 import { Button, Panel, Placeholder } from "../components/basic.js";
+import { LoadedList } from "../components/lists.js";
 import { Table } from "../components/table.js";
-import { formatTick, renderValue } from "../components/values.js";
+import { FieldList, formatTick, renderValue } from "../components/values.js";
 import { buildPath } from "../core/api.js";
 import { SCAN_INTERVAL_MS, getPresentTimeMs } from "../core/cluster.js";
-import { convertTimeToTick } from "../core/format.js";
+import { convertTimeToTick, formatIdentifier } from "../core/format.js";
 import { getResource } from "../core/resource.js";
 import { getParameter, setParameters } from "../core/router.js";
 import { html, useState } from "../core/view.js";
@@ -19,6 +20,14 @@ const COLUMNS = [
   { name: "all_live_fraction", label: "All slots live" },
   "meets_goal",
   { name: "downtime_slot_s", width: 5 },
+];
+
+const INTERVAL_COLUMNS = [
+  "start_tick",
+  "end_tick",
+  { name: "cause", render: (row) => formatIdentifier(row.cause) },
+  { name: "dead_s", label: "Dead time" },
+  "subject",
 ];
 
 const formatPastTime = (hours) => new Date(getPresentTimeMs() - 3_600_000 * hours).toISOString().slice(0, 16);
@@ -48,6 +57,36 @@ function PeriodControls({ from, to }) {
   `;
 }
 
+function SupernovaLiveTime({ report, resource }) {
+  const unwatchedText = renderValue("unwatched_s", report.supernova_unwatched_s);
+  const values = {
+    supernova_live_fraction: report.supernova_live_fraction,
+    live_time_s: report.supernova_live_s,
+    dead_time_s: report.supernova_dead_s,
+  };
+  return html`
+    <${Panel} id="live-time" title="Supernova live time" resources=${[resource]}>
+      <${FieldList} values=${values} />
+      ${
+        report.supernova_unwatched_s > 0 &&
+        html`<${Placeholder}>
+          For ${unwatchedText} of the live time no required follower was declared, so a dump needed an alert from
+          elsewhere.
+        <//>`
+      }
+    <//>
+    <${LoadedList}
+      title="Supernova dead time"
+      prefix="dead-"
+      rows=${report.supernova_dead_intervals.toReversed()}
+      columns=${INTERVAL_COLUMNS}
+      getKey=${(row) => `${row.start_tick}/${row.cause}`}
+      emptyText="No dead time in this period."
+      pageSize=${10}
+    />
+  `;
+}
+
 export function UptimePage() {
   const [defaultFrom] = useState(() => formatPastTime(PERIODS_H["8 h"]));
   const [from, to] = [getParameter("from") || defaultFrom, getParameter("to")];
@@ -69,6 +108,7 @@ export function UptimePage() {
         getKey=${(row) => row.module ?? ""}
       />
     <//>
+    ${report && html`<${SupernovaLiveTime} report=${report} resource=${resource} />`}
     ${report && html`<${Gaps} filters=${gapFilters} intervalMs=${SCAN_INTERVAL_MS} />`}
   `;
 }
