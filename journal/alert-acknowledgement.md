@@ -48,6 +48,9 @@ shortened the look-back of a trigger that the client had fixed, so the rule was 
 Asking the controller for unrecorded alerts would make `run stop` depend on it, and asking every agent would add a whole
 delivery to each command. A command asks one agent in each of up to nine racks, and records what a majority holds. An alert that
 reached only a few racks can escape that, so recording an alert also defers the exclusions that began after its acceptance.
+Writers at first obeyed such an exclusion until then. With commits of 1 to 2 s, 4 of 64 simulated seeds recorded the alert over a ring's
+depth later, and lost those ticks as `ring_overrun`. A writer now applies the same rule to the alerts that it holds, in a
+chain: the first attempt missed that a deferred exclusion is then later than the next alert too.
 
 ## Load
 

@@ -159,3 +159,22 @@ def test_alert_that_one_agent_holds_defers_a_stop():
                 assert read_control(cluster).runs[1].deferred_action is DeferredAction.STOP
 
     run_health_script(play_script)
+
+
+def test_exclusion_that_commits_before_an_earlier_alert_is_recorded_loses_nothing():
+    """Recording the alert defers the exclusion, but only after the excluded slot's ticks have left the ring."""
+
+    async def play_script(cluster, operator):
+        first_server, second_server, _ = get_api_servers(cluster)
+        # The scenario's own commands and dumps end first.
+        await asyncio.sleep(12)
+        for _ in faults.kill_nodes(cluster, cluster.list_names(NodeKind.CONTROLLER)):
+            with cut_links(cluster, ["c0"], [STORE_HOST]):
+                alert = operator.build_alert(0)
+                await first_server.dispatcher.dispatch_alert(replace(alert, stop_tick=alert.stop_tick + to_ticks(3)))
+                await asyncio.sleep(0.5)
+                await second_server.commit_change(exclude_slot)
+                assert [exclusion.applies_to_dumps for exclusion in read_control(cluster).exclusions][-1]
+                await asyncio.sleep(OUTAGE_S)
+
+    run_script(play_script, max_age_s=0.5)

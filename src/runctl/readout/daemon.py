@@ -5,8 +5,6 @@ import contextlib
 import itertools
 from collections.abc import Awaitable
 
-from msgspec.structs import replace
-
 from runctl.capacity.probes import add_probe_handlers
 from runctl.frontend.client import FrontendClient
 from runctl.frontend.clock import POLL_TIMEOUT_S, ProcessClock
@@ -24,6 +22,7 @@ from runctl.protocol.windows import HeldSlots, SetWindows
 from runctl.readout.confirmation import confirm_leases
 from runctl.readout.following import FollowerService
 from runctl.readout.slots import CaptureSet
+from runctl.runs.exclusions import add_alert_windows
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
@@ -103,7 +102,7 @@ class Readout:
 
     def _reconcile_slots(self) -> None:
         if self._assignment and self._schedule:
-            schedule = replace(self._schedule, windows=(*self._schedule.windows, *self._alert_windows))
+            schedule = add_alert_windows(self._schedule, self._alert_windows, self._assignment.grid_ticks)
             self._followers.prepare_assignment(schedule)
             self.slots.set_desired_state(self._assignment, schedule)
 

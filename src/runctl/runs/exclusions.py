@@ -1,13 +1,13 @@
 """Excluding slots from runs and dumps, and including them again."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from runctl.model.control import Alert, ControlRecord
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId
-from runctl.model.schedule import Exclusion
+from runctl.model.schedule import Exclusion, Schedule, Window
 from runctl.model.ticks import MAX_TICK, Tick
 from runctl.runs.change import ControlChange
 from runctl.transport.errors import RefusedError
@@ -55,7 +55,7 @@ def apply_deferred_exclusions(change: ControlChange) -> None:
             begin_exclusion(change, replace(exclusion, start_tick=change.take_tick(change.get_dump_stop_tick())))
 
 
-def is_later_exclusion(exclusion: Exclusion, alert: Alert, grid_ticks: int) -> bool:
+def is_later_exclusion(exclusion: Exclusion, alert: Alert | Window, grid_ticks: int) -> bool:
     """An earlier command's tick can exceed `accepted_tick`: it is rounded up, and another server's clock gave it."""
     return exclusion.start_tick > alert.accepted_tick + 2 * grid_ticks
 
@@ -81,6 +81,26 @@ def defer_later_exclusions(change: ControlChange, alert: Alert) -> None:
     change.update_control(
         exclusions=tuple(exclusions), deferred_exclusions=(*deferred, *change.control.deferred_exclusions)
     )
+
+
+def add_alert_windows(schedule: Schedule, windows: Sequence[Window], grid_ticks: int) -> Schedule:
+    """Return what a writer must capture that holds the `windows` of alerts which etcd may not have recorded.
+
+    An exclusion can commit between an alert's acceptance and its recording, and `defer_later_exclusions` then withdraws
+    it from the dump. That can be a ring's depth later, so the writer must not obey such an exclusion meanwhile.
+    """
+    exclusions = []
+    for exclusion in schedule.exclusions:
+        deferred = exclusion
+        # Once it waits for one alert's window, it also begins after each alert that was accepted within that window.
+        for window in sorted(windows, key=lambda window: window.accepted_tick):
+            if exclusion.operator and is_later_exclusion(deferred, window, grid_ticks):
+                start_tick = min(max(deferred.start_tick, window.stop_tick), exclusion.stop_tick)
+                deferred = replace(deferred, start_tick=start_tick)
+        if deferred != exclusion:
+            exclusions.append(replace(exclusion, applies_to_dumps=False, stop_tick=deferred.start_tick))
+        exclusions.append(deferred)
+    return replace(schedule, windows=(*schedule.windows, *windows), exclusions=tuple(exclusions))
 
 
 def begin_exclusion(change: ControlChange, exclusion: Exclusion) -> None:
