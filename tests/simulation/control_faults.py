@@ -59,7 +59,7 @@ def limit_all_controllers(cluster, cpu_share, callback_cost_s=CALLBACK_COST_S):
 
 
 def starve_all_controllers(cluster):
-    return limit_all_controllers(cluster, cluster.random.choice([0.002, 0.01, 0.1]))
+    return limit_all_controllers(cluster, cluster.random.choice([0.00005, 0.0002, 0.002, 0.01, 0.1]))
 
 
 def saturate_all_controllers(cluster):
@@ -93,10 +93,13 @@ def open_window_before(cluster, fault):
         repairs.callback(next, fault, None)
 
     async def send_commands():
-        await api_server.commit_change(close_window)
-        await asyncio.sleep(CLOSED_WINDOW_S)
         with contextlib.suppress(OutcomeUnknownError):
-            await api_server.commit_change(open_window, on_commit=begin_fault)
+            # A dump can defer the first command, and another operator can send the second one earlier.
+            while True:
+                await api_server.commit_change(close_window)
+                await asyncio.sleep(CLOSED_WINDOW_S)
+                if await api_server.commit_change(open_window, on_commit=begin_fault):
+                    return
 
     commands = cluster.loop.create_task(send_commands())
     yield

@@ -348,6 +348,7 @@ def wipe_disk_and_declare_lost(cluster):
 
 
 # One of these at a time must cost no data.
+WINDOW_OPENING_FAULTS = [open_window_before_control_outage, open_window_before_controller_overload]
 TOLERATED_FAULTS = [
     kill_process,
     kill_owner,

@@ -29,7 +29,7 @@ from tests.simulation.alert_path import start_service
 from tests.simulation.archive import SimulatedArchive
 from tests.simulation.clients import RecordingClients
 from tests.simulation.commands import Operator
-from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS
+from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS, WINDOW_OPENING_FAULTS
 from tests.simulation.oracle import Oracle
 from tests.simulation.virtual_cluster import VirtualCluster, build_spec, scale_spec
 from tests.simulation.virtual_loop import CURRENT_PROCESS, VirtualLoop
@@ -65,7 +65,11 @@ async def hold_fault(cluster, fault, duration_s):
 async def inject_single_faults(cluster, operator, faults):
     for duration_s in (cluster.random.uniform(0.1, 2.0), cluster.random.choice([1.0, 6.0])):
         await asyncio.sleep(cluster.random.uniform(0.2, 1.0))
-        await hold_fault(cluster, cluster.random.choice(faults), duration_s)
+        fault = cluster.random.choice(faults)
+        if fault in WINDOW_OPENING_FAULTS and duration_s > 2.0:
+            # A window that the writers never learn of loses data only if the fault outlasts the ring.
+            duration_s += cluster.spec.ring_depth_s
+        await hold_fault(cluster, fault, duration_s)
         await wait_until_capturing(cluster, operator)
 
 

@@ -15,6 +15,7 @@ from runctl.controller.slots.table import SlotTable
 from runctl.log import commit, fencing
 from runctl.log.writer import LogWriter
 from runctl.model.outcomes import OutcomeTracker
+from runctl.node.link import ControllerLink
 from runctl.runs import dumps, transitions
 from runctl.storage.fences import FenceTable
 from runctl.storage.group_commit import GroupCommitter
@@ -278,3 +279,9 @@ def test_mutation_is_caught(name, monkeypatch):
         monkeypatch.setattr(edit[0], "__code__", compile_mutant(*edit))
     with pytest.raises(AssertionError, match=expected and "AssertionError: " + expected):
         run_until_failure(trigger, expected)
+
+
+def test_seeds_that_tolerate_no_loss_need_the_direct_path_of_a_start(monkeypatch):
+    monkeypatch.setattr(ControllerLink, "accept_direct_schedule", lambda *_: None)
+    results = (run_seed(seed, faults.WINDOW_OPENING_FAULTS, is_tolerated=True) for seed in range(MAX_SEED_COUNT))
+    assert any("ticks were lost to single faults" in result.failure for result in results)
