@@ -110,9 +110,16 @@ class CompoundScenario(Scenario):
             time.sleep(LONG_FAULT_S)
 
     def kill_two_replicas_without_control_plane(self):
-        self._stop_races()
+        """The nodeset has another copyset, so nothing is lost."""
         replicas = self._list_replicas(self._choose_slot())[:2]
-        with self._pause_control_plane(), self._inject_fault("kill", *replicas, **expect_loss("ring_overrun")):
+        with self._pause_control_plane(), self._inject_fault("kill", *replicas, hides_progress=True):
+            time.sleep(QUEUE_OVERFLOW_S)
+
+    def restart_storage_without_control_plane(self):
+        """The nodes outside one rack return with new boot IDs, which no nodeset lists."""
+        self._stop_races()
+        targets = self._list_storage_outside_one_rack()
+        with self._pause_control_plane(), self._inject_fault("kill", *targets, **expect_loss("ring_overrun")):
             time.sleep(QUEUE_OVERFLOW_S)
 
     def pause_two_replicas(self):
@@ -121,8 +128,7 @@ class CompoundScenario(Scenario):
 
     def pause_storage_outside_one_rack(self):
         self._stop_races()
-        nodes = [process for process in self._run_command("sim", "processes") if process["kind"] == "storage"]
-        targets = [f"process/{node['name']}" for node in nodes if node["rack"] != nodes[0]["rack"]]
+        targets = self._list_storage_outside_one_rack()
         with self._inject_fault("pause", *targets, duration_s=QUEUE_OVERFLOW_S, **expect_loss("ring_overrun")):
             pass
 
@@ -165,6 +171,10 @@ class CompoundScenario(Scenario):
         prefixes = tuple(f"process/readout-{slot[key]}-" for key in ("server", "standby_server"))
         return [target for target in self._list_processes("readout") if target.startswith(prefixes)]
 
+    def _list_storage_outside_one_rack(self):
+        nodes = [process for process in self._run_command("sim", "processes") if process["kind"] == "storage"]
+        return [f"process/{node['name']}" for node in nodes if node["rack"] != nodes[0]["rack"]]
+
     def _list_replicas(self, slot):
         return [f"process/storage-{server}" for server in slot["storage_servers"]]
 
@@ -183,6 +193,7 @@ COMPOUND_STEPS = (
     CompoundScenario.cut_owner_from_frontend_with_starved_control_plane,
     CompoundScenario.pause_both_writers,
     CompoundScenario.pause_two_replicas,
+    CompoundScenario.kill_two_replicas_without_control_plane,
     CompoundScenario.cut_owner_from_standby_and_controllers,
     CompoundScenario.roll_back_replica_and_kill_leaders,
     CompoundScenario.step_wall_clocks_without_surface_link,
@@ -192,7 +203,7 @@ COMPOUND_STEPS = (
 OUTAGE_STEPS = (
     CompoundScenario.fill_all_storage,
     CompoundScenario.kill_both_writers_without_control_plane,
-    CompoundScenario.kill_two_replicas_without_control_plane,
+    CompoundScenario.restart_storage_without_control_plane,
     CompoundScenario.pause_storage_outside_one_rack,
     CompoundScenario.stop_frontend_and_kill_leaders,
 )
