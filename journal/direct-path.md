@@ -46,8 +46,6 @@ The simulation's oracle no longer excuses a start before an outage. Seeds 0 to 8
   command has then succeeded. Closing this needs provisional windows that are sent before the commit.
 - A stop cannot wait for an alert whose agents are all unreachable. The dump is still complete.
 - A writer that is evicted after it confirmed an alert that no other agent holds does not pass it on.
-- The promise check has no step that starts a run just before an outage, and does not compare followers' epochs. The
-  comparison needs the API to report final ticks. Chaos has such a step.
 - The cost of the confirmation to `run start` was not measured.
 
 ## Replaced tests

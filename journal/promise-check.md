@@ -162,6 +162,34 @@ clusters shared five cores. `outages` and seven other steps passed, and a run of
 30. A retried alert was accepted with 0.72 s of headroom, just after an owner and all leaders were killed. One slot lost 20 ms, as
     `alert_late`. The product counts the ring's last tenth as late, which the guarantees did not say.
 
+## Starts before outages, starvation and final epochs
+
+A model that wrote none of the product ran these on `small`, at its own rates, on a shared machine with a load average of 35 to 230.
+The commits were between 0497d7c and 5217785. `lab` was not run.
+
+| Steps | Product | Result |
+|---|---|---|
+| A wrong clock and a dead link | Without `final_ticks` | No verdict in four runs: the check read a field that the API did not have. |
+| The same | With it | Two runs passed, and one **failed:** finding 31. With the corrected check, four passed. |
+| The four steps of `test_control_plane.py` | Current | No verdict twice, because the check assumed that there is a dump. The second record has no loss. |
+| All controllers starved, then a start and a resume before an outage | 52dfffc, with `final_ticks` added | **Failed,** as it should: 39 losses. |
+| The active controller starved | The same | Passed, so under this load the step does not show the fault of that release. `test_starved_controller.py` does. |
+| `basic`, seed 41 | Current | Passed: 26 faults, 15,555 calls, 11 dumps, 116,855 final fragments compared |
+| `compound`, seed 42 | Current | Passed without a loss: 41 faults, 21,835 calls, 15 dumps |
+| `outages`, seed 43 | Current | **Failed:** finding 32. Also, two killed replicas no longer lose data, so that step now requires no loss, and a new one restarts all storage outside one rack. |
+
+With the command alone, on one cluster: after every etcd member and controller was wiped in the first run, health was `healthy` within
+about 5 s. With the active controller at 2% of a core, `run start` took 1.7 s under a new term. With all at 1%, it took 2.6 s, but `pause` took
+20 s and `resume` 51 s. None of these runs lost a tick.
+
+31. A standby saved 0.3 s that its owner had saved too, and the log kept the owner's copy. The writers, which locate a follower's data,
+    showed the standby's epoch from there on, and one page that the controller located showed the owner's. So the epochs were 1, 2, 1, 2,
+    and differed from the export below the final tick. The data was equal. No stateless read can agree with the log without asking the
+    controller, which followers must not need. So the manual now promises the log's epochs only for reads with an end, and the check uses
+    those. The Python client already kept the highest epoch.
+32. After 35 s with storage in one rack only, the last 0.2 s of two slots' losses were `no_capacity` instead of `ring_overrun`. From the
+    code: a full standby lacks capacity throughout such an outage, and records that when storage returns before its owner's next report.
+
 ## Fixed, each with a test
 
 1. After a blackout, `get slots` showed a restarted process's PID under its predecessor's epoch, which looks like two

@@ -16,7 +16,7 @@ and for the storage and audit unit tests, their names and most changed assertion
 | `storage_lost` needs every replica gone | The repair scripts exempted any such loss from F1 | Each listed replica must be declared lost or damaged |
 | The audit's check of dropped leases | Off after any `declare-lost` | Off only when `replica_count` nodes are declared lost |
 | A dead owner on slow disks is noticed in 0.7 s | A move within 4 s | That, and an unsaved age of at most four commits and 0.4 s, where the limit was 5 s |
-| A rack that receives nothing loses its slots in 1.5 s | A move within 5 s | That, and an unsaved age of at most 1.5 s |
+| A rack that receives nothing loses its slots in 1.5 s | A move within 5 s | That, and an unsaved age of at most 1.5 s. The test got this limit only in the fifth review. |
 | A silent rack is noticed by the rack timeout | No move after 2 s | That, and an unsaved age of at most 0.4 s |
 | Writers are balanced once all disks are on their reserve | Deleted | `test_nodesets.py`, with the same counts |
 
@@ -24,7 +24,7 @@ and for the storage and audit unit tests, their names and most changed assertion
 
 - **A slot that loses both writers waits for their eviction.** When two of three racks fail, the release had new owners within
   0.32 s, or 0.96 s beside a stalling node. Now saving resumes after 4.1 s, which leaves a fresh look-back 0.9 s of headroom. An
-  alert whose trigger is older than that would lose data. Replacing only the standby sooner would shorten it without a move.
+  alert whose trigger is older than that would lose data. A slot now gets an [auxiliary writer](leases-by-progress.md) sooner, but only while the controller hears most writers.
 - **Logs are rebuilt after capture has resumed.** If etcd is rolled back and every controller has lost its own state too, a settled
   dump lists none of its losses until the rebuild ends.
 - **Two epochs may save one tick.** The oracle requires that readers get it once, with epochs that never decrease.
@@ -95,7 +95,7 @@ Another reviewer, who wrote neither the code nor these changes, compared them wi
 | 0.6 s more in `commit_log_during_grant` | Stricter. The move is still checked at the old time. The wait precedes only a new assertion, which needs a third delayed commit. |
 | 0.05 s in the many-short-runs script | As strict. It ensures the move's precondition. All 8 ranges must still be pending, and the ring has less of them. |
 | 0.1 s before the 2 s rack outages | Stricter: the same commit lowered the age limit from 5 s to 0.4 s. The wait avoids the next row's case. |
-| The age of a run that starts as the control plane fails | **Too wide, and narrowed.** It also excused a run that `next` started, whose ticks the writers' old schedule requests. For `start` and `resume` it describes a real limit, which the guarantees omitted. They now list it. |
+| The age of a run that starts as the control plane fails | **Too wide, and narrowed.** It also excused a run that `next` started, whose ticks the writers' old schedule requests. For `start` and `resume` it described a real limit. The [direct path](direct-path.md) has since removed both the limit and the excuse. |
 | The settled-dump rollback script | Its waits and assertion are the release's. The only new wait in that file is 0.5 s in the blackout after a stop. That one is weaker by design: capture resumes before the repair ends. The record must still be equal. |
 | `run_until_failure` | As strict. A mutant must still cause the expected violation within the same number of seeds. A seed with another violation is skipped, and never counts as a catch. |
 | `test_no_decision_hides_data...` | As strict. A loss may now lie above the final tick, but only behind uncopied data, and it must be fenced, expired and held nowhere. Assignments list committed losses among the ranges to skip, so a new lease does not read them. |
@@ -112,7 +112,7 @@ A reviewer who wrote none of these changes read them, and ran none of the tests.
 | Change | Verdict |
 |---|---|
 | The start of a `no_capacity` gap (8c75861) | Looser, and accepted. It may follow the last acknowledged tick by 0.5 s, or five default flush intervals, which is not a derived bound. No acknowledged tick may be lost, and the audit still requires the gap to start exactly where the stored bytes end. |
-| The console's lowest headroom (8c75861) | **Weaker.** Equality with the failover event was wrong, because the samples include slots that did not move. The plot and all API servers must still agree. But the samples now have no lower bound, so a false headroom of 0 would pass. The test should require a positive minimum. |
+| The console's lowest headroom (8c75861) | **Weaker.** Equality with the failover event was wrong, because the samples include slots that did not move. The plot and all API servers must still agree. But the samples now have no lower bound, so a false headroom of 0 would pass. The test has since required a positive minimum. |
 | The console's detection time (2a79095) | Accepted. The required decrease of the headroom is 0.13 s instead of 0.28 s, because the standby's delay replaced the rack timeout. It is still derived from the product's timer. |
 | The simulated archive's final tick (811d678) | As strict. The real `FinalityGate` reads the controller's table too, and the oracle is unchanged. The model reads the final ticks before the layouts, so it does not check the epochs that a reader sees beyond them. |
 | The confirmation of a first clock (0798d4f) | Stricter. The old case expected 4 s for a lead of 5 s, which contradicted the manual. A lead of 5.2 s must now be unconfirmed at 5 s and confirmed at 5.5 s, which the old formula fails. |
@@ -134,7 +134,7 @@ A reviewer who wrote none of them read every change since dc6f642 to an existing
 
 | Change | Verdict |
 |---|---|
-| The audit's `hidden` rule and concurrent reads | **Too wide, and narrowed (e519aca).** The old rule was wrong: the rest of a truncated read can expire after a parallel read was served. But any change of connection counted as concurrent, so a writer could discard the first read after an outage and list it as lost. A new test showed that. The two reads must now be within the read timeout. The rule is still weaker than the release's: a concurrent read that was served and then discarded passes once it has left the ring, because the front-end cannot tell that from a lost reply. |
+| The audit's `hidden` rule and concurrent reads | **Too wide, and narrowed (e519aca).** The old rule was wrong: the rest of a truncated read can expire after a parallel read was served. But any change of connection counted as concurrent, so a writer could discard the first read after an outage and list it as lost. A new test showed that. The two reads must now be within the read timeout. The rule is still weaker than the release's: a concurrent read that was served and then discarded passes once it has left the ring, because the front-end cannot tell that from a lost reply. The fifth review has the later fix. |
 | Chaos counts an open file from its second scan | As strict. A leaked descriptor is in every later scan, and the limits are unchanged. |
 | `test_storage_repair.py`: the duplicated tail | Accepted. The old scripts required the loss of ticks that other nodes hold. Without such a tail, the assertions are unchanged, and with one the loss's end is exact. |
 | `test_store_rollback.py`: `is_settled` | As strict. A stop now returns when its ticks are saved, before they are committed. Every other field must be equal, and the repaired run must be settled. The late-alert script gained two assertions. |
@@ -150,3 +150,56 @@ A reviewer who wrote none of them read every change since dc6f642 to an existing
 | `make test`, CI and the scheduling of tests | As strict. The same tests run, with more at a time. No limit or duration changed. `test_read_ahead.py` went with its module. |
 | The renames in the seeded simulation and its oracle | A comparison by token shows only names. |
 | The console's failover text (2afd7fd) | As strict. The wording changed, and the figure must still be equal. |
+
+## A fifth review
+
+This is a model's review. The model wrote none of the product or of the tests that it judged. It made the corrections below, and
+nobody has reviewed those.
+
+### Against commit 53c6a88
+
+| Check | Found | Now |
+|---|---|---|
+| A rack that receives nothing | No age limit, although this file claimed one | 1.5 s |
+| The fence in `test_races.py` | Already restored: 2 s from the retirement, 2 s from an exit, and an age of 2 s | Unchanged. The total from a silent power loss is still 5 s, because the lease is kept for 3 s by design. |
+| `test_dump_balance.py` | Sorted counts | Each node's count |
+| `wait_for_moves` | 10 s | The eviction timeout plus 1 s. Silent owners moved after 3.0 to 3.2 s. |
+| The same, for a live owner that cannot capture | It moved after 4.2 and 4.3 s | **5 s,** counted as the same 4 s from the owner's report of its fault. 53c6a88 moved it in about 1 s, but a move no longer protects data. |
+| Followers' epochs | The comparison read a field that the API did not have, so two tests could not pass | Reads up to `final_ticks` must equal the export, epochs included |
+| The order of a follower's epochs | It failed in one of three runs ([finding 31](promise-check.md)) | **Weaker:** a read without an end is checked only within each page. The manual and the changelog say so. |
+| A concurrent read that was served and discarded | `test_discarded_reads.py` catches the mutation, and fails when the audit's rule is removed | Unchanged. **Any** later fault on the reader's server still excuses it, so in chaos the rule seldom applies. |
+| A live follower's reads | They counted as concurrent, and so excused ticks that a writer had skipped | They are marked `is_live`, and are not in the ledger |
+
+The scripts of the rack, the balance and the queued run passed on nine values of `SEED_OFFSET`.
+
+Every file and test that this journal names exists, except `test_read_ahead.py`, whose deletion it records. The limits, waits and
+conditions that it states were compared with the tests and the oracle. One was false, in the first row. Four were out of date and
+are corrected above. Its past measurements, and its comparisons of renamed code, were not repeated.
+
+### Since commit 52dfffc
+
+Every removed or changed line under `tests/` was read.
+
+| Change | Verdict |
+|---|---|
+| The rotation in `test_deployment.py` | **Weaker, and restored.** The run that spanned the first restart was checked while open, so pending ticks passed. It is stopped and verified again. |
+| `test_saturated_disk_beside_idle_ones_keeps_its_nodesets` | **Weaker by design.** Auxiliary leases are not counted, and nothing bounds their number there. |
+| `test_eviction.py` | Accepted for the new rules. Two cases became later or never evict, and have a test of the auxiliary writer instead. |
+| `test_capture.py`: the dump on the reserve | Accepted. The standby helps, but must read exactly the unclaimed ticks, so a duplicated dump still fails. |
+| The rollouts in `test_changes.py` and `test_safe_changes.py` | As strict: only one replica may be restarted. One wait for a new epoch is now true before the rollback, but the cleared alarm still shows its effect. |
+| `test_records.py`, `test_lists.py` | Accepted. The text has times to the second instead of ticks. |
+| The trigger's helpers | Stricter: the look-back has no 0.2 s of slack, and the totals come from the generator instead of the logs. |
+| The oracle | Stricter without the excuse for a start before an outage. With pages of extents it checks the same extents. |
+| The test without spare capacity | As strict, for the opposite rule: a standby must not save beyond its `slot_capacity`. |
+| `test_cgroups.py`, `test_lateness.py`, the `is_slow` cases of `test_nodesets.py` | Deleted with their mechanisms |
+| Nodesets, standbys, replication, copies, alarms, the listener, the upgrade, the handshake and the console | The same or more assertions, through changed interfaces |
+
+### Checks that proved less than they seemed to
+
+| Check | Defect | Change |
+|---|---|---|
+| The simulated operator and API server | A command whose compare failed was dropped. The queued run's script failed on 10 of 24 seeds, because its stop never happened. | They decide again, as the real server does. |
+| The seeds' start before an outage | About half never began, and none outlasted the ring. Without the direct path, no seed of 60 lost a tick, and 2 exceeded the age limit. | The command is repeated, and the long faults outlast the ring. A mutation requires a loss without the direct path. |
+| Chaos | Two of three trials of 25 faults had no outage of the control plane, and none could starve only the active controller after a start. | That fault, the count `reopened_run_count`, and a trial of outages alone |
+| Chaos, open files | One of 15 short trials failed, because a controller that was paused for the last quarter held 43 sockets that its peers had closed. | A paused process keeps its last sample. What it fails to close afterwards still counts. |
+| The promise check's deferred stop | It excused an alert that etcd had not recorded. | No longer |
