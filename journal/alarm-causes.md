@@ -65,3 +65,5 @@ after the control plane's return.
 - `test_etcd_member_of_a_lost_rack_…` shortens the new delay to the same length as the old one, and expects the active alarm first.
 - `test_drained_server_raises_no_alarm_…` waits for the state `off` instead of `down`.
 - `test_margins.py` and `test_archive_copies.py` expect "50 MB/s of the required 100 MB/s" and "1 archive file".
+- `test_followed_output_reaches_a_pipe_and_any_terminal` used a colour code as its control sequence, which a terminal no longer gets. It
+  now prints one and a clear-screen sequence, and requires the first to be omitted, the second to be escaped, and both to reach a pipe.

@@ -169,7 +169,8 @@ def test_nothing_that_a_check_starts_outlives_it(cluster, tmp_path, ending):
 
 
 def test_followed_output_reaches_a_pipe_and_any_terminal(cluster, tmp_path):
-    script = rf"printf 'caf\303'; until [ -e {tmp_path}/resume ]; do sleep 0.05; done; printf '\251 \033[m \377 end\n'"
+    script = rf"printf 'caf\303'; until [ -e {tmp_path}/resume ]; do sleep 0.05; done; "
+    script += r"printf '\251 \033[31m\033[2J \377 end\n'"
     declare_processes(cluster, build_shell_process("split", f"{script}; sleep 1000"))
     wait_for_replicas(cluster)
     wait_for_output(cluster, "split-0", "caf")
@@ -178,10 +179,10 @@ def test_followed_output_reaches_a_pipe_and_any_terminal(cluster, tmp_path):
         try:
             assert follower.stdout.read(3) == b"caf"
             (tmp_path / "resume").touch()
-            assert follower.stdout.readline() == b"\xc3\xa9 \x1b[m \xff end\n"
+            assert follower.stdout.readline() == b"\xc3\xa9 \x1b[31m\x1b[2J \xff end\n"
         finally:
             follower.kill()
-    for encoding, expected_text in [("utf-8", "café \\x1b[m \ufffd end"), ("ascii", r"caf\xe9 \x1b[m \ufffd end")]:
+    for encoding, expected_text in [("utf-8", "café \\x1b[2J \ufffd end"), ("ascii", r"caf\xe9 \x1b[2J \ufffd end")]:
         reader_fd, terminal_fd = pty.openpty()
         with open(reader_fd, encoding=encoding) as reader, open(terminal_fd, "wb") as terminal:
             subprocess.run(command, stdout=terminal, env=os.environ | {"PYTHONIOENCODING": encoding}, check=True)
