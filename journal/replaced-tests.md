@@ -183,7 +183,7 @@ Every removed or changed line under `tests/` was read.
 | Change | Verdict |
 |---|---|
 | The rotation in `test_deployment.py` | **Weaker, and restored.** The run that spanned the first restart was checked while open, so pending ticks passed. It is stopped and verified again. |
-| `test_saturated_disk_beside_idle_ones_keeps_its_nodesets` | **Weaker by design.** Auxiliary leases are not counted, and nothing bounds their number there. |
+| `test_saturated_disk_beside_idle_ones_keeps_its_nodesets` | **Weaker by design.** It allows auxiliary leases, of which four seeds had 4 to 8. Nothing bounded them, and now each slot may get one. |
 | `test_eviction.py` | Accepted for the new rules. Two cases became later or never evict, and have a test of the auxiliary writer instead. |
 | `test_capture.py`: the dump on the reserve | Accepted. The standby helps, but must read exactly the unclaimed ticks, so a duplicated dump still fails. |
 | The rollouts in `test_changes.py` and `test_safe_changes.py` | As strict: only one replica may be restarted. One wait for a new epoch is now true before the rollback, but the cleared alarm still shows its effect. |

@@ -1,5 +1,7 @@
 """Dumps near and beyond what the links and disks can carry. The cluster has 8 servers unless a test says otherwise."""
 
+import pytest
+
 from runctl.etcd.keys import SLOTS
 from runctl.model.leases import WriterRole
 from tests.simulation.loaded_dump import RING_DEPTH_S, Load, LoadedWorld, simulate_dump
@@ -27,8 +29,14 @@ def sum_owner_and_standby_epochs(cluster):
     return sum(lease.epoch for record in records for lease in record.leases if lease.role in roles)
 
 
-def test_saturated_disk_beside_idle_ones_keeps_its_nodesets(monkeypatch):
-    monkeypatch.setattr(LoadedWorld, "_count_epochs", sum_owner_and_standby_epochs)
+def find_highest_epoch(cluster):
+    """Each auxiliary writer that a slot gets raises its epoch by one."""
+    return max(record.last_epoch for record in cluster.read_table(SLOTS).values())
+
+
+@pytest.mark.parametrize(("count_epochs", "max_count"), [(sum_owner_and_standby_epochs, 0), (find_highest_epoch, 1)])
+def test_saturated_disk_beside_idle_ones_keeps_its_nodesets(count_epochs, max_count, monkeypatch):
+    monkeypatch.setattr(LoadedWorld, "_count_epochs", count_epochs)
     load = Load(
         offered_bytes_per_s=90e6,
         disk_bytes_per_s=2 * 60e6,
@@ -39,7 +47,7 @@ def test_saturated_disk_beside_idle_ones_keeps_its_nodesets(monkeypatch):
     )
     metrics = simulate_dump(load)
     check_overload(metrics)
-    assert metrics.new_epoch_count == 0
+    assert 0 <= metrics.new_epoch_count <= max_count
 
 
 def test_saturated_links_carry_few_resends_and_copies():
