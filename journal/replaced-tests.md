@@ -202,4 +202,5 @@ Every removed or changed line under `tests/` was read.
 | The seeds' start before an outage | About half never began, and none outlasted the ring. Without the direct path, no seed of 60 lost a tick, and 2 exceeded the age limit. | The command is repeated, and the long faults outlast the ring. A mutation requires a loss without the direct path. |
 | Chaos | Two of three trials of 25 faults had no outage of the control plane, and none could starve only the active controller after a start. | That fault, the count `reopened_run_count`, and a trial of outages alone |
 | Chaos, open files | One of 15 short trials failed, because a controller that was paused for the last quarter held 43 sockets that its peers had closed. | A paused process keeps its last sample. What it fails to close afterwards still counts. |
+| Chaos, healthy moves | Another short trial failed when a rack lost power just before a 12 s outage of the control plane. Its restarted owners could be replaced only afterwards, over 10 s after the power returned. | For a fault that restarts the owner, the 10 s do not count such outages. |
 | The promise check's deferred stop | It excused an alert that etcd had not recorded. | No longer |

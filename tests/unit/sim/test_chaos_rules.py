@@ -72,6 +72,17 @@ def test_only_a_fault_of_the_owner_or_a_command_explains_a_move(action, move_tim
     assert Execution(action, start_time=100, end_time=102).explains_move(move, SPECS["small"]) == expected
 
 
+@pytest.mark.parametrize(
+    ("kind", "move_time", "expected"),
+    [(FaultKind.POWER_LOSS, 122, True), (FaultKind.POWER_LOSS, 124, False), (FaultKind.PAUSE, 114, False)],
+)
+def test_control_outage_postpones_only_the_move_of_a_restarted_owner(kind, move_time, expected):
+    fault = Execution(Action(kind, "server/r1-s1", Impact(frozenset(["readout-r1-s1-0"]))), 100, 102)
+    outage = Execution(Action(CompoundFault.CONTROL_OUTAGE, "pause/etcd", Impact(stops_control=True)), 101, 113)
+    move = ObservedMove(0, "r1-s1", move_time, move_time + 0.2)
+    assert fault.explains_move(move, SPECS["small"], [fault, outage]) == expected
+
+
 def draw_actions(spec, seed):
     """Each action's impact lasts for the next five draws."""
     scheduler = Scheduler(spec, random.Random(seed), KINDS)

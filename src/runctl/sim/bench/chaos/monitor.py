@@ -3,7 +3,7 @@
 import contextlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 
@@ -21,7 +21,7 @@ from runctl.protocol.processes import ProcessState
 from runctl.protocol.store_members import MemberState
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.audit.report import AuditError, ViolationKind
-from runctl.sim.bench.chaos.schedule import Action, OperatorCommand
+from runctl.sim.bench.chaos.schedule import RESTARTING_KINDS, Action, OperatorCommand
 from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.faults import HALTING_KINDS, FaultKind
@@ -78,10 +78,16 @@ class Execution:
             and to_monotonic_time(gap.end_tick) < self.end_time + after_s
         )
 
-    def explains_move(self, move: ObservedMove, spec: ClusterSpec) -> bool:
-        """No failure of a standby, of storage, of a front-end or of the control plane may move a slot."""
-        action = self.action
-        if move.end_time < self.start_time or move.start_time > self.end_time + MAX_MOVE_DELAY_S:
+    def explains_move(self, move: ObservedMove, spec: ClusterSpec, executions: Sequence["Execution"] = ()) -> bool:
+        """No failure of a standby, of storage, of a front-end or of the control plane may move a slot.
+
+        An owner that has restarted must be replaced, and the control outages among `executions` postpone that.
+        """
+        action, delay_s = self.action, move.start_time - self.end_time
+        if action.kind in RESTARTING_KINDS:
+            for outage in (execution for execution in executions if execution.action.impact.stops_control):
+                delay_s -= max(0.0, min(outage.end_time, move.start_time) - max(outage.start_time, self.end_time))
+        if move.end_time < self.start_time or delay_s > MAX_MOVE_DELAY_S:
             return False
         if action.kind is OperatorCommand.MOVE:
             return move.slot in parse_slots(action.target.removeprefix("slots/"))

@@ -64,7 +64,7 @@ _DISK_NODE_KINDS = (NodeKind.STORAGE, NodeKind.STORAGE, NodeKind.ETCD, NodeKind.
 _PROCESS_NODE_KINDS = (*_DISK_NODE_KINDS, NodeKind.READOUT, NodeKind.READOUT, NodeKind.CONTROLLER, NodeKind.API)
 _PEER_ROLES = (FRONTEND_KIND, NodeKind.STORAGE, NodeKind.CONTROLLER, NodeKind.ETCD)
 _REPLACING_KINDS = (FaultKind.WIPE_DISK, FaultKind.ROLLBACK_DISK)
-_RESTARTING_KINDS = (
+RESTARTING_KINDS = (
     *HALTING_KINDS,
     *_REPLACING_KINDS,
     FaultKind.FAILING_DISK,
@@ -127,7 +127,7 @@ class Scheduler:
         return None
 
     def _is_allowed(self, action: Action, current: Impact) -> bool:
-        if action.kind in _RESTARTING_KINDS and action.impact.unavailable_nodes & self.long_lived_nodes:
+        if action.kind in RESTARTING_KINDS and action.impact.unavailable_nodes & self.long_lived_nodes:
             return False
         nodes = action.impact.unavailable_nodes
         if action.is_fault and action.kind not in DISK_CONTENT_KINDS and nodes and nodes <= current.halted_nodes:

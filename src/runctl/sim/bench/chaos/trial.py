@@ -255,10 +255,11 @@ class ChaosTrial:
         return [f"unexpected loss: {gap}" for gap in unexpected]
 
     def _list_healthy_moves(self) -> list[str]:
+        executions = self._monitor.executions
         return [
             f"slot {move.slot} left the healthy server {move.server} before {format_time(move.end_time)}"
             for move in self._monitor.moves
-            if not any(execution.explains_move(move, self._cluster.spec) for execution in self._monitor.executions)
+            if not any(execution.explains_move(move, self._cluster.spec, executions) for execution in executions)
         ]
 
     def _describe_schedule(self) -> Metrics:
