@@ -26,6 +26,11 @@ shows it at once, and a condition that degrades capture never waits.
 We first took 10 s for all of them. On `small`, an etcd member then raised an alarm for 2 s after its rack's return: its supervisor had
 waited 9.7 s for the other members to drop their old connections, which may take 15 s. That shortage waits 30 s.
 
+One cause of an alarm at a rack's return is still open. Once, on a loaded machine, etcd answered nothing for about 6 s just after the
+returning member's supervisor had started, which was correctly recorded as an outage. Fourteen further returns, half of them on 0.2.0, delayed no
+write by more than 0.5 s. By reading, `_join_as_learner` takes a peer whose report times out for one without a stalled connection, and
+then removes the old member too early. That is not proven.
+
 ## Planned work
 
 While a server is drained, a shortage of capacity raises no alarm, nor does one that names only drained servers. A failure during the
