@@ -1,8 +1,10 @@
 """The controller process: it observes the cluster all the time, and reconciles it while it holds the term."""
 
 import asyncio
+import gc
 import itertools
 import logging
+from collections.abc import Callable
 
 from runctl.controller.active import ActiveTerm
 from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat, has_healthy_successor
@@ -64,6 +66,7 @@ class Controller(Router):
         self._reconcilers: asyncio.Task[None] | None = None
         self.rollback_detector = RollbackDetector(self._mirror, observed_state or ObservedState())
         self.active: ActiveTerm | None = None
+        self.on_term_end: Callable[[], object] = lambda: None
         # A standby decodes the large tables as they change, so that taking over does not have to.
         self._mirror.get_view(SLOTS)
         self._mirror.get_view(EXTENTS)
@@ -87,6 +90,7 @@ class Controller(Router):
                 group.create_task(self._observe_heartbeats(datagrams))
                 while True:
                     await self._serve_term(await self._acquire_term())
+                    self.on_term_end()
         finally:
             listener.close()
             datagrams.close()
@@ -324,5 +328,8 @@ async def run_daemon(context: NodeContext) -> None:
     state_path = context.directory / STATE_FILE
     async with open_store(context) as store, asyncio.TaskGroup() as group:
         controller = Controller(context, store, load_observed_state(state_path))
+        # A term's reconcilers refer to each other, and hold about 10 kB per slot. With the control plane's threshold,
+        # Python would collect them only after hours. A controller that has just lost its term has time for the pause.
+        controller.on_term_end = gc.collect
         group.create_task(controller.rollback_detector.save_changes(state_path))
         await controller.run()

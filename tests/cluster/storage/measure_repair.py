@@ -8,13 +8,14 @@ import dataclasses
 import json
 import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 
 from runctl.controller.storage.repair import REPLACEMENT_DELAY_S
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.keys import EXTENTS, parse_log_key
 from runctl.model.identifiers import NodeKind
-from runctl.model.ticks import to_ticks
+from runctl.model.ticks import merge_ranges, to_ticks
 from runctl.sim.bench.experiment import start_experiment, wait_until
 from runctl.sim.bench.load import scale_dump_rate
 from runctl.sim.frontend.generator import StreamGenerator
@@ -41,10 +42,10 @@ def list_lost_extents(cluster):
     ]
 
 
-def count_payload_bytes(cluster, extents):
+def count_payload_bytes(cluster, ranges):
     streams = [traffic for ledger in read_ledgers(cluster.frontends_directory) for traffic in ledger.plan.streams]
     generators = {(traffic.slot, traffic.stream): StreamGenerator(traffic) for traffic in streams}
-    return sum(generators[log].count_payload_bytes(extent.start_tick, extent.end_tick) for log, extent in extents)
+    return sum(generators[log].count_payload_bytes(*part) for log in ranges for part in merge_ranges(ranges[log]))
 
 
 def measure_repair(directory, disk_bytes_per_s, slot_count):
@@ -60,22 +61,22 @@ def measure_repair(directory, disk_bytes_per_s, slot_count):
         experiment.sleep_until(dump.stop_tick - to_ticks(1))
         start_time = cluster.inject_fault("power-loss", f"rack/{LOST_RACK}") + REPLACEMENT_DELAY_S
         time.sleep(start_time - 0.5 - time.monotonic())
-        extents = list_lost_extents(cluster)
+        # If the dump is behind, some extents are committed only after the start, which then counts against repair.
+        ranges = defaultdict(set)
 
         def is_repaired():
-            conditions = experiment.client.get_status().conditions
-            return all(condition.key != "storage_copy_missing" for condition in conditions)
+            is_settled, extents = experiment.client.get_dump_record(1).is_settled, list_lost_extents(cluster)
+            for log, extent in extents:
+                ranges[log].add((extent.start_tick, extent.end_tick))
+            return is_settled and not extents
 
-        is_settled = experiment.client.get_dump_record(1).is_settled
-        wait_until(lambda: is_repaired() and not list_lost_extents(cluster), "every extent is repaired", 300)
-        duration_s, byte_count = time.monotonic() - start_time, count_payload_bytes(cluster, extents)
+        wait_until(is_repaired, "every extent is repaired", 300)
+        duration_s, byte_count = time.monotonic() - start_time, count_payload_bytes(cluster, ranges)
         idle_bytes_per_s = disk_bytes_per_s * sum(node.server.rack != LOST_RACK for node in nodes)
         return {
-            "was_dump_settled": is_settled,
-            "extent_count": len(extents),
+            "extent_count": sum(map(len, ranges.values())),
             "repaired_bytes": byte_count,
             "duration_s": round(duration_s, 2),
-            "extents_per_s": round(len(extents) / duration_s),
             "fraction_of_idle_disks": round(byte_count / duration_s / idle_bytes_per_s, 3),
             "lost_ticks": experiment.client.get_dump(1).lost_ticks,
         }

@@ -1,0 +1,34 @@
+"""A controller's memory does not grow with the number of terms that it has served."""
+
+import asyncio
+import gc
+import weakref
+from collections import defaultdict
+
+from runctl.etcd.keys import TERM
+from tests.simulation.scenario import run_script
+
+
+def test_end_of_a_term_frees_the_earlier_terms():
+    """Timers and replies can still refer to the term that has just ended, so only the next collection frees that."""
+
+    async def play_script(cluster, _operator):
+        def collect_garbage():
+            # Unlike a real loop, the virtual one keeps finished tasks. It numbers new ones by the length of this list.
+            tasks = cluster.loop._all_tasks
+            tasks[:] = [asyncio.current_task() if task.done() else task for task in tasks]
+            gc.collect()
+
+        slot_tables = defaultdict(list)
+        for _ in range(6):
+            node = cluster.read_table(TERM)[TERM.prefix].node
+            cluster.daemons[node].on_term_end = collect_garbage
+            slot_tables[node].append(weakref.ref(cluster.daemons[node].active.slots))
+            cluster.processes[node].is_paused = True
+            await asyncio.sleep(2)
+            cluster.processes[node].resume()
+            await asyncio.sleep(6)
+        survivors = [reference() for references in slot_tables.values() for reference in references[:-1]]
+        assert len(survivors) >= 3 and not any(survivors)
+
+    run_script(play_script)
