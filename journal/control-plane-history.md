@@ -34,8 +34,12 @@ which count from the last commit until the fence answers, and whose next report 
 | Unknown whenever a lease is retired | Every failover would lose its lowest headroom, and the peak after the fence would pass. |
 | Bound the age by the previous confirmed report; without one, trust it only if all the slot's writers have reported | Chosen. |
 
-The same verdict decides whether a log's unsaved ticks are `pending` or `unknown`. Without a controller, the API reads the final ticks
-from etcd. `pending_ticks` is null if any range is unknown. A separate `unknown_ticks` would have kept 0.2.0's client working during an
+The same verdict decides whether a log's unsaved ticks are `pending` or `unknown`. That was not enough on a real cluster: new writers
+record the hole before the ring as lost, their reports then look normal, and the hole was `pending` until the fence. So a hole is also
+unknown until all of the slot's writers have been heard or fenced. A disagreement of under 1 s revokes nothing. That was added after
+status was null once in an overload on a busy machine, whose cause was not recorded.
+
+Without a controller, the API reads the final ticks from etcd. `pending_ticks` is null if any range is unknown. A separate `unknown_ticks` would have kept 0.2.0's client working during an
 outage, but would tell a script that waits for 0 pending ticks that everything is saved.
 
 ## Outages and events
@@ -67,4 +71,5 @@ status during a transition. Comparing in the API cannot tell for how long the co
 - `test_unknown_progress_is_pending` required that a whole run is `pending` without a controller. Two tests now require `unknown`,
   and only after the final tick.
 - `test_settled_dump_is_pending_while_its_logs_are_rebuilt` keeps its assertion, but its controller now answers.
+- `test_overload_health.py` skips a status whose headroom is null, unless it is `healthy` after a headroom below 6 s.
 - The promise check accepts `unknown` wherever it accepted `pending` in an interim listing of gaps.

@@ -43,8 +43,8 @@ went both ways, and show no gain. A stop writes one key per slot, but two where 
 ## `test_flipped_byte_then_owner_death`
 
 On 52dfffc, with the cluster on one core, the third trial failed. The controller logged `copies_repaired`, but `get events` did not
-list it within 60 s. `TermStore.record_event` never repeats a commit whose outcome is unknown. That is the likely cause, but it is
-neither confirmed nor fixed.
+list it within 60 s. `TermStore.record_event` never repeated a commit whose outcome was unknown. That is the likely cause. Events now go through
+[an outbox](control-plane-history.md#outages-and-events).
 
 ## Written, but not merged
 

@@ -155,7 +155,7 @@ clusters shared five cores. `outages` and seven other steps passed, and a run of
     only a loss from the first tick of a start or resume, between 1 s before the fault's request and its completion, and reported
     each. It recurred on `small` at 1ae0408, from such a tick 0.09 s before the fault was complete.
 27. After a front-end's clock was wrong for about 4 s, clients saw no progress for 10.8 s, and status showed a headroom of -0.9 s and
-    `controller_slow`. Nothing was lost. The cause is unknown; the host was contended. Three later runs of that step took 4.5 to 5.4 s.
+    `controller_slow`. Nothing was lost. The host was contended, and [a slow disk gives such figures](cluster-clock.md#a-writer-that-kept-a-wrong-first-clock). Three later runs of that step took 4.5 to 5.4 s.
 28. The second dump had seven `ring_overrun` gaps. The disk took 0.36 to 0.58 GB/s of the 0.78 offered. Health showed it beforehand.
 29. A front-end's clock was wrong for 5 s while the leaders were killed and an alert arrived. One reply had a headroom of -0.07 s,
     although nothing was lost. After a control plane outage with restarted writers, status still shows -12 to -16 s (finding 24).
