@@ -45,6 +45,20 @@ def test_owner_and_standby_lost_together_lose_nothing(start_cluster):
     check_promises(cluster, initial_slots, movable_slots=orphans)
 
 
+def test_owner_and_standby_lost_just_before_an_alert_with_2_s_of_headroom_lose_nothing(start_cluster):
+    cluster = start_cluster("small", {"dump.duration_s": 2})
+    initial_slots = start_capturing(cluster)
+    # The rings must be full, or the look-back would have more headroom.
+    wait_for_capture(cluster, cluster.spec.ring_depth_s)
+    servers = initial_slots[0].server, initial_slots[0].standby_server
+    cluster.inject_fault("power-loss", *(f"server/{server}" for server in servers))
+    cluster.client.send_alert(trigger_age_s=cluster.spec.ring_depth_s - cluster.spec.dump.pretrigger_s - 2)
+    wait_for_capture(cluster, 3)
+    # The two servers may hold both copies of the run's first seconds, which have left the rings.
+    cluster.restore(*(f"server/{server}" for server in servers))
+    check_promises(cluster, initial_slots, movable_slots=list_owned_slots(initial_slots, servers))
+
+
 def test_standby_that_dies_silently_between_runs_is_replaced_before_it_is_needed(start_cluster):
     cluster = start_cluster("small", {"dump.duration_s": 3})
     slot = cluster.client.list_slots()[0]

@@ -113,6 +113,18 @@ def test_standby_that_reaches_only_one_copyset_is_reported_with_its_links():
     run_script(play_script, edit_spec=use_six_racks)
 
 
+def test_standby_with_a_cut_link_to_a_spare_node_saves_when_its_owner_and_another_node_fail():
+    async def play_script(cluster, operator):
+        await asyncio.sleep(2)
+        lease = cluster.read_slot_record(1).find_lease(WriterRole.STANDBY)
+        with cut_nodes(cluster, [lease.writer.node], [lease.nodeset[lease.replica_count].node]):
+            await asyncio.sleep(4)
+            with pause_control_plane(cluster), cut_power(cluster, [get_writer(cluster), lease.nodeset[0].node]):
+                await asyncio.sleep(cluster.spec.ring_depth_s + 5)
+
+    run_script(play_script, max_age_s=1, edit_spec=use_six_racks)
+
+
 def test_server_whose_slots_others_save_is_named_with_its_link():
     async def play_script(cluster, operator):
         await asyncio.sleep(2)

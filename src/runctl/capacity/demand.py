@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from runctl.model.capacity import Resource
 from runctl.model.leases import SlotRecord, WriterRole
-from runctl.model.spec import ClusterSpec
+from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.model.timing import derive_timing
 
 # The resource, and the name of its node or server.
@@ -25,6 +25,14 @@ class DataPath(NamedTuple):
     nodeset: tuple[str, ...]
 
 
+class ResourceUse(NamedTuple):
+    resource: ResourceId
+    # Only a link has two directions.
+    is_outbound: bool
+    # The fraction of the path's bytes that pass.
+    share: float
+
+
 def compute_rate_factor(spec: ClusterSpec) -> float:
     """Return the least fraction of the declared rate that saves a dump's last tick before it leaves the ring."""
     timing, duration_s = derive_timing(spec), spec.dump.duration_s
@@ -38,13 +46,13 @@ def compute_requirements(spec: ClusterSpec, records: Iterable[SlotRecord]) -> di
     loads = defaultdict(lambda: defaultdict(float))
     for path, bytes_per_s in _sum_path_rates(spec, records).items():
         racks = sorted({spec.nodes_by_name[name].server.rack for name in (*path.writers, *path.nodeset)})
-        for use in _iterate_uses(spec, path, None):
-            loads[use][None] += bytes_per_s
+        for resource, is_outbound, share in _iterate_uses(spec, path, None):
+            loads[resource, is_outbound][None] += share * bytes_per_s
             for rack in racks:
-                loads[use][rack] -= bytes_per_s
+                loads[resource, is_outbound][rack] -= share * bytes_per_s
         for rack in racks:
-            for use in _iterate_uses(spec, path, rack):
-                loads[use][rack] += bytes_per_s
+            for resource, is_outbound, share in _iterate_uses(spec, path, rack):
+                loads[resource, is_outbound][rack] += share * bytes_per_s
     requirements: dict[ResourceId, Requirement] = {}
     for (resource, _), changes in loads.items():
         normal_bytes_per_s = changes.pop(None, 0.0)
@@ -69,18 +77,33 @@ def _sum_path_rates(spec: ClusterSpec, records: Iterable[SlotRecord]) -> dict[Da
     return rates
 
 
-def _iterate_uses(spec: ClusterSpec, path: DataPath, lost_rack: str | None) -> Iterator[tuple[ResourceId, bool]]:
-    """Yield a resource for each time that a byte passes it, and whether that is a link's outbound direction."""
-    writers, nodeset = (
-        [node for name in names if (node := spec.nodes_by_name[name]).server.rack != lost_rack] for names in path
-    )
-    for writer in writers[:1]:
-        yield (Resource.LINK, writer.server.name), False
-        yield (Resource.CPU, writer.server.name), False
-        for replica in nodeset[: spec.replica_count]:
-            yield (Resource.DISK, replica.name), False
-            for node in (writer, replica):
-                yield (Resource.NETWORK, node.name), False
-                yield (Resource.CPU, node.server.name), False
-                if replica.server.name != writer.server.name:
-                    yield (Resource.LINK, node.server.name), node is writer
+def _iterate_uses(spec: ClusterSpec, path: DataPath, lost_rack: str | None) -> Iterator[ResourceUse]:
+    """Yield a resource for each time that the path's bytes pass it."""
+    writer = next(iter(_list_surviving_nodes(spec, path.writers, lost_rack)), None)
+    if writer is None:
+        return
+    yield ResourceUse((Resource.LINK, writer.server.name), False, 1.0)
+    yield ResourceUse((Resource.CPU, writer.server.name), False, 1.0)
+    for replica, share in _list_replica_shares(spec, path.nodeset, lost_rack):
+        yield ResourceUse((Resource.DISK, replica.name), False, share)
+        for node in (writer, replica):
+            yield ResourceUse((Resource.NETWORK, node.name), False, share)
+            yield ResourceUse((Resource.CPU, node.server.name), False, share)
+            if replica.server.name != writer.server.name:
+                yield ResourceUse((Resource.LINK, node.server.name), node is writer, share)
+
+
+def _list_replica_shares(
+    spec: ClusterSpec, nodeset: tuple[str, ...], lost_rack: str | None
+) -> list[tuple[NodeSpec, float]]:
+    """A writer leaves a spare node that has too much work, so all spare nodes share the copy of a failed node."""
+    copyset = _list_surviving_nodes(spec, nodeset[: spec.replica_count], lost_rack)
+    spare_nodes = _list_surviving_nodes(spec, nodeset[spec.replica_count :], lost_rack)
+    shares = [(node, 1.0) for node in copyset]
+    if len(copyset) < spec.replica_count:
+        shares += [(node, 1 / len(spare_nodes)) for node in spare_nodes]
+    return shares
+
+
+def _list_surviving_nodes(spec: ClusterSpec, names: tuple[str, ...], lost_rack: str | None) -> list[NodeSpec]:
+    return [spec.nodes_by_name[name] for name in names if spec.nodes_by_name[name].server.rack != lost_rack]

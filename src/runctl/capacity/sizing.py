@@ -48,8 +48,8 @@ def compute_sizing(spec: ClusterSpec) -> Sizing:
         dump_bytes_per_s=bytes_per_s,
         core_count=max(len(data_servers), math.ceil(readout_cores + stored_bytes_per_s * STORAGE_CPU_S_PER_BYTE)),
         disk_count=max(spec.replica_count + 1, math.ceil(stored_bytes_per_s / DISK_BYTES_PER_S)),
-        # A slot is not split over disks, and after a rack loss a disk takes over a second one.
-        disk_bytes_per_s=max(DISK_BYTES_PER_S, *(2 * slot.dump_bytes_per_s / UTILIZATION for slot in spec.slots)),
+        # A writer uses one copyset at a time. It leaves a disk that has too much work, so none needs a second slot.
+        disk_bytes_per_s=max(DISK_BYTES_PER_S, *(slot.dump_bytes_per_s / UTILIZATION for slot in spec.slots)),
         link_count=link_count,
         network_bytes_per_s=network_bytes_per_s,
         # A node reserves at most half of its disk.

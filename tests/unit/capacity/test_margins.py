@@ -83,3 +83,9 @@ def test_rate_of_a_drill_is_a_limit_only_if_the_cluster_stays_behind(unsaved_age
         observer.add_observation(time, 5e8, [age_s], [10 - age_s], has_fault)
     assert len(list_capacity_conditions(list_drill_margins(SPEC, observer.compute_saturated_rate()))) == expected_count
     assert observer.min_ring_headroom_s == 10 - max(unsaved_ages_s)
+
+
+def test_spare_nodes_share_the_copy_of_a_failed_node():
+    requirements = compute_requirements(SPEC, [build_record(0, "ab", "abcd")])
+    expected_bytes_per_s = pytest.approx(0.5e9 * compute_rate_factor(SPEC))
+    assert [requirements[Resource.DISK, f"storage-{name}"].bytes_per_s for name in "cd"] == [expected_bytes_per_s] * 2
