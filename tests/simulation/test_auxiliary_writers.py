@@ -61,3 +61,16 @@ def test_slow_auxiliary_writer_is_replaced_before_anything_is_lost():
     record = record_dump(ROOMY, slow_down_three_writers)
     assert record.metrics.lost_s == {}
     assert record.metrics.min_ring_headroom_s > 2
+
+
+async def slow_down_one_nodeset(world):
+    """Leave slot 0 one fast storage node. Every rack has another node, which is fast too."""
+    await asyncio.sleep(FAULT_TIME_S)
+    for replica in world.read_slot_record(0).find_lease(WriterRole.OWNER).nodeset[1:]:
+        world.disk_limiters[replica.node].bytes_per_s = SLOW_BYTES_PER_S
+
+
+def test_auxiliary_writer_bypasses_a_nodeset_without_a_fast_copyset():
+    record = record_dump(ROOMY, slow_down_one_nodeset)
+    assert record.metrics.lost_s == {}
+    assert record.metrics.min_ring_headroom_s > 0

@@ -19,20 +19,24 @@ def assign_writers(
     nodeset: tuple[StorageReplica, ...],
     replica_count: int,
     auxiliary: Writer | None = None,
+    auxiliary_nodeset: tuple[StorageReplica, ...] = (),
 ) -> SlotRecord:
     """A writer keeps its epoch if its nodeset is unchanged, and the epochs stay in the order of ACTIVE_ROLES."""
-    writers = owner, standby, auxiliary
+    writers, nodesets = (owner, standby, auxiliary), (nodeset, nodeset, auxiliary_nodeset or nodeset)
     current = [lease for lease in record.leases if lease.role in ACTIVE_ROLES]
-    has_same_terms = all((lease.nodeset, lease.replica_count) == (nodeset, replica_count) for lease in current)
+    has_same_terms = all(
+        (lease.nodeset, lease.replica_count) == (nodesets[ACTIVE_ROLES.index(lease.role)], replica_count)
+        for lease in current
+    )
     if has_same_terms and writers == tuple(map(record.find_writer, ACTIVE_ROLES)):
         return record
     leases = {
         lease.epoch: replace(lease, role=WriterRole.OUTGOING) if lease in current else lease for lease in record.leases
     }
     last_epoch, min_epoch = record.last_epoch, 0
-    for role, writer in zip(ACTIVE_ROLES, writers, strict=True):
+    for role, writer, role_nodeset in zip(ACTIVE_ROLES, writers, nodesets, strict=True):
         if writer:
-            terms = writer, nodeset, replica_count
+            terms = writer, role_nodeset, replica_count
             kept = [lease.epoch for lease in current if (lease.writer, lease.nodeset, lease.replica_count) == terms]
             epoch = kept[0] if kept and kept[0] > min_epoch else Epoch(last_epoch + 1)
             leases[epoch] = Lease(epoch, role, *terms)

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.capacity import CapacityTracker
 from runctl.controller.slots.eviction import Cause, SlotHistory, Statuses
-from runctl.controller.slots.grants import assign_writers
-from runctl.controller.slots.nodesets import NodesetAllocator, NodesetSelector
+from runctl.controller.slots.grants import ACTIVE_ROLES, assign_writers
+from runctl.controller.slots.nodesets import Nodeset, NodesetAllocator, NodesetSelector
 from runctl.controller.slots.placement import Candidate, SlotLoad, place_slots
 from runctl.controller.slots.standbys import SlotNodes
 from runctl.model.identifiers import NodeKind, SlotId
@@ -180,20 +180,30 @@ class SlotPlanner:
 
     def _assign_nodes(self, record: SlotRecord, nodes: SlotNodes) -> SlotRecord:
         assert nodes.owner
-        lease = record.find_lease(WriterRole.OWNER)
-        nodeset = lease.nodeset if lease else ()
+        leases = filter(None, map(record.find_lease, ACTIVE_ROLES))
+        nodesets = {lease.writer.node: lease.nodeset for lease in leases if lease.writer}
+        nodeset = nodesets.get(nodes.owner) or (nodesets[record.owner.node] if record.owner else ())
         if not nodeset or self.targets.get(record.slot) or self.nodesets.selector.can_improve(nodeset):
-            process = self._ledger.processes[nodes.owner]
             self.nodesets.remove_slot(record.slot)
-            nodeset = self.nodesets.select_nodeset(nodes.owner, process.row or process.rack) or nodeset
+            nodeset = self._select_nodeset(nodes.owner) or nodeset
         if not nodeset:
             return record
+        # The slot may be behind because of its storage nodes. So an auxiliary writer gets the nodeset with which it
+        # keeps up with its own slots, and to which it is connected already.
+        auxiliary_nodeset = nodesets.get(nodes.auxiliary or "", ())
+        if nodes.auxiliary and (not auxiliary_nodeset or self.nodesets.selector.can_improve(auxiliary_nodeset)):
+            auxiliary_nodeset = self._select_nodeset(nodes.auxiliary) or auxiliary_nodeset
         # A controller that has just started may not have heard from a writer that keeps its role.
         listed_writers = {lease.writer.node: lease.writer for lease in record.list_valid_leases() if lease.writer}
         owner, standby, auxiliary = (
             self._membership.members[node].writer or listed_writers[node] if node else None for node in nodes
         )
-        return assign_writers(record, owner, standby, nodeset, self.capacity.spec.replica_count, auxiliary)
+        replica_count = self.capacity.spec.replica_count
+        return assign_writers(record, owner, standby, nodeset, replica_count, auxiliary, auxiliary_nodeset)
+
+    def _select_nodeset(self, writer_node: str) -> Nodeset:
+        process = self._ledger.processes[writer_node]
+        return self.nodesets.select_nodeset(writer_node, process.row or process.rack)
 
 
 def _relax_isolation(load: SlotLoad) -> SlotLoad:
