@@ -58,7 +58,7 @@ All figures are from virtual time, on the servers and slots of `small` with `slo
 | The same: lease changes with an auxiliary writer in a lossy rack, in three seeds | Racks ranked by how often their processes were behind | 7, 3 and 1 | 0, 6 and 3 (**no gain shown**) |
 | Three of a nodeset's four disks drop to 3 MB/s | The auxiliary writer uses its own process's nodeset | 7.5 slot-seconds lost, headroom -43 s (one seed) | None lost, 6.9 to 7.9 s; the nodeset's two slots move |
 
-The late leases with two lossy racks were a wrong guess at the cause. With three nodes, a writer in a good rack had no good copyset
+The late leases with two lossy racks were probably a symptom. With three nodes, a writer in a good rack often had no good copyset
 either, so it was behind and did not count as a candidate. With four, the first lease comes 2 to 3.5 s after the fault. The auxiliary
 writers that still go to lossy racks belong to slots of healthy owners: such an owner keeps a lossy storage node for about 5 s and
 returns to it 10 s later, so its rack is behind as often as the lossy ones. That is also what sets the peak age of 3 to 5 s.
