@@ -39,7 +39,13 @@ def run_bench(
         str | None, typer.Option(metavar="TIME", help=f"noise: the trial's length. Default: {DEFAULT_NOISE_DURATION}.")
     ] = None,
     fault_count: Annotated[
-        int | None, typer.Option("--faults", min=1, help=f"chaos: faults per trial. Default: {DEFAULT_FAULT_COUNT}.")
+        int | None,
+        typer.Option(
+            "--faults",
+            min=0,
+            help=f"chaos: faults per trial. Default: {DEFAULT_FAULT_COUNT}. "
+            "With --bursts, 0 leaves only each burst's own fault.",
+        ),
     ] = None,
     trigger_program: Annotated[
         Path | None,
@@ -91,8 +97,10 @@ def run_bench(
     duration_s = parse_duration(duration or DEFAULT_NOISE_DURATION)
     if duration is not None and (name != "noise" or duration_s <= 0):
         raise BadInputError("--duration must be positive, and applies only to the noise benchmark")
-    if fault_count is not None and (name != "chaos" or burst_count):
-        raise BadInputError("--faults applies only to the chaos benchmark without --bursts")
+    if fault_count is not None and name != "chaos":
+        raise BadInputError("--faults applies only to the chaos benchmark")
+    if fault_count is not None and (fault_count == 0) != bool(burst_count):
+        raise BadInputError(f"--faults {fault_count} is invalid: expected 0 with --bursts, and at least 1 without")
     if load_fraction is not None and (name == "throughput" or math.isnan(load_fraction)):
         raise BadInputError("--load must be a number, and does not apply to the throughput benchmark")
     result = run_benchmark(
@@ -102,7 +110,7 @@ def run_bench(
         seed=secrets.randbits(32) if seed is None else seed,
         overrides=dict(map(parse_override, overrides or ())),
         duration_s=duration_s,
-        fault_count=fault_count or DEFAULT_FAULT_COUNT,
+        fault_count=DEFAULT_FAULT_COUNT if fault_count is None else fault_count,
         controller_cpu_percent=controller_cpu_percent,
         load_fraction=load_fraction,
         roofline_bytes_per_s=roofline_bytes_per_s,

@@ -2,6 +2,8 @@
 
 Only the trigger sends alerts, and each burst needs an alert with its own time, so no other dump can hide a missed
 burst. Front-ends get no faults, because a burst that the detector did not record cannot be dumped.
+
+The random schedule runs beside each burst's own fault, unless `fault_count` is 0, which measures each fault alone.
 """
 
 import math
@@ -193,6 +195,8 @@ class BurstTrial(ChaosTrial):
         self._bursts: list[Burst] = []
         scenarios = [Scenario.NO_FAULT] * round(FAULT_FREE_FRACTION * settings.burst_count)
         faulty = [scenario for scenario in Scenario if scenario is not Scenario.NO_FAULT]
+        if not settings.fault_count:
+            faulty.remove(Scenario.RANDOM_FAULTS)
         while len(scenarios) < settings.burst_count:
             scenarios += settings.generator.sample(faulty, len(faulty))
         self._scenarios = scenarios[: settings.burst_count]
@@ -219,7 +223,7 @@ class BurstTrial(ChaosTrial):
         burst_time = time.monotonic()
         for scenario in self._scenarios:
             while time.monotonic() < burst_time:
-                if scenario is not Scenario.NO_FAULT:
+                if self._settings.fault_count and scenario is not Scenario.NO_FAULT:
                     self._scheduler.working_replicas = self._find_working_replicas()
                     self._try_start_action()
                 time.sleep(self._draw_action_interval_s())

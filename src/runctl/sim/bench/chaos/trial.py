@@ -295,7 +295,7 @@ class ChaosTrial:
 
 def run_chaos_trial(settings: TrialSettings, trial_type: type[ChaosTrial]) -> Metrics:
     """After a failure, the output of all processes is kept in a file in `settings.parent_directory`."""
-    run_duration_s = RUN_DURATION_PER_FAULT_S * settings.fault_count
+    run_duration_s = RUN_DURATION_PER_FAULT_S * max(settings.fault_count, settings.burst_count)
     with start_experiment(settings.config, settings.parent_directory, run_duration_s=run_duration_s) as experiment:
         metrics = trial_type(experiment, settings).run()
         if metrics["violations"] or not metrics["audit_ok"] or int(metrics["lost_ticks"]):
