@@ -79,8 +79,8 @@ class ReadScheduler:
         self._sources: dict[Address, FrontendSource] = {}
         # Until the next poll, only backlogs are read, so that the other logs keep one batch per flush.
         self._poll_time = self._standby_check_time = 0.0
-        # The durations of the latest read and of the latest saved claim, and when that was saved.
-        self._read_s = self._claim_s = self._save_time = 0.0
+        # The duration of the latest saved claim, and when that was saved.
+        self._claim_s = self._save_time = 0.0
         self.slot_capacity = 0
         self.grid_ticks = 1
 
@@ -121,9 +121,9 @@ class ReadScheduler:
         claim_s = self._measure_claim_duration(now)
         if claim_s < self._replicator.window.duration_s / 2:
             return None
-        read_times = [time for capture in self._captures.values() for time in capture.reads.values()]
-        read_s = max(self._read_s, now - min(read_times, default=now))
-        return Bottleneck.READS if read_s > self._replicator.estimate_append_duration() else Bottleneck.APPENDS
+        # A claim is a read and then an append, so the read takes the rest of its duration.
+        append_s = self._replicator.estimate_append_duration()
+        return Bottleneck.APPENDS if append_s > claim_s - append_s else Bottleneck.READS
 
     async def run(self) -> None:
         async with self._group:
@@ -300,7 +300,7 @@ class ReadScheduler:
     async def _read_rings(
         self, source: FrontendSource, reads: list[tuple[SlotCapture, Demand]], connection_index: int
     ) -> None:
-        client, start_time = source.client, self._loop.time()
+        client = source.client
         was_frontend_down, request_tick = client.is_down, client.get_present_tick()
         # No tick before the reads may lack its reason when the front-end's return is reported.
         if was_frontend_down:
@@ -320,8 +320,6 @@ class ReadScheduler:
         if data:
             source.lag_s = to_seconds(max(data.max_latency_ticks or 0, request_tick - data.newest_tick))
         self._record_overruns(source, was_frontend_down)
-        if reads:
-            self._read_s = self._loop.time() - start_time
         self._request_flush()
         if data:
             self._continue_backlogs()
