@@ -31,6 +31,8 @@ class Save(NamedTuple):
     # The ticks that no earlier save had, and how long the oldest of them had been requested.
     new_tick_count: int
     age_s: float
+    # How long before `time_s` the writer began to read the ticks.
+    claim_s: float
 
 
 class DumpRecord(NamedTuple):
@@ -50,6 +52,17 @@ class DumpRecord(NamedTuple):
         for save in self.saves:
             slots[save.writer, int(2 * save.time_s)].add(save.slot)
         return max(map(len, slots.values()))
+
+    def count_peak_concurrent_slots(self):
+        """Return the most slots that one writer had begun to read, and had yet to save, at one instant."""
+        saves_by_writer = defaultdict(list)
+        for save in self.saves:
+            saves_by_writer[save.writer].append(save)
+        return max(
+            len({other.slot for other in saves if other.time_s - other.claim_s < save.time_s - 1e-6 < other.time_s})
+            for saves in saves_by_writer.values()
+            for save in saves
+        )
 
 
 def drop_packets(world, hosts, other_hosts, loss_rate):
@@ -89,7 +102,8 @@ async def _record_dump(load, script, ledger_directory):
             time_s, nodes = world.loop.time() - alert_time, tuple(replica.node for replica in extent.replicas)
             age_s = min(time_s, to_seconds(world.get_present_tick() - new_ranges[0][0])) if new_ranges else 0.0
             tick_counts = count_ticks([batch.tick_range]), count_ticks(new_ranges)
-            saves.append(Save(time_s, writer.slot, batch.lease.writer.node, nodes, *tick_counts, age_s))
+            claim_s = world.loop.time() - batch.claim_time
+            saves.append(Save(time_s, writer.slot, batch.lease.writer.node, nodes, *tick_counts, age_s, claim_s))
         return extent
 
     patch.object(Operator, "send_alert", start_script).start()

@@ -1,8 +1,13 @@
 """Writers share a slot's work by progress. The cluster has the servers and slots of the `small` profile."""
 
 import asyncio
+import math
 from dataclasses import replace
+from functools import partial
 
+import pytest
+
+from runctl.etcd.keys import SLOTS
 from runctl.model.leases import WriterRole
 from tests.simulation.faults import cut_links, cut_power, get_host, pause_control_plane
 from tests.simulation.loaded_dump import Load
@@ -78,27 +83,58 @@ def test_standbys_save_what_a_slow_link_cannot_and_no_other_slot_is_affected():
     assert record.find_peak_age(FAULT_TIME_S) < 2
     for slot in slots:
         first_help = next(save for save in record.saves if save.slot == slot and save.writer != "readout-r1-s2-0")
-        assert first_help.age_s < 1.5
+        assert first_help.time_s - FAULT_TIME_S < 1
     assert record.find_peak_age(FAULT_TIME_S, set(range(SMALL.slot_count)) - slots) < 0.3
     assert record.compute_duplicate_fraction() < 0.05
     assert record.metrics.new_epoch_count <= 3 * len(slots)
 
 
-async def cut_spare_node_then_lose_rack(world):
-    """Without the owner's rack, the first node that the standby would turn to is the one that it cannot reach."""
+async def cut_node_then_lose_rack(world, node_index=2):
+    """Cut an idle standby off from the node at `node_index` of its nodeset, and later make it take over.
+
+    Return that node, and those that the standby considered unreachable before it needed any.
+    """
     record = world.read_slot_record(0)
     standby, rack = record.find_lease(WriterRole.STANDBY), world.nodes[record.owner.node].server.rack
-    spare = next(replica for replica in standby.nodeset[standby.replica_count :] if replica.rack != rack)
-    for _ in cut_links(world, [get_host(world, standby.writer.node)], [get_host(world, spare.node)]):
+    host = get_host(world, standby.writer.node)
+    replicas = standby.nodeset[node_index:] + standby.nodeset
+    node = next(replica.node for replica in replicas if replica.rack != rack and get_host(world, replica.node) != host)
+    for _ in cut_links(world, [host], [get_host(world, node)]):
         await asyncio.sleep(4)
+        unreachable_nodes = world.daemons[standby.writer.node].slots._replicator.list_unreachable_nodes()
         for _ in cut_power(world, [name for name, node in world.nodes.items() if node.server.rack == rack]):
             await pause_until_dump_end(world, 4)
+    return node, unreachable_nodes
 
 
-def test_standby_avoids_a_spare_node_that_it_cannot_reach():
-    record = record_dump(replace(SMALL, offered_bytes_per_s=30e6), cut_spare_node_then_lose_rack)
+@pytest.mark.parametrize("node_index", [0, 2], ids=["preferred", "spare"])
+def test_standby_avoids_a_node_that_it_cannot_reach(node_index):
+    script = partial(cut_node_then_lose_rack, node_index=node_index)
+    record = record_dump(replace(SMALL, offered_bytes_per_s=30e6), script)
+    cut_node, unreachable_nodes = record.script_result
+    assert unreachable_nodes == [cut_node]
     assert record.metrics.lost_s == {}
     assert record.find_peak_age(FAULT_TIME_S) < 0.6
+
+
+async def slow_down_one_nodeset(world):
+    """Leave slot 0 a single fast disk. Return the slots that keep a fast copyset."""
+    await asyncio.sleep(FAULT_TIME_S)
+    records = world.read_table(SLOTS).values()
+    nodesets = {record.slot: record.find_lease(WriterRole.OWNER).nodeset for record in records}
+    slow_nodes = {replica.node for replica in nodesets[0][1:]}
+    for node in slow_nodes:
+        world.disk_limiters[node].bytes_per_s = 1e6
+    await pause_until_dump_end(world, FAULT_TIME_S)
+    for node in slow_nodes:
+        world.disk_limiters[node].bytes_per_s = math.inf
+    fast_counts = {slot: sum(replica.node not in slow_nodes for replica in nodesets[slot]) for slot in nodesets}
+    return {slot for slot, fast_count in fast_counts.items() if fast_count >= world.spec.replica_count}
+
+
+def test_helping_a_slot_with_slow_storage_does_not_hold_back_the_helpers_own_slots():
+    record = record_dump(replace(SMALL, duration_s=10), slow_down_one_nodeset)
+    assert record.script_result and record.find_peak_age(FAULT_TIME_S, record.script_result) < 3
 
 
 async def lose_and_restore_rack(world):
@@ -110,3 +146,10 @@ async def lose_and_restore_rack(world):
 def test_no_server_saves_more_slots_than_its_capacity():
     record = record_dump(replace(SMALL, offered_bytes_per_s=30e6, slot_capacity=2), lose_and_restore_rack)
     assert (record.count_peak_slots(), record.metrics.lost_s) == (2, {})
+
+
+def test_slots_that_a_server_gives_up_count_against_its_capacity_until_their_claims_are_saved():
+    """The links are saturated, so claims last long enough to overlap."""
+    load = replace(SMALL, link_bytes_per_s=80e6, pretrigger_s=5, duration_s=10)
+    record = record_dump(load, lose_and_restore_rack)
+    assert (record.count_peak_concurrent_slots(), record.metrics.lost_s) == (load.slot_capacity, {})

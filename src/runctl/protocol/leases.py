@@ -10,7 +10,7 @@ from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, Epoch, SlotId, Stream
 from runctl.model.leases import Lease, Writer
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import Tick, TickRange
+from runctl.model.ticks import MAX_TICK, Tick, TickRange
 from runctl.protocol.base import Done, Message, Request
 
 
@@ -90,6 +90,8 @@ class SlotProgress(Struct, array_like=True, gc=False):
     saved_share: float = 0.0
     # How long ago the writer began to read the oldest ticks that it has not saved yet.
     claim_age_s: float = 0.0
+    # In a peer report, the cluster clock when it was built. Over a slow link it can be seconds old on arrival.
+    report_tick: Tick = MAX_TICK
 
 
 class PeerReport(Message, array_like=True):

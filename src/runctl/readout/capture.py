@@ -263,7 +263,7 @@ class SlotCapture:
         self.merge_peer_reports()
         for stream, writer in self.writers.items():
             expired = writer.list_unsaved_ranges(clip_ranges(self._requests[stream].ranges, MIN_TICK, oldest_tick))
-            if expired and (lost := subtract_ranges(expired, writer.list_queued_ranges())):
+            if expired and (lost := subtract_ranges(expired, self._list_held_ranges(writer))):
                 unsavable = self._requests[stream].list_unsavable_ranges(state, self.min_priority)
                 if self._is_silence_incidental(stream, lost[0][0]):
                     unsavable = []
@@ -289,7 +289,9 @@ class SlotCapture:
         self._peak_age_ticks, self._min_headroom_ticks = 0, MAX_TICK
         return to_seconds(age_ticks), to_seconds(headroom_ticks)
 
-    def build_progress(self, now: float, lag: tuple[float, float] | None = None) -> SlotProgress:
+    def build_progress(
+        self, now: float, lag: tuple[float, float] | None = None, report_tick: Tick = MAX_TICK
+    ) -> SlotProgress:
         """`lag` is the result of `update_statistics`. Without it, the progress has the current unsaved age."""
         streams = []
         for stream, writer in self.writers.items():
@@ -308,7 +310,24 @@ class SlotCapture:
             self.frontend_fault,
             saved_share=self.statistics.get_saved_share(now),
             claim_age_s=self.measure_claim_age(now),
+            report_tick=report_tick,
         )
+
+    def _list_held_ranges(self, writer: LogWriter) -> list[TickRange]:
+        """Return the ticks that any writer has in memory, or that may be on their way there from the ring.
+
+        They can be saved after they have left the ring, unless a reported loss makes the controller fence them first.
+        """
+        held = writer.list_queued_ranges()
+        if self.state is not CaptureState.FRONTEND_UNREACHABLE:
+            held += self._list_read_ranges(writer.stream)
+        for report in self._peer_reports.values():
+            for progress in report.streams:
+                if progress.stream is writer.stream:
+                    held += progress.queued
+                    if progress.reading and report.state is not CaptureState.FRONTEND_UNREACHABLE:
+                        held.append(progress.reading)
+        return held
 
     def _is_silence_incidental(self, stream: Stream, lost_tick: Tick) -> bool:
         """Return whether the front-end seems unreachable, but that does not explain the loss of `lost_tick`.
@@ -347,10 +366,11 @@ class SlotCapture:
     def _list_read_ranges(self, stream: Stream) -> list[TickRange]:
         return [(read.start_tick, read.end_tick) for read in self.reads if read.stream is stream]
 
-    def _list_peer_claims(self, stream: Stream, claim_timeout_s: float) -> list[TickRange]:
+    def _list_peer_claims(self, stream: Stream, present_tick: Tick, claim_timeout_s: float) -> list[TickRange]:
         claims = []
         for report in self._peer_reports.values():
-            if report.state not in WORKING_STATES or report.claim_age_s > claim_timeout_s:
+            claim_age_s = report.claim_age_s + to_seconds(max(0, present_tick - report.report_tick))
+            if report.state not in WORKING_STATES or claim_age_s > claim_timeout_s:
                 continue
             for progress in report.streams:
                 if progress.stream is stream:
@@ -364,7 +384,8 @@ class SlotCapture:
         if not unsaved and not writer.resave_ranges:
             return None
         own_claims = writer.list_queued_ranges() + self._list_read_ranges(writer.stream)
-        excluded = [(MIN_TICK, oldest_tick), *own_claims, *self._list_peer_claims(writer.stream, pace.claim_timeout_s)]
+        peer_claims = self._list_peer_claims(writer.stream, present_tick, pace.claim_timeout_s)
+        excluded = [(MIN_TICK, oldest_tick), *own_claims, *peer_claims]
         unclaimed = subtract_ranges(unsaved, excluded)
         has_backlog = unclaimed and unclaimed[0][0] < present_tick - MAX_READ_TICKS
         if writer.resave_ranges and self.min_priority is Priority.RUN and not (self.is_preceded or has_backlog):

@@ -212,9 +212,12 @@ class ReadScheduler:
         return demands
 
     def _measure_pace(self, now: float) -> Pace:
-        """Both delays grow with the jitter, so that a lack of CPU time does not make writers repeat work."""
+        """A process that is short of CPU time has slow claims itself, so it does not repeat the work of another.
+
+        The delays ignore the measured jitter. A lossy peer inflates that, and is the very writer that needs help.
+        """
         window = self._replicator.window
-        delay_s = HELP_DELAY_S + self._replicator.jitter.get_allowance(now) - JITTER_S
+        delay_s = HELP_DELAY_S + self._link.timing.jitter_s - JITTER_S
         own_claim_s = max(self._measure_claim_duration(now), self._replicator.estimate_append_duration())
         return Pace(
             help_delay_s=delay_s + self._link.timing.flush_interval_s + window.latency_s,

@@ -233,7 +233,8 @@ class CaptureSet:
         for capture in self.captures.values():
             if capture.is_saving:
                 capture.has_unreported_extent = False
-                yield capture.peers, capture.build_progress(self._loop.time())
+                present_tick = self.scheduler.get_frontend(capture).get_present_tick()
+                yield capture.peers, capture.build_progress(self._loop.time(), report_tick=present_tick)
 
     def _apply_peer_report(self, report: PeerReport) -> None:
         slots = {progress.slot: progress for progress in report.slots}

@@ -3,6 +3,7 @@
 import pytest
 
 from runctl.model.chunks import Fragment, build_data_chunk
+from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Address
 from runctl.model.leases import WriterRole
@@ -98,6 +99,14 @@ def test_standby_takes_claimed_ticks_only_if_the_claim_is_overdue(claim_age_s, e
     assert plan_reads(standby, 103) == expected_reads
 
 
+@pytest.mark.parametrize(("report_time_s", "expected_reads"), [(102.6, [(101, 102)]), (102.4, [(100, 101)])])
+def test_claim_goes_on_ageing_after_its_report_was_built(report_time_s, expected_reads):
+    owner, standby = create_captures()
+    read_ring(owner, 100, 101)
+    standby.set_peer_report(owner.lease.writer.node, owner.build_progress(0.5, report_tick=to_ticks(report_time_s)))
+    assert plan_reads(standby, 103) == expected_reads
+
+
 @pytest.mark.parametrize(("own_start_s", "expected_slots"), [(101.5, []), (102, [1]), (105, [1, 2])])
 def test_process_helps_only_with_a_backlog_that_is_clearly_older_than_its_own(own_start_s, expected_slots):
     selected = select_help([build_demand(2, 103), build_demand(1, 101)], to_ticks(own_start_s), [], 2)
@@ -168,3 +177,36 @@ def test_standby_attributes_losses_to_its_capacity_only_after_lacking_it_for_1_s
     for oldest_s in (102, 102 + duration_s):
         standby.record_overruns(to_ticks(oldest_s))
     assert [gap.reason for gap in standby.writers[STREAM].losses] == expected_reasons
+
+
+def test_ticks_that_another_writer_holds_are_not_lost_until_it_goes_silent():
+    owner, standby = create_captures()
+    read_ring(standby, 101, 102)
+    standby.start_read(build_demand(SLOT, 102), to_ticks(110), now=0.0)
+    send_report(standby, owner, claim_age_s=5)
+    owner.record_overruns(to_ticks(103))
+    assert owner.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(101), GapReason.RING_OVERRUN)]
+    owner.set_peer_report(standby.lease.writer.node, None)
+    owner.record_overruns(to_ticks(103))
+    assert owner.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(103), GapReason.RING_OVERRUN)]
+
+
+def test_ticks_are_not_lost_while_their_read_is_in_flight():
+    owner, _ = create_captures()
+    owner.start_read(build_demand(SLOT, 100), to_ticks(110), now=0.0)
+    owner.record_overruns(to_ticks(102))
+    assert owner.writers[STREAM].losses == [Gap(to_ticks(101), to_ticks(102), GapReason.RING_OVERRUN)]
+
+
+@pytest.mark.parametrize(
+    ("silence_s", "has_reading_peer", "expected_reason"),
+    [(1, False, GapReason.RING_OVERRUN), (6, False, GapReason.FRONTEND_DOWN), (6, True, GapReason.RING_OVERRUN)],
+)
+def test_loss_is_frontend_down_only_if_an_outage_explains_it(silence_s, has_reading_peer, expected_reason):
+    owner, standby = create_captures()
+    owner.state, owner.frontend_fault = CaptureState.FRONTEND_UNREACHABLE, FrontendFault.UNREACHABLE
+    owner.frontend_silence_s = silence_s
+    if has_reading_peer:
+        send_report(standby, owner)
+    owner.record_overruns(to_ticks(101))
+    assert owner.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(101), expected_reason)]
