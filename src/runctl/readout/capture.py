@@ -252,11 +252,12 @@ class SlotCapture:
 
     def record_overruns(self, oldest_tick: Tick, was_frontend_down: bool = False) -> None:
         """Record the requested ticks that have left the ring. The read that ends an outage reveals the last ones."""
-        if not self.lacks_capacity or self._capacity_tick is None:
+        has_shortage = self.state is CaptureState.NO_CAPACITY
+        if not has_shortage or self._capacity_tick is None:
             self._capacity_tick = oldest_tick
         # After a blackout, a full standby leads for the moment in which its owner has yet to connect. The ticks that
         # expire then were not lost for lack of capacity, so it leaves their reason to the owner.
-        is_shortage_new = self.lacks_capacity and oldest_tick - self._capacity_tick < to_ticks(STALL_TIMEOUT_S)
+        is_shortage_new = has_shortage and oldest_tick - self._capacity_tick < to_ticks(STALL_TIMEOUT_S)
         if self.is_preceded or is_shortage_new:
             return
         state = CaptureState.FRONTEND_UNREACHABLE if was_frontend_down else self.state

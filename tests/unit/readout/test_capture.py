@@ -210,3 +210,13 @@ def test_loss_is_frontend_down_only_if_an_outage_explains_it(silence_s, has_read
         send_report(standby, owner)
     owner.record_overruns(to_ticks(101))
     assert owner.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(101), expected_reason)]
+
+
+def test_full_standby_blames_no_loss_on_its_capacity_just_after_a_storage_outage():
+    _, standby = create_captures()
+    standby.lacks_capacity, standby.state = True, CaptureState.STORAGE_UNREACHABLE
+    for oldest_s in (101, 110):
+        standby.record_overruns(to_ticks(oldest_s))
+    standby.state = CaptureState.NO_CAPACITY
+    standby.record_overruns(to_ticks(110.5))
+    assert standby.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(110), GapReason.RING_OVERRUN)]
