@@ -54,10 +54,14 @@ class DumpRecord(NamedTuple):
         return max(map(len, slots.values()))
 
     def count_peak_concurrent_slots(self):
-        """Return the most slots that one writer had begun to read, and had yet to save, at one instant."""
+        """Return the most slots that one writer had begun to read, and had yet to save, at one instant.
+
+        Ticks that another writer saved first do not count, because an append that has been sent cannot be recalled.
+        """
         saves_by_writer = defaultdict(list)
         for save in self.saves:
-            saves_by_writer[save.writer].append(save)
+            if save.new_tick_count:
+                saves_by_writer[save.writer].append(save)
         return max(
             len({other.slot for other in saves if other.time_s - other.claim_s < save.time_s - 1e-6 < other.time_s})
             for saves in saves_by_writer.values()

@@ -4,6 +4,7 @@ import asyncio
 import math
 from dataclasses import replace
 from functools import partial
+from itertools import combinations
 
 import pytest
 
@@ -107,10 +108,11 @@ async def cut_node_then_lose_rack(world, node_index=2):
     return node, unreachable_nodes
 
 
-@pytest.mark.parametrize("node_index", [0, 2], ids=["preferred", "spare"])
-def test_standby_avoids_a_node_that_it_cannot_reach(node_index):
+# The cut also hides an owner from the standby, which then saves that slot too. Without room, it would take turns.
+@pytest.mark.parametrize(("node_index", "slot_capacity"), [(0, 6), (2, 3)], ids=["preferred", "spare"])
+def test_standby_avoids_a_node_that_it_cannot_reach(node_index, slot_capacity):
     script = partial(cut_node_then_lose_rack, node_index=node_index)
-    record = record_dump(replace(SMALL, offered_bytes_per_s=30e6), script)
+    record = record_dump(replace(SMALL, offered_bytes_per_s=30e6, slot_capacity=slot_capacity), script)
     cut_node, unreachable_nodes = record.script_result
     assert unreachable_nodes == [cut_node]
     assert record.metrics.lost_s == {}
@@ -153,3 +155,26 @@ def test_slots_that_a_server_gives_up_count_against_its_capacity_until_their_cla
     load = replace(SMALL, link_bytes_per_s=80e6, pretrigger_s=5, duration_s=10)
     record = record_dump(load, lose_and_restore_rack)
     assert (record.count_peak_concurrent_slots(), record.metrics.lost_s) == (load.slot_capacity, {})
+
+
+async def hide_one_owner_and_lose_another(world):
+    """A standby with room for one more slot hears neither owner, and turns first to the one that is alive."""
+    await asyncio.sleep(FAULT_TIME_S)
+    hidden, lost = next(
+        (first, second)
+        for first, second in combinations(world.read_table(SLOTS).values(), 2)
+        if first.find_writer(WriterRole.STANDBY) == second.find_writer(WriterRole.STANDBY)
+        and first.owner != second.owner
+    )
+    hosts = [get_host(world, writer.node) for writer in (hidden.owner, hidden.find_writer(WriterRole.STANDBY))]
+    for _ in pause_control_plane(world):
+        for _ in cut_links(world, hosts[:1], hosts[1:]):
+            await asyncio.sleep(1)
+            for _ in cut_power(world, [lost.owner.node]):
+                await asyncio.sleep(world.load.duration_s - FAULT_TIME_S - 1)
+
+
+def test_full_standby_turns_to_an_orphan_before_it_overruns():
+    record = record_dump(replace(SMALL, offered_bytes_per_s=30e6), hide_one_owner_and_lose_another)
+    assert record.metrics.lost_s == {}
+    assert record.metrics.min_ring_headroom_s > 2

@@ -82,8 +82,8 @@ class SlotCapture:
         self.read_time = -math.inf
         # The streams that are read without waiting for the next flush, with the tick at which each continues.
         self.backlog_ticks: dict[Stream, Tick] = {}
-        # How long the slot's oldest unsaved tick had waited at the latest `list_demands`.
-        self.unsaved_age_s = 0.0
+        # How long the slot's oldest unsaved tick had waited at the latest `list_demands`, and whether it was urgent.
+        self.unsaved_age_s, self.has_low_headroom = 0.0, False
         self.statistics = SlotStatistics(self.writers)
         # Something was saved since the last report to the other writers.
         self.has_unreported_extent = False
@@ -193,7 +193,7 @@ class SlotCapture:
         self.merge_peer_reports()
         self._record_shares(now)
         backlog_ticks, self.backlog_ticks = self.backlog_ticks, {}
-        self.unsaved_age_s, self._active_streams = 0.0, set()
+        self.unsaved_age_s, self.has_low_headroom, self._active_streams = 0.0, False, set()
         demands = []
         for stream, writer in self.writers.items():
             if self.min_priority is not Priority.RUN:
@@ -202,6 +202,7 @@ class SlotCapture:
             if unsaved:
                 self._active_streams.add(stream)
                 self.unsaved_age_s = max(self.unsaved_age_s, self._measure_age(stream, unsaved[0][0], present_tick))
+                self.has_low_headroom |= unsaved[0][0] <= self.get_urgent_tick(present_tick)
             unclaimed = self._find_unclaimed_range(writer, unsaved, present_tick, oldest_tick, pace)
             if unclaimed is None or self.lacks_capacity or self._is_queue_full(writer):
                 continue

@@ -16,7 +16,7 @@ from runctl.model.chunks import split_chunks
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import MAX_TICK, to_seconds
-from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S, MIN_TIMER_DELAY_S
+from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S, MIN_TIMER_DELAY_S, STALL_TIMEOUT_S
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingData, RingRead
@@ -172,7 +172,9 @@ class ReadScheduler:
     def _admit_leading_slots(self) -> int:
         """Divide the capacity among the slots that no working writer precedes in, and return what is left for helping.
 
-        The controller has counted the owned slots. Among the others, one that is being saved is not given up.
+        The controller has counted the owned slots. Among the others, one that is being saved is given up only for one
+        that is about to lose data, and only while the process keeps up. A standby cannot tell a dead owner from one
+        that it merely does not hear, so its last capacity could otherwise go to duplicates while an orphan overruns.
         """
         leading = []
         for capture in self._captures.values():
@@ -180,8 +182,17 @@ class ReadScheduler:
                 capture.is_leading = capture.lacks_capacity = False
             else:
                 leading.append(capture)
+        max_age_s = STALL_TIMEOUT_S + self._link.timing.flush_interval_s + self._replicator.window.latency_s
+        is_keeping_up = all(
+            capture.unsaved_age_s < max_age_s for capture in leading if capture.is_leading and not capture.is_blocked
+        )
         leading.sort(
-            key=lambda capture: (capture.lease.role is not WriterRole.OWNER, capture.is_blocked, not capture.is_leading)
+            key=lambda capture: (
+                capture.lease.role is not WriterRole.OWNER,
+                capture.is_blocked,
+                not (capture.has_low_headroom and (capture.is_leading or is_keeping_up)),
+                not capture.is_leading,
+            )
         )
         for index, capture in enumerate(leading):
             capture.is_leading = index < self.slot_capacity or capture.lease.role is WriterRole.OWNER
