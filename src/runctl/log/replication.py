@@ -38,6 +38,8 @@ from runctl.transport.standing import StandingConnections
 CALL_TIMEOUT_S = 60.0
 # A node is overdue when it has been silent for this many of its expected intervals between replies.
 OVERDUE_INTERVAL_COUNT = 3
+# An append waits at least this long for a slow node before it goes to a faster one too.
+MIN_RESEND_DELAY_S = 0.5
 # An idle node is probed this often, so that the writer knows what it can reach before it needs it.
 PROBE_INTERVAL_S = 2.0
 # A message ends at this size, or at an eighth of a larger window, because each costs several thread switches.
@@ -189,8 +191,7 @@ class Replicator:
         message_sizes: defaultdict[StorageReplica, int] = defaultdict(int)
         for batch in self._list_sendable_batches(batches, window_bytes):
             choice = self._choices[batch.lease.nodeset, batch.priority]
-            synced, unanswered = batch.synced_replicas.values(), self._pending_by_batch.get(batch, ())
-            for replica in select_targets(choice, batch.lease.replica_count, self.nodes, synced, unanswered):
+            for replica in self._select_batch_targets(batch, choice, now):
                 messages[replica].append(batch)
                 message_sizes[replica] += batch.byte_count
                 if message_sizes[replica] >= max_message_bytes:
@@ -198,6 +199,23 @@ class Replicator:
                     self._send_append(replica, messages.pop(replica))
         for replica, message in messages.items():
             self._send_append(replica, message)
+
+    def _select_batch_targets(self, batch: Batch, choice: CopysetChoice, now: float) -> list[StorageReplica]:
+        appends = self._pending_by_batch.get(batch, {})
+        awaited = [replica for replica, append in appends.items() if not self._is_bypassed(append, choice, now)]
+        targets = select_targets(choice, batch.lease.replica_count, self.nodes, batch.synced_replicas.values(), awaited)
+        return [replica for replica in targets if replica not in appends]
+
+    def _is_bypassed(self, append: PendingAppend, choice: CopysetChoice, now: float) -> bool:
+        """Return whether `append` is queued on a node that the writer has left, and `choice` would clearly be sooner.
+
+        A disk at a tenth of its rate makes progress, so it is never overdue, but it holds an append for seconds.
+        """
+        excess_s = now - append.send_time - MIN_RESEND_DELAY_S
+        if excess_s < 0 or not choice.copyset or append.replica in choice.copyset:
+            return False
+        completions_s = self._estimate_completions(now)
+        return all(excess_s > OVERDUE_INTERVAL_COUNT * completions_s[replica.node] for replica in choice.copyset)
 
     def _list_sendable_batches(self, batches: list[Batch], window_bytes: float) -> list[Batch]:
         """Return, for each nodeset, the first `window_bytes` of the queued `batches` that have a copyset.
