@@ -13,9 +13,33 @@
 Splitting one decision over several transactions was rejected: a crash between them leaves losses above the final tick, where a
 new lease may append.
 
-Still unbounded: the commits of repair, of `declare-lost`, and of the losses that a store recovery restores. They run outside the
-work queue, so over 10,000 changed keys of one slot still end the controller. Repair's assessment is still quadratic. Each partial
-decision is linear in the whole backlog, so 100,000 gaps take 100 such decisions.
+### The other commits
+
+| Commit | What could exceed etcd's limits | Bound | Test, which fails on 52dfffc |
+|---|---|---|---|
+| Store recovery | 10,000 remembered losses, with the slot's record | The record first, then 1,000 missing losses at a time. The recovery's marker stays until the last. | `test_store_rollback.py`: `the transaction has 10002 operations` |
+| `declare-lost` | One range of ticks can cover any number of keys, so a limit on ranges is none. | `limit_extent_changes` | `test_storage_repair.py`, with the limits divided by 200: `241 operations` |
+| Repair | 1,000 changes in 1,000 different pages exceed 8 MiB. | The same: the changes lie within 1,000 consecutive extents. | The same. There 52dfffc is only too slow, because it commits one extent at a time. |
+| Any new loss | It also rewrote every entry of the log that overlapped or touched another. | It changes only the entries that it touches. | None |
+
+### The other quadratic operations
+
+Each of these scanned a whole log for every record or range, and now uses a binary search: a reader's next record, the search for overruns,
+`verify`'s check of a block, an archive file's next gap, a follower's available ranges, `store restore`'s missing losses, repair's assessment, and a
+storage node's damaged ranges. `test_large_logs.py` counts the lines of all but the archive file's and the restore's, and runs them on 100,000.
+
+Linear was not enough where one call blocks the controller. With 100,000 final extents and as many losses, a commit of one more extent took 0.45 to 0.52 s
+of CPU time, and now takes 0.04 to 0.08 s, because a decision skips the final part and the losses are resolved once for each change. Repair assesses
+1,000 extents in each work item, and keeps one record for all parts with the same holders.
+
+**Still open:** a decision is linear in the *undecided* backlog. With 100,000 such extents and gaps it takes 2 s, and 100 decisions are needed. A controller
+loses its term after 0.6 s, so the practical limit is about 25,000, or 7 hours of a link that flaps each second with no control plane. That is calculated,
+and was not run. A horizon on the decision's inputs would not be enough, because the writers' cumulative reports and the fences' answers are as long.
+
+## Extent pages
+
+With 600 logs of 30 extents, one extent per key took 18,000 keys and 3.5 MB in etcd, and 12.1 MB in each controller. Pages take 600 keys, 0.54 MB and
+3.6 MB. A key of version 2 is read in place as a page of one, so the upgrade converts nothing. [Repair](repair-throughput.md) has its own entry.
 
 ## Work per event
 
@@ -36,6 +60,9 @@ went both ways, and show no gain. A stop writes one key per slot, but two where 
 
 ## Replaced tests
 
+- `test_file_disk.py` recognizes the staging buffer by its size instead of its type, because it now comes from the pool. The limit is the same.
+- `test_replication.py` expects the list of eligible targets instead of the one that a hash chose.
+- The tests of a newer backup and token cache use format version 4 instead of 3.
 - `test_archive_finality.py` expects the awaited range instead of its slot.
 - In `test_races.py`, a silent owner keeps its lease for 3 s by design, so 53c6a88's 2 s cannot count from the power loss. The 5 s stay.
   Three limits of 2 s are added: from the retirement to the fence, from an owner's exit to the fence, and on the unsaved age.
@@ -46,11 +73,17 @@ On 52dfffc, with the cluster on one core, the third trial failed. The controller
 list it within 60 s. `TermStore.record_event` never repeated a commit whose outcome was unknown. That is the likely cause. Events now go through
 [an outbox](control-plane-history.md#outages-and-events).
 
-## Written, but not merged
+## What is not in the work queue
 
-The branch `bulk-repair-and-extent-pages` has these. None has been measured on a real cluster.
+The archive's planner runs its logs as work items, but each pass still lists all of them, and `_PLANNED_LOGS_PER_S` spaces the passes: files are due by
+time and span many logs. The reconciler of archive copies and `release` yield to the event loop themselves, because they await etcd or raise a refusal.
+Repair polls twice a second, and scans the slots' leases when a storage node has changed.
 
-- Repair in bulk for each pair of nodes, with bounded commits and a linear assessment. It and the archive planner use the work queue.
-- Format version 3: pages of up to 128 extents per key. A key of version 2 is read in place as a page of one. It still needs an
-  upgrade test from data of 52dfffc, `docs/formats.md` and the changelog's steps.
-- Version 2 of the daemons' protocol, while front-ends keep version 1. Until it is merged, daemons of 0.2.0 and 0.3.0 do not refuse each other.
+## Compatibility
+
+`tests/cluster/upgrade` starts on the servers' directories and etcd keys of 52dfffc. etcd's own files are left out, because they depend on its version and
+on the members' addresses. Real connections between 52dfffc and this code were refused in both directions, with both versions in the message.
+
+The command line of 52dfffc ran 21 commands against this code. Only `store backup` failed, since it refuses a backup of format version 3. A comparison of the
+OpenAPI documents found that an alert's reply had become nullable, which an old client could not have parsed during an outage. That was undone. The
+changelog lists the other null figures.
