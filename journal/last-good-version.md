@@ -17,6 +17,9 @@ A follower needed three more rules, each from a way in which a hung one passes f
 - `ready_timeout_s` must suit slow programs, and 300 s is too long for the only trigger to be blind. A running follower whose lag has not
   fallen for 20 s fails earlier.
 
+A review found a version that never ran and so never failed: one whose `resources` fit on no server. The old replicas stayed, no alarm came,
+and added replicas had no server. It now fails after `ready_timeout_s` too.
+
 ## Dump events
 
 | Option | Result |
@@ -27,6 +30,10 @@ A follower needed three more rules, each from a way in which a hung one passes f
 | A second socket | Chosen. |
 
 An agent has no detector clock, so it converts the stop tick to its monotonic clock, and the monitor keeps that deadline.
+
+The first version failed without the control plane in two ways that its test missed. The API servers delivered alerts only to agents with
+slots, so a pulser at the surface was told nothing. They now also send them to every server that a process's placement allows, without waiting
+for those. And a restarted agent forgot the dump, so a pulser that restarted next would have resumed. It now adopts the dump from its monitors.
 
 ## Limits
 
@@ -41,7 +48,7 @@ is tested, so the cgroups were removed. The cost is an overshoot of 0.1 s of all
 | Row | Test in `tests/cluster/processes` | On 0.2.0 |
 |---|---|---|
 | 75 | `test_rollouts.py`: the only replica; a follower that hangs | No alarm in 30 s; `healthy` |
-| 76 | `test_rollouts.py`: scaling; never ready | The broken replica stayed; it has no such timeout |
+| 76 | `test_rollouts.py`: scaling; never ready; fits on no server | The broken replica stayed; the other two use a timeout that it does not have |
 | 82 | `test_dump_events.py` | The reader of descriptor 4 never runs |
 | 83 | `test_safe_changes.py`: limits across an agent's restart | Cannot be shown: it needs systemd 258 with a delegated cgroup. |
 

@@ -16,7 +16,7 @@ from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replic
 from runctl.etcd.store import Transaction
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
 from runctl.model.extents import list_extent_ranges
-from runctl.model.followers import Checkpoint, FollowerStatus, derive_lag_limit_s, find_live_position
+from runctl.model.followers import Checkpoint, FollowerStatus, UnreadRanges, derive_lag_limit_s, find_live_position
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Address
 from runctl.model.processes import format_replica_name
@@ -42,6 +42,8 @@ class FollowerMonitor:
         self._outage_time = membership.clock.time
         # By replica name: its latest heartbeat tick, and when this controller first saw that.
         self._heartbeats: dict[str, tuple[Tick, float]] = {}
+        # By replica name: the saved ticks that it had not processed at the previous scan.
+        self._backlogs: dict[str, UnreadRanges] = {}
         # The last monotonic time at which each front-end was faulty.
         self._fault_times: dict[Address, float] = {}
         # The present tick at which `progress` was measured.
@@ -81,9 +83,10 @@ class FollowerMonitor:
             process, index = parse_replica_key(CHECKPOINTS, key)
             if index < replica_counts.get(process, 0):
                 name = format_replica_name(process, index)
-                lag_s = (
-                    self._compute_live_lag(checkpoint) if checkpoint.is_live else self._compute_saved_lag(checkpoint)
-                )
+                if checkpoint.is_live:
+                    lag_s = self._compute_live_lag(checkpoint)
+                else:
+                    lag_s = self._compute_saved_lag(name, checkpoint)
                 # A follower that hangs between runs has no saved data to fall behind on.
                 if (silence_s := self._measure_silence(name, checkpoint)) > lag_limit_s:
                     lag_s = max(lag_s, silence_s)
@@ -96,6 +99,7 @@ class FollowerMonitor:
         self.progress.clear()
         self.progress.update(progress)
         self._heartbeats = {name: self._heartbeats[name] for name in progress}
+        self._backlogs = {name: backlog for name, backlog in self._backlogs.items() if name in progress}
 
     def _measure_silence(self, name: str, checkpoint: Checkpoint) -> float:
         """Return the seconds since the follower's loop was last seen to store a checkpoint."""
@@ -123,16 +127,21 @@ class FollowerMonitor:
         yield from self._list_lag_conditions()
         yield from self._list_replica_alarms()
 
-    def _compute_saved_lag(self, checkpoint: Checkpoint) -> float:
-        """Return the most seconds of saved data that any one slot has after the checkpoint."""
-        tick_count = 0
+    def _compute_saved_lag(self, name: str, checkpoint: Checkpoint) -> float:
+        """Return the most seconds of saved data that any one slot has after the checkpoint.
+
+        A trimmed log no longer says which of its ticks were saved. If all counted, a follower that has yet to read the
+        gap of a pause would suddenly be behind by the whole pause. So each scan carries over the previous backlog.
+        """
+        previous, backlog = self._backlogs.get(name, {}), {}
         for slot, unread in checkpoint.unread.items():
             if slot_spec := self._membership.spec.slots_by_id.get(slot):
                 stream = slot_spec.resolve_stream(checkpoint.stream)
                 extents = [*self._table.extents.list_values(slot, stream), *self._progress.extents[slot, stream]]
-                saved = [(MIN_TICK, self._table.get_trimmed_tick(slot, stream)), *list_extent_ranges(extents)]
-                tick_count = max(tick_count, count_ticks(intersect_ranges(unread, saved)))
-        return to_seconds(tick_count)
+                earlier = previous.get(slot, [(MIN_TICK, self._table.get_trimmed_tick(slot, stream))])
+                backlog[slot] = intersect_ranges(unread, [*earlier, *list_extent_ranges(extents)])
+        self._backlogs[name] = backlog
+        return to_seconds(max(map(count_ticks, backlog.values()), default=0))
 
     def _list_lag_conditions(self) -> Iterator[Condition]:
         spec = self._membership.spec

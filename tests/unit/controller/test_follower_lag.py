@@ -1,0 +1,46 @@
+"""The lag of a follower of saved data while archiving trims its log."""
+
+import asyncio
+from collections import defaultdict
+from unittest.mock import MagicMock
+
+from runctl.config import load_config
+from runctl.controller.processes import followers
+from runctl.etcd.replica_tables import CHECKPOINTS
+from runctl.model.extents import Extent
+from runctl.model.followers import Checkpoint
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import MAX_TICK, to_ticks
+from tests.support.api_server import CONFIG_TEXT
+
+
+def measure_lags(monkeypatch, steps):
+    """Each step has the trimmed time and the saved ranges, in seconds. The follower stays at 100 s."""
+    monkeypatch.setattr(followers, "SCAN_INTERVAL_S", 0)
+    store, membership, table, progress, clock = (MagicMock() for _ in range(5))
+    membership.spec, membership.clock.time, progress.extents = load_config(CONFIG_TEXT), 0, defaultdict(list)
+    checkpoint = Checkpoint(Stream.REDUCED, {0: [(to_ticks(100), MAX_TICK)]}, "{}")
+    store.mirror.get_view().values = {CHECKPOINTS.build_key("dqm", 0): checkpoint}
+    store.mirror.get_view().get.return_value = None
+
+    async def run_steps():
+        monitor, lags_s = followers.FollowerMonitor(store, membership, table, progress, clock), []
+        task = asyncio.create_task(monitor.run())
+        for trimmed_s, ranges_s in steps:
+            table.get_trimmed_tick.return_value = to_ticks(trimmed_s)
+            table.extents.list_values.return_value = [Extent(*map(to_ticks, item), 1, ()) for item in ranges_s]
+            for _ in range(10):
+                await asyncio.sleep(0)
+            lags_s.append(monitor.statuses[0].lag_s)
+        task.cancel()
+        return lags_s
+
+    return asyncio.run(run_steps())
+
+
+def test_trimming_past_a_pause_adds_no_lag(monkeypatch):
+    assert measure_lags(monkeypatch, [(90, [(90, 101)]), (160, []), (160, [(160, 162)])]) == [1, 1, 3]
+
+
+def test_data_that_was_archived_before_the_first_scan_counts(monkeypatch):
+    assert measure_lags(monkeypatch, [(130, [(130, 140)]), (140, [(140, 150)])]) == [40, 50]

@@ -1,0 +1,49 @@
+"""What the states of the API servers and of a required follower's replica mean for supernova live time."""
+
+from unittest.mock import MagicMock
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.config import load_config
+from runctl.controller.processes.trigger_readiness import TriggerReadiness
+from runctl.etcd.replica_tables import CHECKPOINTS
+from runctl.model.followers import Checkpoint
+from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.ticks import to_ticks
+from runctl.protocol.processes import ProcessState, ProcessStatus
+from tests.support.api_server import CONFIG_TEXT
+
+
+def list_states(api_state="running", replica_state="running", replicas=1, lag_s=1, is_current=True, has_reported=True):
+    store, membership, agents, followers = (MagicMock() for _ in range(4))
+    spec = load_config(CONFIG_TEXT)
+    membership.spec = replace(spec, processes=(replace(spec.processes[0], required=True, replicas=replicas),))
+    store.mirror.get_view().values = {CHECKPOINTS.build_key("dqm", 0): Checkpoint(Stream.REDUCED, {}, "{}", True)}
+    status = ProcessStatus(name="dqm-0", kind=NodeKind.DECLARED, server="s1", state=ProcessState(replica_state))
+    agents.get_replica_status.return_value = status
+    agents.get_daemon_status.return_value = replace(status, state=ProcessState(api_state))
+    agents.has_reported.return_value = has_reported
+    followers.find_processed_tick.return_value = to_ticks(100 - lag_s)
+    followers.are_checkpoints_current.return_value = is_current
+    summary = TriggerReadiness(store, membership, agents, followers).build_summary(to_ticks(100))
+    return [finding.state for finding in summary.findings]
+
+
+@pytest.mark.parametrize(
+    ("conditions", "expected_states"),
+    [
+        ({}, []),
+        ({"api_state": "backoff"}, ["api_unavailable"]),
+        ({"api_state": "unknown"}, ["unknown"]),
+        ({"replica_state": "unknown"}, []),
+        ({"replica_state": "unknown", "lag_s": 6}, ["follower_absent"]),
+        ({"replica_state": "starting", "has_reported": False}, []),
+        ({"lag_s": 6}, ["follower_behind"]),
+        ({"lag_s": 6, "is_current": False}, ["unknown"]),
+        ({"replicas": 0}, ["follower_absent", "follower_idle"]),
+        ({"replicas": 2}, ["follower_absent"]),
+    ],
+)
+def test_findings_follow_from_the_states_and_the_checkpoints(conditions, expected_states):
+    assert list_states(**conditions) == expected_states
