@@ -64,6 +64,9 @@ symptom. That this is what happened in the seed remains an inference.
 version for 0.75 s is `degraded` (`controller_behind`), and lists the store again. Waiting in the request instead would delay every
 status during a transition. Comparing in the API cannot tell for how long the controller has been behind.
 
+Two trials of that seed ran on `lab` afterwards, on an overloaded machine. One with `--faults 10` had no violation and no loss. One
+with `--faults 30` had 13 terms, and was stopped before its verdict.
+
 ## Replaced tests
 
 - `test_lost_servers.py` required that an isolated controller takes servers for lost after 4 s, which is the fault of row 66. It now
