@@ -165,7 +165,7 @@ clusters shared five cores. `outages` and seven other steps passed, and a run of
 ## Starts before outages, starvation and final epochs
 
 A model that wrote none of the product ran these on `small`, at its own rates, on a shared machine with a load average of 35 to 230.
-The commits were between 0497d7c and 5217785. `lab` was not run.
+The commits were between 0497d7c and 006611a. `lab` was not run.
 
 | Steps | Product | Result |
 |---|---|---|
@@ -177,6 +177,7 @@ The commits were between 0497d7c and 5217785. `lab` was not run.
 | `basic`, seed 41 | Current | Passed: 26 faults, 15,555 calls, 11 dumps, 116,855 final fragments compared |
 | `compound`, seed 42 | Current | Passed without a loss: 41 faults, 21,835 calls, 15 dumps |
 | `outages`, seed 43 | Current | **Failed:** finding 32. Also, two killed replicas no longer lose data, so that step now requires no loss, and a new one restarts all storage outside one rack. |
+| The same, after those changes | 006611a | Passed, with 86 slot outages and the documented reasons |
 
 With the command alone, on one cluster: after every etcd member and controller was wiped in the first run, health was `healthy` within
 about 5 s. With the active controller at 2% of a core, `run start` took 1.7 s under a new term. With all at 1%, it took 2.6 s, but `pause` took
@@ -189,6 +190,7 @@ about 5 s. With the active controller at 2% of a core, `run start` took 1.7 s un
     those. The Python client already kept the highest epoch.
 32. After 35 s with storage in one rack only, the last 0.2 s of two slots' losses were `no_capacity` instead of `ring_overrun`. From the
     code: a full standby lacks capacity throughout such an outage, and records that when storage returns before its owner's next report.
+    **Fixed:** the shortage now counts only from when storage works.
 
 ## Fixed, each with a test
 

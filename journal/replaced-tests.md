@@ -178,7 +178,7 @@ are corrected above. Its past measurements, and its comparisons of renamed code,
 
 ### Since commit 52dfffc
 
-Every removed or changed line under `tests/` was read.
+Every removed or changed line under `tests/` was read, up to commit 006611a.
 
 | Change | Verdict |
 |---|---|
@@ -191,6 +191,8 @@ Every removed or changed line under `tests/` was read.
 | The trigger's helpers | Stricter: the look-back has no 0.2 s of slack, and the totals come from the generator instead of the logs. |
 | The oracle | Stricter without the excuse for a start before an outage. With pages of extents it checks the same extents. |
 | The test without spare capacity | As strict, for the opposite rule: a standby must not save beyond its `slot_capacity`. |
+| `test_overload_health.py` | Slightly weaker, and accepted. A status with unknown headroom is skipped, but may not be `healthy` once the headroom was below 6 s. |
+| `test_sharing.py`: the first help | Accepted. It must come within 1 s of the fault, where its data had to be younger than 1.5 s. |
 | `test_cgroups.py`, `test_lateness.py`, the `is_slow` cases of `test_nodesets.py` | Deleted with their mechanisms |
 | Nodesets, standbys, replication, copies, alarms, the listener, the upgrade, the handshake and the console | The same or more assertions, through changed interfaces |
 
@@ -202,5 +204,5 @@ Every removed or changed line under `tests/` was read.
 | The seeds' start before an outage | About half never began, and none outlasted the ring. Without the direct path, no seed of 60 lost a tick, and 2 exceeded the age limit. | The command is repeated, and the long faults outlast the ring. A mutation requires a loss without the direct path. |
 | Chaos | Two of three trials of 25 faults had no outage of the control plane, and none could starve only the active controller after a start. | That fault, the count `reopened_run_count`, and a trial of outages alone |
 | Chaos, open files | One of 15 short trials failed, because a controller that was paused for the last quarter held 43 sockets that its peers had closed. | A paused process keeps its last sample. What it fails to close afterwards still counts. |
-| Chaos, healthy moves | Another short trial failed when a rack lost power just before a 12 s outage of the control plane. Its restarted owners could be replaced only afterwards, over 10 s after the power returned. | For a fault that restarts the owner, the 10 s do not count such outages. |
+| Chaos, healthy moves | Two of ten more short trials failed when a rack lost power just before a 12 s outage of the control plane. Its restarted owners could be replaced only afterwards, over 10 s after the power returned. | For a fault that restarts the owner, the 10 s do not count such outages. Ten trials then passed. |
 | The promise check's deferred stop | It excused an alert that etcd had not recorded. | No longer |
