@@ -55,13 +55,16 @@ All figures are from virtual time, on the servers and slots of `small` with `slo
 | Case | Change | Without | With |
 |---|---|---|---|
 | Two racks of four lose 15% of their packets: slot-seconds lost | Nodesets of four instead of three | 0, 2, 5 and 48; 117 on 0.2.0 | 0 in every seed |
-| The same: lease changes with an auxiliary writer in a lossy rack, in three seeds | Racks ranked by how often their processes were behind | 7, 3 and 1 | 0, 6 and 3 (**no gain shown**) |
+| The same: lease changes with an auxiliary writer in a lossy rack, in three seeds | Racks ranked by how often their processes were behind | 7, 3 and 1 | 0, 6 and 3 (no gain by itself); 0 in eight seeds with the next row |
+| The same: peak unsaved age in eight seeds | A dump does not return to a node that it has left | 2.0 to 3.4 s | 2.0 to 2.4 s |
+| Both writers fail in a look-back, while every process is behind: time to the next lease | A slot without a working writer takes any process with room | 2.95 s | Under 1 s |
 | Three of a nodeset's four disks drop to 3 MB/s | The auxiliary writer uses its own process's nodeset | 7.5 slot-seconds lost, headroom -43 s (one seed) | None lost, 6.9 to 7.9 s; the nodeset's two slots move |
 
 The late leases with two lossy racks were probably a symptom. With three nodes, a writer in a good rack often had no good copyset
 either, so it was behind and did not count as a candidate. With four, the first lease comes 2 to 3.5 s after the fault. The auxiliary
-writers that still go to lossy racks belong to slots of healthy owners: such an owner keeps a lossy storage node for about 5 s and
-returns to it 10 s later, so its rack is behind as often as the lossy ones. That is also what sets the peak age of 3 to 5 s.
+writers that still went to lossy racks belonged to slots of healthy owners. Such an owner kept a lossy storage node for seconds and
+returned to it 10 s later, so its rack was behind as often as the lossy ones, and the peak age was 2.3 to 5.8 s. Resending the appends that
+wait on a node that the writer has left removed most of that, and not returning removed the rest.
 
 An auxiliary writer is replaced when the slot's unsaved age has not fallen by 1 s in 3 s. Being behind is not enough, because a
 writer that catches up at 1.5 times the slot's rate is behind for many seconds.

@@ -7,6 +7,7 @@ import pytest
 
 from runctl.etcd.keys import SLOTS
 from runctl.model.leases import WriterRole
+from tests.simulation.faults import cut_power
 from tests.simulation.shared_dump import drop_packets, record_dump
 from tests.simulation.test_sharing import FAULT_TIME_S, SMALL, list_frontend_hosts
 
@@ -74,3 +75,22 @@ def test_auxiliary_writer_bypasses_a_nodeset_without_a_fast_copyset():
     record = record_dump(ROOMY, slow_down_one_nodeset)
     assert record.metrics.lost_s == {}
     assert record.metrics.min_ring_headroom_s > 0
+
+
+async def lose_both_writers_of_one_slot(world):
+    """Return the time from the power loss to the grant of an auxiliary lease."""
+    await asyncio.sleep(0.5)
+    record, fault_time = world.read_slot_record(0), world.loop.time()
+    for _ in cut_power(world, [record.owner.node, record.find_writer(WriterRole.STANDBY).node]):
+        while world.read_slot_record(0).last_epoch == record.last_epoch:
+            await asyncio.sleep(0.01)
+        grant_delay_s = world.loop.time() - fault_time
+        await asyncio.sleep(5)
+    return grant_delay_s
+
+
+def test_slot_without_writers_gets_one_within_1_s_while_every_process_is_behind_in_a_lookback():
+    load = replace(ROOMY, pretrigger_s=5, duration_s=8, busy_slot_count=0, link_bytes_per_s=100e6)
+    record = record_dump(load, lose_both_writers_of_one_slot)
+    assert record.script_result < 1
+    assert record.metrics.lost_s == {}

@@ -11,6 +11,9 @@ from runctl.protocol.storage import Priority
 
 # Each change of copyset starts a new extent, so a copyset whose nodes make progress is kept for this long.
 MIN_COPYSET_LIFETIME_S = 1.0
+# A node behind a lossy link answers most probes at once. A writer that returned to it in a dump would fall seconds
+# behind before it left the node again, so dumps return to the nodeset's order only after this long.
+DUMP_RETURN_DELAY_S = 120.0
 # One duration is clearly longer than another if it exceeds this multiple of it by more than the jitter.
 CLEARLY_SLOWER_FACTOR = 1.5
 
@@ -96,7 +99,7 @@ def choose_copyset(
         age_s = now - previous.time
         if age_s < MIN_COPYSET_LIFETIME_S:
             kept = [replica for replica in previous.copyset if replica in responsive]
-        elif age_s < SAMPLE_LIFETIME_S or best_s > jitter_s:
+        elif age_s < (DUMP_RETURN_DELAY_S if priority is Priority.DUMP else SAMPLE_LIFETIME_S) or best_s > jitter_s:
             kept = [replica for replica in previous.copyset if replica in fast]
     copyset = take_copyset([*kept, *fast, *responsive, *candidates], lease.replica_count)
     if previous and previous.candidates == candidates and set(copyset) == set(previous.copyset):

@@ -93,6 +93,7 @@ def test_standby_is_replaced_only_if_it_fails_while_the_owner_works():
     [
         ((DOWN, DOWN), [True, True, True]),
         ((BEHIND, BEHIND), [True, True, True]),
+        ((DOWN, replace(CUT_OFF, lacks_capacity=True)), [True, True, True]),
         ((CUT_OFF, DOWN), [False, False, True]),
         ((DOWN, IDLE), [False, False, False]),
         ((BEHIND, SAVING), [False, False, False]),

@@ -64,6 +64,8 @@ class WriterStatus(Struct, frozen=True, kw_only=True):
     has_backlog: bool = False
     # It does not report, or it reports a fault of a front-end or of storage that the controller finds working.
     is_at_fault: bool = False
+    # It would have to save the slot, but its process saves as many as its capacity allows.
+    lacks_capacity: bool = False
     # It holds unsaved ticks that have left the ring, or soon will.
     has_only_copy: bool = False
     # It could still reach a copyset after the loss of any one rack.
@@ -182,7 +184,8 @@ class SlotHistory:
             return not self.is_isolated(self._now)
         delay_s = AUXILIARY_DELAY_FRACTION * self._timeout_s
         return all(
-            self._statuses[writer].silence_s or self._at_fault.get_duration(writer) > delay_s for writer in writers
+            status.silence_s or status.lacks_capacity or self._at_fault.get_duration(writer) > delay_s
+            for writer, status in zip(writers, statuses, strict=True)
         )
 
     def is_auxiliary_too_slow(self) -> bool:

@@ -45,8 +45,10 @@ class SlotPlanner:
         self.targets: dict[SlotId, str | None] = {}
         # The slots that wait for `place_owners`.
         self.unplaced_loads: dict[SlotId, SlotLoad] = {}
-        # Cached between two refreshes, because in an overloaded cluster every slot asks and no process qualifies.
+        # The processes with room for an auxiliary lease, and those of them that keep up. They are cached between two
+        # refreshes, because in an overloaded cluster every slot asks and no process qualifies.
         self._spare_processes: list[Candidate] | None = None
+        self._current_processes: list[Candidate] = []
 
     def refresh_processes(self) -> bool:
         """Return whether any process has become available, or has ended its backoff."""
@@ -129,7 +131,7 @@ class SlotPlanner:
             auxiliary = None
         is_unchanged = (owner, standby) == (nodes.owner, nodes.standby)
         if is_unchanged and needs.needs_auxiliary and (auxiliary is None or needs.is_auxiliary_too_slow):
-            auxiliary = self._select_auxiliary(load, nodes) or auxiliary
+            auxiliary = self._select_auxiliary(load, nodes, needs.statuses) or auxiliary
         return self._assign_nodes(record, SlotNodes(owner, standby, auxiliary))
 
     def _list_servers(self, nodes: Iterable[str | None]) -> tuple[str, ...]:
@@ -170,13 +172,17 @@ class SlotPlanner:
         self._ledger.set_slot(load, nodes._replace(standby=None))
         return self._ledger.select_standby(load, nodes.owner, nodes.standby)
 
-    def _select_auxiliary(self, load: SlotLoad, nodes: SlotNodes) -> str | None:
+    def _select_auxiliary(self, load: SlotLoad, nodes: SlotNodes, statuses: Statuses) -> str | None:
         if self._spare_processes is None:
             self._spare_processes = self._ledger.list_spare_processes()
-        self._spare_processes = list(filter(self._ledger.has_spare_capacity, self._spare_processes))
+            self._current_processes = [process for process in self._spare_processes if not process.is_behind]
+        # In a look-back, every process is behind. That is no reason to leave a slot without any writer that works.
+        has_working_writer = any(status.is_ready for status in statuses.values())
+        candidates = self._current_processes if has_working_writer else self._spare_processes
+        candidates[:] = filter(self._ledger.has_spare_capacity, candidates)
         load = replace(_relax_isolation(load), excluded_servers=self._list_servers(nodes))
         failed_nodes = [*filter(None, nodes), *self._histories[load.slot].auxiliary_nodes]
-        return self._ledger.select_auxiliary(load, self._spare_processes, failed_nodes)
+        return self._ledger.select_auxiliary(load, candidates, failed_nodes)
 
     def _assign_nodes(self, record: SlotRecord, nodes: SlotNodes) -> SlotRecord:
         assert nodes.owner

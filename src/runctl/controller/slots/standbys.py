@@ -160,8 +160,8 @@ class CapacityLedger:
         return list(filter(self.has_spare_capacity, self.processes.values()))
 
     def has_spare_capacity(self, process: Candidate) -> bool:
-        """Return whether `process` keeps up, and could save one more slot than it does now."""
-        if not process.is_available or process.is_behind:
+        """Return whether `process` could save one more slot than it does now."""
+        if not process.is_available:
             return False
         leased_slots = [load.slot for load in (*process.slot_loads, *self._auxiliary_loads[process.node])]
         return len({*leased_slots, *process.saving_slots}) < process.slot_capacity
@@ -181,6 +181,7 @@ class CapacityLedger:
             return (
                 process.node in failed_nodes,
                 process.is_suspected,
+                process.is_behind,
                 behind_fraction // BEHIND_FRACTION_STEP + (process.rack in failed_racks),
                 process.is_in_backoff,
                 process.compute_utilization(len(self._auxiliary_loads[process.node])),

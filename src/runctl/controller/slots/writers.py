@@ -103,6 +103,7 @@ class WriterMonitor:
             process_share=self._compute_process_share(slot, report),
             has_backlog=report.message.backlog_s > MAX_BACKLOG_S + self._membership.timing.flush_interval_s,
             is_at_fault=not is_current or (not is_working and self._is_resource_working(progress, lease, selector)),
+            lacks_capacity=progress is not None and progress.state is CaptureState.NO_CAPACITY,
             has_only_copy=progress is not None and self._has_only_copy(progress, lease),
             has_spare_node=selector.has_spare_node(lease.nodeset, report.message.unreachable_nodes),
         )
