@@ -239,7 +239,8 @@ class Replicator:
         return sendable
 
     def _choose_copysets(self, batches: list[Batch], now: float) -> None:
-        completions_s, jitter_s = self._estimate_completions(now), self.jitter.get_allowance(now)
+        """A node on a lossy link raises the jitter allowance by its own late answers, which must not then excuse it."""
+        completions_s, jitter_s = self._estimate_completions(now), self.jitter.min_allowance_s
         for key, batch in {(batch.lease.nodeset, batch.priority): batch for batch in batches}.items():
             self._choices[key] = choose_copyset(
                 self._choices.get(key), batch.lease, batch.priority, self.nodes, completions_s, jitter_s, now
