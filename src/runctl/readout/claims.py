@@ -12,7 +12,7 @@ from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick, ceil_to_grid, to_ticks
 
 # How long a tick waits for the writer that precedes, beyond the flush interval and the latency, before another helps.
-HELP_DELAY_S = 0.5
+HELP_DELAY_S = 0.25
 # A backlog is not read until this fraction of the window is free, or each save would cause one more small read.
 MIN_FREE_WINDOW_FRACTION = 0.2
 # A log that needs less than this fraction of the window does not wait for older ticks, so a run goes on in a look-back.
