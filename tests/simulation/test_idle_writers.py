@@ -9,6 +9,7 @@ from runctl.log.writer import LogWriter
 from runctl.model.leases import WriterRole
 from runctl.model.timing import IDLE_INTERVAL_S
 from runctl.protocol.windows import SetWindows
+from runctl.readout.claims import HELP_DELAY_S
 from runctl.readout.peers import PeerExchange
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, settle_runs
@@ -59,7 +60,8 @@ async def deliver_alert_late_to_the_owner(cluster, operator):
     alert = operator.build_alert(0.0)
     with spy_on(LogWriter, "queue_chunks") as queue_chunks:
         await deliver_window(cluster, operator, alert, standby)
-        await asyncio.sleep(0.35)
+        # Longer than the standby delay. After the help delay the standby would rightly take the unclaimed ticks.
+        await asyncio.sleep(HELP_DELAY_S)
         await operator.record_alert(alert)
         await asyncio.sleep(2)
     assert list_reading_roles(queue_chunks) == {WriterRole.OWNER}

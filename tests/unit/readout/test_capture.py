@@ -107,7 +107,7 @@ def test_claim_goes_on_ageing_after_its_report_was_built(report_time_s, expected
     assert plan_reads(standby, 103) == expected_reads
 
 
-@pytest.mark.parametrize(("own_start_s", "expected_slots"), [(101.5, []), (102, [1]), (105, [1, 2])])
+@pytest.mark.parametrize(("own_start_s", "expected_slots"), [(101.25, []), (101.3, [1]), (105, [1, 2])])
 def test_process_helps_only_with_a_backlog_that_is_clearly_older_than_its_own(own_start_s, expected_slots):
     selected = select_help([build_demand(2, 103), build_demand(1, 101)], to_ticks(own_start_s), [], 2)
     assert [demand.slot for demand in selected] == expected_slots
