@@ -13,6 +13,7 @@ from runctl.sim.profiles import build_profile
 from runctl.sim.promises import collect_evidence
 from tests.support.progress import get_present_tick, sleep_until_tick, start_capturing, wait_for_capture
 from tests.support.promises import check_promises, list_owned_slots
+from tests.support.waiting import wait_until
 
 DUMP_DURATION_S = 20
 DUMP_BYTES_PER_S = 100e6
@@ -70,11 +71,17 @@ def test_lossy_link_to_the_frontends_loses_nothing_without_a_control_plane(start
     assert measure_peak_unsaved_age(cluster) < MAX_UNSAVED_AGE_S
 
 
-def test_standbys_save_what_a_slow_link_cannot(start_cluster):
+def get_slow_servers_cause(cluster):
+    conditions = cluster.client.get_status().conditions
+    return next((condition.cause for condition in conditions if condition.key == "servers_slow"), "")
+
+
+def test_standbys_save_what_a_slow_link_cannot_and_status_names_its_server(start_cluster):
     cluster, slots, stop_tick = start_dump(start_cluster)
     server, bytes_per_s = find_busiest_server(cluster, slots)
     # The link carries each byte out once for each replica.
     cluster.inject_fault("slow-link", f"server/{server}", bytes_per_s=cluster.spec.replica_count * bytes_per_s / 4)
+    wait_until(lambda: server in get_slow_servers_cause(cluster), 10)
     sleep_until_tick(cluster, stop_tick)
     cluster.restore(f"server/{server}")
     check_promises(cluster, slots, movable_slots=list_owned_slots(slots, [server]))
