@@ -11,7 +11,7 @@ mutations = st.lists(st.tuples(st.integers(0, 255), st.integers(0, 3), st.binary
 
 
 @pytest.mark.parametrize("name", TARGETS)
-@settings(max_examples=300, deadline=None)
+@settings(max_examples=300)
 @given(mutations=mutations)
 def test_parser_accepts_or_refuses_mutated_seeds(name, mutations):
     check_input, seeds = TARGETS[name]

@@ -153,7 +153,7 @@ def test_file_past_a_limit_is_refused(text):
         load_config(text)
 
 
-@settings(deadline=None, max_examples=500)
+@settings(max_examples=500)
 @given(
     strategies.integers(0, len(CONFIG_TEXT)),
     strategies.integers(0, len(CONFIG_TEXT)),

@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from runctl.model.control import RunSettings
@@ -132,7 +132,6 @@ STEPS = [
 ]
 
 
-@settings(deadline=None)
 @given(st.lists(st.tuples(st.sampled_from(range(len(STEPS))), st.floats(-0.5, 60)), min_size=10, max_size=30))
 def test_every_record_is_tiled_and_the_schedule_requests_what_records_do(steps):
     scenario, time_s = ControlScenario(), 1000.0

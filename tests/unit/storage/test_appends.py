@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -58,7 +58,6 @@ async def test_resent_chunks_are_stored_once(epoch, is_same_commit):
 chunk_fields = st.tuples(st.integers(0, 20), st.integers(1, 6), st.integers(1, 2))
 
 
-@settings(deadline=None)
 @given(st.lists(st.lists(chunk_fields, min_size=1, max_size=3), max_size=8))
 @run_in_loop
 async def test_node_holds_the_union_of_overlapping_chunks_in_any_order(commits):

@@ -96,7 +96,7 @@ async def run_scenario(seed, iteration_counts):
         assert not node.service.log.index.damaged_ranges
 
 
-@settings(max_examples=150, deadline=None)
+@settings(max_examples=150)
 @given(st.integers(0, 2**32), st.lists(st.integers(0, 300), min_size=1, max_size=6))
 def test_acknowledged_appends_and_fence_answers_survive(seed, iteration_counts):
     asyncio.run(run_scenario(seed, iteration_counts))
