@@ -178,3 +178,16 @@ def test_full_standby_turns_to_an_orphan_before_it_overruns():
     record = record_dump(replace(SMALL, offered_bytes_per_s=30e6), hide_one_owner_and_lose_another)
     assert record.metrics.lost_s == {}
     assert record.metrics.min_ring_headroom_s > 2
+
+
+async def lose_rack_without_control_plane(world):
+    await asyncio.sleep(FAULT_TIME_S)
+    for _ in cut_power(world, [name for name, node in world.nodes.items() if node.server.rack == "r0"]):
+        await pause_until_dump_end(world, FAULT_TIME_S)
+
+
+def test_standby_without_room_still_saves_ticks_that_are_about_to_leave_the_ring():
+    load = replace(SMALL, offered_bytes_per_s=30e6, slot_capacity=2, duration_s=20)
+    record = record_dump(load, lose_rack_without_control_plane)
+    assert record.metrics.lost_s == {}
+    assert 2 < record.metrics.min_ring_headroom_s < 3.5

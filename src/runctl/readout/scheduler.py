@@ -175,6 +175,10 @@ class ReadScheduler:
         The controller has counted the owned slots. Among the others, one that is being saved is given up only for one
         that is about to lose data, and only while the process keeps up. A standby cannot tell a dead owner from one
         that it merely does not hear, so its last capacity could otherwise go to duplicates while an orphan overruns.
+
+        A controller gives an orphan that does not fit to another process, or retires its leases, within seconds. If
+        servers in several racks fail while the control plane is down, neither happens. So ticks that are about to
+        leave the ring are saved even beyond the capacity, as long as the owned slots keep up.
         """
         leading = []
         for capture in self._captures.values():
@@ -183,19 +187,22 @@ class ReadScheduler:
             else:
                 leading.append(capture)
         max_age_s = STALL_TIMEOUT_S + self._link.timing.flush_interval_s + self._replicator.window.latency_s
-        is_keeping_up = all(
-            capture.unsaved_age_s < max_age_s for capture in leading if capture.is_leading and not capture.is_blocked
-        )
+        late_roles = {
+            capture.lease.role
+            for capture in leading
+            if capture.is_leading and not capture.is_blocked and capture.unsaved_age_s >= max_age_s
+        }
         leading.sort(
             key=lambda capture: (
                 capture.lease.role is not WriterRole.OWNER,
                 capture.is_blocked,
-                not (capture.has_low_headroom and (capture.is_leading or is_keeping_up)),
+                not (capture.has_low_headroom and (capture.is_leading or not late_roles)),
                 not capture.is_leading,
             )
         )
         for index, capture in enumerate(leading):
-            capture.is_leading = index < self.slot_capacity or capture.lease.role is WriterRole.OWNER
+            is_rescued = capture.has_low_headroom and WriterRole.OWNER not in late_roles
+            capture.is_leading = index < self.slot_capacity or capture.lease.role is WriterRole.OWNER or is_rescued
             capture.lacks_capacity = not capture.is_leading
         return max(
             0,
