@@ -28,6 +28,8 @@ every daemon. That broke the run's record of absences, which began when the agen
 
 ## Measurements
 
+These are from when the controller served followers. [Live followers](live-followers.md) has the present design.
+
 Five trials on `small` and two on `lab`, on 32 shared cores at a load of 20 to 65. All four replicas lost power at the burst's
 start, with an API server or the active controller.
 

@@ -1,0 +1,110 @@
+# Followers without a control plane, and bursts in chaos
+
+## Problem
+
+In release 0.2.0 every batch of a follower began with a query to the controller, and only saved data could be followed. So the
+lab's trigger was blind between runs, in a pause, and while the controllers were down. Its state was plain JSON, so the key 5
+returned as "5". These tests fail on commit 52dfffc:
+
+| Test | Failure there |
+|---|---|
+| `test_burst_and_saved_data_reach_followers_while_the_control_plane_is_paused` | No saved data arrives within 30 s. |
+| `test_bursts_between_runs_and_in_a_pause_are_dumped` | No dump. |
+| `test_state_returns_as_it_was_stored` | `{5: 1, "5": 2}` returns as `{"5": 2}`. |
+
+## Where saved data is
+
+The API server asks a slot's writers, which name each other, so it follows moves without a controller. A writer's answer never
+proves that a tick has no data. So gap records and archived data still come from the controller, through the query that exports
+use; it has no query that only followers send. A follower that keeps up sends it nothing.
+
+The first version asked the controller only for ticks that the writers knew to be final. They learn that up to 5 s after a commit,
+and nothing requested the commit any more. So the gap before a run came late, and once the log was trimmed, status showed a
+follower that kept up as 11 s behind. Now an unrequested hole below the saved tick, or a reported loss, causes the query.
+
+## Live reads and saves
+
+One read of 1 MiB in flight per API server and front-end was assumed to be harmless. It was not. On virtual time, two front-ends
+with links of 90 MB/s offered a dump of 120 MB/s, and one live follower read every raw stream. These are four seeds:
+
+| | Saved, MB/s | Least ring headroom, s |
+|---|---|---|
+| No follower | 157 to 169 | 4.49 to 4.65 |
+| Only the limit on reads | 135 to 150 | 4.12 to 4.25 |
+| No raw read while the slot's writers are behind (chosen) | 155 to 167 | 4.44 to 4.64 |
+
+Reduced streams are exempt, or a failure of storage would stop the trigger too. So their share of the link is a real cost.
+Relayed raw reads, on saturated server links, still cost 2% of the rate and 0.2 s of headroom in two seeds. Backing off when a read is slow
+was not built, because a busy CPU looks the same.
+
+## State
+
+The first version refused `defaultdict` and any container that is stored twice. Both worked in 0.2.0 for a careful program, and a
+trigger that raises misses bursts, so both are now restored. Only what cannot be restored without running the program's code is
+refused: a lambda as a default factory, or a named tuple. `pickle` would restore those, but runs code from etcd, and no other
+language reads it.
+
+## One burst with two IDs
+
+Replicas see other slots, so their estimates of a burst's tick differ by about 20 ms, and any rounding to an ID has a boundary.
+Two IDs are harmless while both alerts are timely: 45 bursts passed with a trigger whose IDs were always distinct. But a replica that
+had been paused until the dump's end had left the ring started a second dump, with an `alert_late` gap.
+
+| Option | Result |
+|---|---|
+| The trigger lists the dumps before it sends | Every alert would wait for etcd, or for a clock reading. Not built. |
+| The server merges alerts by trigger time | Another experiment's late notice would no longer get its own window. Not built. |
+| The request names `equivalent_ids`, which are read only if the look-back is already incomplete | Chosen. Without etcd the second dump still starts, which loses nothing. |
+
+## Mistakes in the benchmark
+
+- An outage of the control plane first waited up to 1.5 s for a run to be reopened, so it could begin after its burst.
+- The fault of both replicas' servers was never allowed while they ran beside two of three etcd members, and the trial timed out
+  waiting for a recovery. It now fails one of them. An earlier trial that timed out after a rolling restart left no log, so this is
+  a cause that fits, not a proven one. The stalled etcd recovery below fits too.
+- A burst that extended the previous dump was given that dump's first alert, and so a negative latency.
+
+## Bursts
+
+No trial is left out. The `lab` rows marked quiet had 32 cores to themselves. The others shared them, at the load given.
+
+| Profile | Commit | Load | Bursts | Incomplete dumps | Slowest alert, s | Other failures |
+|---|---|---|---|---|---|---|
+| `small` | 0497d7c, half with distinct IDs | up to 161 | 105 | 1 | 4.86 | |
+| `small` | e647880 to 34134eb | 72 to 241 | 195 | 1 | 4.97 | A negative headroom without a loss. One more trial ended without a result: etcd never regained its quorum. |
+| `lab` | 0497d7c | quiet | 21 | **3** | 2.59, of the 17 that were recorded | |
+| `lab` | 0497d7c | 150 | | | | No result: the starved controllers did not recover within 90 s. |
+| `lab` | 4910141 | quiet | 24 | **8** | 2.05 | 44 moves that no fault of the last 10 s explains; memory growth of a controller, an etcd member and a replica |
+| `lab`, `--faults 0` | 99e6eda | 107 | 9 | 0 | 3.04 | 8 moves came over 10 s after their fault ended. |
+
+- **Both misses on `small`** were late alerts after both replicas' servers had failed. The replacements were started within 1.8 s, and
+  then needed over 3 s for about 0.5 s of imports, at niceness 10 under a load of 145 and 241.
+- **The misses on `lab`** had timely alerts, as far as those were recorded. A few slots lost ticks as `no_capacity` or `ring_overrun`,
+  while faults in several racks overlapped with a disturbed controller or etcd. On virtual time, with nine racks as full as those of `lab`, a few rack
+  failures left most owners at `slot_capacity` and the returned racks empty, because nothing moves back. A full standby refused its
+  slot, which then waited for the control plane. With two racks failing at a time and a control outage of 6 s, four seeds had a peak unsaved age of 1.5 to
+  4.8 s, and 0.7 to 1.2 s without the limit. With a prompt control plane it was at most 1.9 s. That fits the real losses, but does not prove their cause.
+- **The stalled etcd** had one member that was wiped and then lost power, and another whose log was corrupt. The first started from an
+  old log, and the second exited at each attempt to start empty from the third. It is not fixed.
+
+## `rack-loss` with the trigger
+
+Commit 31c2434, with the change for `equivalent_ids`. Nine trials each, alternating in threes with the same seeds, alone on 32 cores.
+Peak unsaved age in seconds:
+
+| Trigger | Fault after the look-back | Fault in the look-back |
+|---|---|---|
+| None | 0.241, 0.237, 0.244, 0.180, 0.193, 0.208 | 1.103, 1.150, 1.385 |
+| On 600 slots | 0.390, 0.272, 0.228, 0.184, 0.220, 0.187 | 1.167, 1.450, 1.429 |
+
+The medians differ by 13%, and the median of the nine ratios is 1.06, with a range of 0.90 to 1.62. So nine trials neither show nor
+exclude the target of 10%. The median time to resume was 0.182 s without and 0.172 s with it. The cluster used 15.5 and 17.0 cores. With 600
+slots on 14 servers and no run, the two replicas used 0.24 cores, the API servers 0.24 and the synthetic front-ends 0.28.
+
+## Replaced tests
+
+| Test | Change |
+|---|---|
+| `check_every_fragment_was_seen` | It compared the trigger's totals with the saved logs. A live trigger also counts unsaved ticks, so it now compares them, still exactly, with what the front-ends' ledgers generate between two checkpoints. |
+| `check_dump_of_burst` | It allowed the look-back to be 0.2 s short, and now does not. |
+| `test_state_that_cannot_be_restored_is_refused_before_the_next_batch` | `defaultdict(int)` and a shared list moved to the tests that require them to return. A lambda factory and a named tuple are refused instead. |
