@@ -207,8 +207,9 @@ def _close_holes(
     uncopied_tick = min([MAX_TICK, *(extent.start_tick for copied, extent in decision.copies if copied is stream)])
     closed = closable and clip_ranges(closable, MIN_TICK, find_fenced_tick(lost_nodes))
     fence_tick = MIN_TICK if closed == closable else closable[-1][1]
-    has_damage = any(answer.has_damage for answer in answers.values())
-    destroyed = closed and clip_ranges(closed, MIN_TICK if has_damage else find_fenced_tick(()), MAX_TICK)
+    # These ticks may have been saved: a node has a damaged copy, or only a declaration has fenced them.
+    damaged = [tick_range for answer in answers.values() for tick_range in answer.inventories[stream].damaged]
+    destroyed = closed and intersect_ranges(closed, [*damaged, (find_fenced_tick(()), MAX_TICK)])
     losses = _list_new_losses(facts, [*state.skipped, *closed], destroyed, record.no_capacity_tick)
     # Data that full disks cannot copy holds back the final tick, but not the losses after it.
     final_tick = min(subtract_ranges(holes, closed)[0][0], uncopied_tick)

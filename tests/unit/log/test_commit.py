@@ -152,3 +152,9 @@ def test_no_decision_hides_data_or_leaves_a_final_tick_unexplained(
     assert not gaps & held and all(tick < min(fenced_tick, expired_tick, queued_tick) for tick in gaps)
     assert lost == gaps & collect_ticks(requested)
     assert decision.record.leases == HANDOVER.leases or held == data
+
+
+def test_only_the_damaged_part_of_a_hole_is_storage_lost():
+    answers = build_answers("a", HANDOVER, 30, damaged=[(0, 10)]) | build_answers("bc", HANDOVER, 30)
+    decision = decide_log(HANDOVER, answers, reported_losses=[Gap(0, 30, GapReason.FRONTEND_DOWN)])
+    assert decision.losses[STREAM] == [Gap(0, 10, GapReason.STORAGE_LOST), Gap(10, 30, GapReason.FRONTEND_DOWN)]
