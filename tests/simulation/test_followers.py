@@ -20,6 +20,7 @@ from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.spec import PlacementSpec
 from runctl.model.ticks import MAX_TICK, floor_to_grid, subtract_ranges, to_seconds
 from runctl.protocol.following import RelayRingReads
+from runctl.protocol.queries import GetLogLayouts
 from runctl.transport.errors import RefusedError
 from tests.simulation import faults
 from tests.simulation.bandwidth import BYTE_SCALE, RateLimiter
@@ -113,6 +114,28 @@ def test_saved_data_flows_after_a_commit_and_a_failover_without_the_control_plan
             with hold_fault(faults.cut_power, cluster, [cluster.read_slot_record(1).owner.node]):
                 await follower.follow_slots(3)
         assert {describe_origin(record) for slot in SLOTS for record in follower.records[slot]} == {"storage"}
+
+    run_script(play_script)
+
+
+def test_follower_gets_the_epochs_of_the_log_across_a_failover_without_duplicates():
+    async def play_script(cluster, operator):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=False)
+        await follower.follow_slots(2)
+        with hold_fault(faults.kill_nodes, cluster, [cluster.read_slot_record(1).owner.node]):
+            await follower.follow_slots(5)
+        await settle_runs(cluster, operator)
+        [layout] = (await operator.controller.call(GetLogLayouts(slots=[1], stream=Stream.REDUCED))).layouts
+        followed_epochs = {record.start_tick: record.epoch for record in follower.records[1]}
+        expected_epochs = {
+            tick: extent.epoch
+            for extent in layout.extents
+            for tick in followed_epochs
+            if extent.start_tick <= tick < extent.end_tick
+        }
+        assert len(set(expected_epochs.values())) > 1
+        assert followed_epochs == expected_epochs
 
     run_script(play_script)
 
