@@ -73,11 +73,16 @@ def test_only_a_fault_of_the_owner_or_a_command_explains_a_move(action, move_tim
 
 
 @pytest.mark.parametrize(
-    ("kind", "move_time", "expected"),
-    [(FaultKind.POWER_LOSS, 122, True), (FaultKind.POWER_LOSS, 124, False), (FaultKind.PAUSE, 114, False)],
+    ("kind", "node", "move_time", "expected"),
+    [
+        (FaultKind.POWER_LOSS, "readout-r1-s1-0", 122, True),
+        (FaultKind.POWER_LOSS, "readout-r1-s1-0", 124, False),
+        (FaultKind.PAUSE, "readout-r1-s1-0", 114, False),
+        (FaultKind.KILL, "storage-r1-s1", 114, False),
+    ],
 )
-def test_control_outage_postpones_only_the_move_of_a_restarted_owner(kind, move_time, expected):
-    fault = Execution(Action(kind, "server/r1-s1", Impact(frozenset(["readout-r1-s1-0"]))), 100, 102)
+def test_control_outage_postpones_only_the_move_of_a_restarted_owner(kind, node, move_time, expected):
+    fault = Execution(Action(kind, "server/r1-s1", Impact(frozenset([node]))), 100, 102)
     outage = Execution(Action(CompoundFault.CONTROL_OUTAGE, "pause/etcd", Impact(stops_control=True)), 101, 113)
     move = ObservedMove(0, "r1-s1", move_time, move_time + 0.2)
     assert fault.explains_move(move, SPECS["small"], [fault, outage]) == expected

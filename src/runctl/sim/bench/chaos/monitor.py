@@ -84,15 +84,16 @@ class Execution:
         An owner that has restarted must be replaced, and the control outages among `executions` postpone that.
         """
         action, delay_s = self.action, move.start_time - self.end_time
-        if action.kind in RESTARTING_KINDS:
+        nodes = [spec.nodes_by_name[name] for name in action.impact.unavailable_nodes]
+        kinds_on_server = {node.kind for node in nodes if node.server.name == move.server}
+        if action.kind in RESTARTING_KINDS and NodeKind.READOUT in kinds_on_server:
             for outage in (execution for execution in executions if execution.action.impact.stops_control):
                 delay_s -= max(0.0, min(outage.end_time, move.start_time) - max(outage.start_time, self.end_time))
         if move.end_time < self.start_time or delay_s > MAX_MOVE_DELAY_S:
             return False
         if action.kind is OperatorCommand.MOVE:
             return move.slot in parse_slots(action.target.removeprefix("slots/"))
-        servers = {spec.nodes_by_name[name].server.name for name in action.impact.unavailable_nodes}
-        return move.server in servers or action.kind in (OperatorCommand.REBALANCE, OperatorCommand.ROLLING_RESTART)
+        return bool(kinds_on_server) or action.kind in (OperatorCommand.REBALANCE, OperatorCommand.ROLLING_RESTART)
 
     def __str__(self) -> str:
         refusal = f" (not confirmed: {self.refusal})" if self.refusal else ""
