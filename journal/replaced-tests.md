@@ -153,8 +153,8 @@ A reviewer who wrote none of them read every change since dc6f642 to an existing
 
 ## A fifth review
 
-This is a model's review. The model wrote none of the product or of the tests that it judged. It made the corrections below, and
-nobody has reviewed those.
+This is a model's review. The model wrote none of the product or of the tests that it judged. It made the corrections below,
+which the sixth review judges.
 
 ### Against commit 53c6a88
 
@@ -206,3 +206,32 @@ Every removed or changed line under `tests/` was read, up to commit 006611a.
 | Chaos, open files | One of 15 short trials failed, because a controller that was paused for the last quarter held 43 sockets that its peers had closed. | A paused process keeps its last sample. What it fails to close afterwards still counts. |
 | Chaos, healthy moves | Two of ten more short trials failed when a rack lost power just before a 12 s outage of the control plane. Its restarted owners could be replaced only afterwards, over 10 s after the power returned. | For a fault that restarts the owner, the 10 s do not count such outages. Ten trials then passed. |
 | The promise check's deferred stop | It excused an alert that etcd had not recorded. | No longer |
+
+## A sixth review
+
+This is a model's review too. It wrote none of what it judged, and nobody has reviewed its own three changes, which are in bold.
+
+### The fifth review's changes, and those since commit 006611a
+
+| Change | Verdict |
+|---|---|
+| Followers' epochs in the promise check | Weaker, and changed after a failure. The reads that it compares have an end, so the controller locates them, and not the writers as for a real follower. No check read the values of a follower's epochs: a minimum of 2 passed all of `test_followers.py`. **A new script there** compares them with the log's across a failover without duplicates, and catches that mutation. |
+| The order of epochs between pages | Weaker by design. It follows from followers that need no controller, and the manual and the changelog state it. |
+| Chaos: a paused process keeps its sample | Accepted. A stopped process allocates nothing, and its first sample afterwards counts everything. `slow-cpu` stops processes too, so a leak during that fault shows only after it. |
+| Chaos: outages postpone a move | Too wide: the restart of any daemon on the owner's server extended the 10 s. **It now needs a readout process.** The rest is accepted. An outage counts from the command that precedes it, which adds up to 1.5 s. |
+| 5 s for an owner that cannot capture | Accepted. The eviction timeout starts at the owner's report, after `STALL_TIMEOUT_S`, so the limit is derived and was 10 s. |
+| The simulated operator's retry | Stricter: a command that was dropped now happens. The real server gives up after 20 attempts, and the model does not. |
+| Two killed replicas in the promise check | Stricter: no loss is allowed, and another step still requires `ring_overrun`. |
+| Hypothesis's deadline and `too_slow` | **Removed for all tests.** They measured the machine's load. The examples and assertions are unchanged. |
+| Other tests since 006611a | Only additions |
+
+### Are the checks as strict as in commit 53c6a88?
+
+| Check | Verdict |
+|---|---|
+| A rack that receives nothing | Yes for the age: the limit is 1.5 s, and the three seeds reach 0.19 to 0.73 s. The move may take 5 s by design. |
+| The fence in `test_races.py` | Yes: 2 s from the retirement or an exit, and an age of 2 s. From a silent power loss it is 5 s in all, by design. |
+| `test_dump_balance.py` | Yes, each node's count is compared. |
+| Followers' epochs | **No.** Reads with an end equal the export. A follower's may differ from it after a duplicate, even below the final tick. |
+| `wait_for_moves` | It has the eviction timeout plus 1 s, or plus 2 s in the two cases above. 53c6a88 required those moves after 1 s of capture. The moves are checked once more after the limit, so a slow preceding wait extends it. |
+| A discarded concurrent read | Yes without faults: the mutation is caught, and passes the audit if the rule is removed. **Not after a fault:** any later one on the reader's server or the front-end excuses it. |
