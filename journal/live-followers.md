@@ -66,24 +66,27 @@ had been paused until the dump's end had left the ring started a second dump, wi
 
 ## Bursts
 
-No trial is left out. The `lab` rows marked quiet had 32 cores to themselves. The others shared them, at the load given.
+No finished trial is left out; one on `lab` was cancelled at a load of 200. The `lab` rows marked quiet had 32 cores to themselves. The others shared them, at the load given.
 
-| Profile | Commit | Load | Bursts | Incomplete dumps | Slowest alert, s | Other failures |
+| Profile | Commit | Load | Bursts | Those with an incomplete dump | Slowest alert, s | Other failures |
 |---|---|---|---|---|---|---|
-| `small` | 0497d7c, half with distinct IDs | up to 161 | 105 | 1 | 4.86 | |
-| `small` | e647880 to 34134eb | 72 to 241 | 195 | 1 | 4.97 | A negative headroom without a loss. One more trial ended without a result: etcd never regained its quorum. |
+| `small` | 0497d7c, 45 with distinct IDs | up to 161 | 105 | 1 | 4.86 | |
+| `small` | 0375e56 to 34134eb | 56 to 241 | 255 | 4 | 24.4 | A negative headroom without a loss. One more trial ended without a result: etcd never regained its quorum. |
 | `lab` | 0497d7c | quiet | 21 | **3** | 2.59, of the 17 that were recorded | |
 | `lab` | 0497d7c | 150 | | | | No result: the starved controllers did not recover within 90 s. |
 | `lab` | 4910141 | quiet | 24 | **8** | 2.05 | 44 moves that no fault of the last 10 s explains; memory growth of a controller, an etcd member and a replica |
 | `lab`, `--faults 0` | 99e6eda | 107 | 9 | 0 | 3.04 | 8 moves came over 10 s after their fault ended. |
 
-- **Both misses on `small`** were late alerts after both replicas' servers had failed. The replacements were started within 1.8 s, and
-  then needed over 3 s for about 0.5 s of imports, at niceness 10 under a load of 145 and 241.
+- **The misses on `small`** came from three late alerts, each after all replicas' servers had failed. Twice the replacements were started
+  within 1.8 s, and then needed over 3 s, at niceness 10 under a load of 145 and 241. Their imports take 0.5 s of CPU time. The third
+  time, two controllers failed with those servers and the other was starved, so the first replacement came after 6.4 s. Its alert
+  extended one dump over the next two bursts, which therefore count as misses too.
 - **The misses on `lab`** had timely alerts, as far as those were recorded. A few slots lost ticks as `no_capacity` or `ring_overrun`,
   while faults in several racks overlapped with a disturbed controller or etcd. On virtual time, with nine racks as full as those of `lab`, a few rack
   failures left most owners at `slot_capacity` and the returned racks empty, because nothing moves back. A full standby refused its
   slot, which then waited for the control plane. With two racks failing at a time and a control outage of 6 s, four seeds had a peak unsaved age of 1.5 to
   4.8 s, and 0.7 to 1.2 s without the limit. With a prompt control plane it was at most 1.9 s. That fits the real losses, but does not prove their cause.
+  Since 881f720 a full standby saves such a slot before it overruns. The bursts on `lab` have not been repeated with that.
 - **The stalled etcd** had one member that was wiped and then lost power, and another whose log was corrupt. The first started from an
   old log, and the second exited at each attempt to start empty from the third. It is not fixed.
 
