@@ -79,6 +79,16 @@ Readers learned of the new copies only from repair, which waited for the failove
 that may have data on it, and a layout with an unavailable extent lists the log's other nodes. Sending every writer an assignment was
 simpler, but visits all slots at each failure in a cluster that has two dead nodes.
 
+## Sweeps
+
+2,759 seeds of `scenario.py`, three sevenths of them with the mixtures `standby`, `fencing` or `repair`, found nothing. They left out the seeds with
+300 slots, and had a help delay of 0.5 s. Of 60 seeds of `slow_scenario.py`, three lost 1 to 10 slot-seconds, each with two slow racks and no
+control plane, and none while a writer with a lease had the spare rate. Seed 50 moved two slots of a healthy owner, which saved nothing for 6 s
+while it helped a slot whose copyset had a slow disk and a slow CPU. That seed passes with a help delay of 0.25 s, but the cause was not established.
+
+The real test of row 86 failed once in 21 runs, with 0.5 s of negative headroom and no loss. The machine's load was about 150, the
+controller gave up its term for lack of CPU time, and the grant took 1.7 s.
+
 ## Tests on 0.2.0
 
 | Row | Test | On 0.2.0 |
