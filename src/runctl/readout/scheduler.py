@@ -259,11 +259,9 @@ class ReadScheduler:
         free = {address for address, source in self._sources.items() if source.find_free_connection() is not None}
         readable = [demand for demand in demands if self._captures[demand.slot].spec.frontend in free]
         claims = {slot: capture.count_claimed_bytes() for slot, capture in self._captures.items() if capture.has_claims}
-        # A slot that this process has given up occupies its capacity until its claims are saved.
         busy_slots = [slot for slot in claims if slot not in stalled_slots]
-        slot_count = max(self.slot_capacity, sum([capture.is_leading for capture in self._captures.values()]))
-        flowing = limit_slots(
-            [demand for demand in readable if demand.slot not in stalled_slots], busy_slots, slot_count
+        flowing = self._limit_to_capacity(
+            [demand for demand in readable if demand.slot not in stalled_slots], busy_slots
         )
         superseded_bytes = self._replicator.count_superseded_bytes()
         claimed_bytes = superseded_bytes + sum([claims[slot] for slot in busy_slots])
@@ -274,6 +272,21 @@ class ReadScheduler:
         for grant in granted:
             grants[self._captures[grant.slot].spec.frontend].append(grant)
         return grants
+
+    def _limit_to_capacity(self, demands: list[Demand], busy_slots: list[SlotId]) -> list[Demand]:
+        """A slot that this process has given up occupies its capacity until its claims are saved.
+
+        A stalled claim can take very long. So owned slots and forced reads wait only for the `busy_slots`, whose
+        claims are not stalled.
+        """
+        captures = self._captures
+        slot_count = max(self.slot_capacity, sum([capture.is_leading for capture in captures.values()]))
+        owned_slots = [slot for slot, capture in captures.items() if capture.lease.role is WriterRole.OWNER]
+        claimed_slots = [slot for slot, capture in captures.items() if capture.has_claims and not capture.is_blocked]
+        first = [demand for demand in demands if demand.slot in owned_slots or demand.is_forced]
+        others = [demand for demand in demands if demand not in first]
+        others = limit_slots(others, [*owned_slots, *claimed_slots], slot_count)
+        return limit_slots(first + others, busy_slots, slot_count)
 
     def _measure_window(self, now: float) -> float:
         leading = [capture for capture in self._captures.values() if capture.is_leading and not capture.is_blocked]
