@@ -146,13 +146,17 @@ class Replicator:
         return sorted(names)
 
     def count_superseded_bytes(self) -> int:
-        """Return the size of the batches that another writer has saved, but that still occupy this one's link."""
+        """Return the size of the batches that another writer has saved, but that still occupy this one's link.
+
+        A batch that one node has synced waits for a slow node instead. If it counted, a healthy owner would read nothing
+        for seconds, and lose its slots to its helpers.
+        """
         return sum(
             batch.byte_count
             for batch, appends in self._pending_by_batch.items()
             if batch not in batch.writer.queue
             and batch.lease.epoch == batch.writer.lease.epoch
-            and len(batch.synced_replicas) < batch.lease.replica_count
+            and not batch.synced_replicas
             and all(is_responsive(self.nodes[replica.node]) for replica in appends)
         )
 
