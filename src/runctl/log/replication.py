@@ -148,8 +148,8 @@ class Replicator:
     def count_superseded_bytes(self) -> int:
         """Return the size of the batches that another writer has saved, but that still occupy this one's link.
 
-        A batch that one node has synced waits for a slow node instead. If it counted, a healthy owner would read nothing
-        for seconds, and lose its slots to its helpers.
+        A batch that one node has synced waits for a slow node instead. If it counted, a healthy owner would read
+        nothing for seconds, and lose its slots to its helpers.
         """
         return sum(
             batch.byte_count
