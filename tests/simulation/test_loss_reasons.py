@@ -13,14 +13,18 @@ from runctl.frontend.client import READ_TIMEOUT_S, FrontendClient
 from runctl.model.blocks import LogRange, mark_requested
 from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.ticks import MAX_TICK, floor_to_grid
+from runctl.protocol.storage import ReadLog
 from runctl.runs.tables import DUMPS, RUNS
-from runctl.transport.errors import UnreachableError
+from runctl.storage.copier import RangeCopier
+from runctl.transport.errors import RefusedError, UnreachableError
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
 from tests.simulation.health_checks import restart_active_controller
 from tests.simulation.scenario import settle_runs, wait_until_capturing
 from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
 from tests.simulation.test_store_rollback import roll_back_store
+from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
 
 
 def run_lossy_script(play_script, monkeypatch):
@@ -167,3 +171,35 @@ def test_paused_frontend_costs_one_gap_per_log_with_one_reason(pause_s, monkeypa
         assert [gap.reason for gap in gaps] == [GapReason.FRONTEND_DOWN]
 
     run_lossy_script(play_script, monkeypatch)
+
+
+@pytest.mark.parametrize("damaged_stream", [Stream.REDUCED, Stream.RAW])
+def test_damaged_copy_of_later_ticks_does_not_change_the_reason_of_a_loss(damaged_stream, monkeypatch):
+    async def play_script(cluster, operator, _):
+        await operator.start_run(is_raw=True)
+        # Repair would otherwise replace the damaged copy before the node answers the fence.
+        with patch.object(RangeCopier, "copy_ranges", side_effect=RefusedError("copies are disabled")):
+            with patch.object(FenceSender, "send_fences"):
+                await asyncio.sleep(1)
+                cluster.inject_frontend_fault("frontend-link-down", slots=[SLOT], duration_s=0.3)
+                await asyncio.sleep(1)
+                saved_tick = floor_to_grid(cluster.get_present_tick(), GRID_TICKS)
+                await asyncio.sleep(1)
+                await damage_one_copy(cluster, operator, damaged_stream, saved_tick)
+                assert not cluster.read_table(LOSSES)
+            await asyncio.sleep(cluster.spec.ring_depth_s + 1)
+            assert [gap.reason for gap in cluster.read_table(LOSSES).values()] == [GapReason.FRONTEND_DOWN] * 2
+        await settle_runs(cluster, operator)
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+async def damage_one_copy(cluster, operator, stream, tick):
+    """Flip a byte in one node's copy of `tick` of SLOT, and read it, so that the node reports the damage."""
+    payload = build_payload(SLOT, stream, tick)
+    node, file_name, data = next(
+        (node, *file) for node, disk in cluster.disks.items() for file in disk.files.items() if payload in file[1]
+    )
+    cluster.disks[node].flip_byte(file_name, data.index(payload))
+    cluster.damaged_nodes.append(node)
+    assert not (await operator.peers.call(cluster.nodes[node].address, ReadLog(SLOT, stream, tick, MAX_TICK), 1)).chunks
