@@ -109,7 +109,9 @@ and one test run broke the 10 s bound. The goal of no failure is not met on an o
    goroutine dump shows a surviving member's apply loop waiting in `streamWriter.stop`, while that writer is blocked on a
    socket write. In seed 24 the store did not answer for about 6.6 s. A script reproduced a stall of over 2.5 s in one of nine
    outages. A failure during such a stall can cost a dump's look-back. The supervisor now waits, for up to 15 s, until no
-   surviving member has a peer connection that is retransmitting.
+   surviving member has a peer connection that is retransmitting. At first, a survivor whose report timed out counted as having
+   none. A console test on a loaded machine then saw a stall of about 6 s during a rejoin; that this caused it is likely, but not proven.
+   A missing report now counts as a stalled connection, within the same 15 s.
 
 An owner that sends heartbeats but cannot reach storage was replaced only after 4.6 s (seed 14). That meets the
 bound, but a dump's look-back has only 5 s. Each new pair of replicas made the owner look healthy until it timed out, which

@@ -24,6 +24,7 @@ from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, d
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
 from runctl.etcd.members import (
+    are_old_connections_dropped,
     change_membership,
     fetch_member_reports,
     find_member,
@@ -197,8 +198,9 @@ class EtcdSupervisor:
             return await self._wait_for_learner(learner)
         if own_member:
             # etcd applies nothing after a removal until its writes to the removed member have ended.
-            is_stalled = any(report.has_stalled_peer_connection for report in await self._fetch_other_reports())
-            if is_stalled and self._measure_wait(own_member.id) < STALLED_CONNECTION_TIMEOUT_S:
+            reports = await self._fetch_other_reports()
+            are_dropped = are_old_connections_dropped(reports, members, self._list_other_working_servers())
+            if not are_dropped and self._measure_wait(own_member.id) < STALLED_CONNECTION_TIMEOUT_S:
                 return await self._wait_with_reason(
                     "waiting until the other members have dropped their old connections"
                 )
@@ -207,6 +209,9 @@ class EtcdSupervisor:
         request = {"peerURLs": [get_peer_url(self._server)], "isLearner": True}
         members = await change_membership(self._store, "add", request)
         return await self._run_etcd(MemberState.LEARNER, self._build_peer_urls(members))
+
+    def _list_other_working_servers(self) -> list[str]:
+        return [server for server in self._store.monitor.get_statuses() if server != self._server.name]
 
     async def _wait_for_learner(self, learner: EtcdMember) -> None:
         servers = [server for server in self._report.member_servers if get_peer_url(server) in learner.peer_urls]

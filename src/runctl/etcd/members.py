@@ -11,7 +11,7 @@ from runctl.etcd.rpc import EtcdMember, MembersResponse, RpcError, StatusRespons
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.formatting import format_count
 from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
-from runctl.protocol.store_members import GetMemberReport, MemberReport
+from runctl.protocol.store_members import GetMemberReport, MemberReport, MemberState
 from runctl.transport.errors import TransportError
 from runctl.transport.network import Network
 from runctl.transport.peers import PeerPool
@@ -69,6 +69,21 @@ async def fetch_member_reports(
             return None
 
     return [report for report in await asyncio.gather(*map(fetch_report, servers)) if report]
+
+
+def are_old_connections_dropped(
+    reports: Collection[MemberReport], members: Iterable[EtcdMember], working_servers: Collection[str]
+) -> bool:
+    """Return whether `reports` prove that no running voter has a stalled connection to a peer.
+
+    A report that has timed out proves nothing, and a supervisor checks its connections only while it sees a leader.
+    `working_servers` can omit a voter whose probe is late, but a quorum of `members` is known to be running.
+    """
+    if any(report.has_stalled_peer_connection for report in reports):
+        return False
+    checked_servers = {report.server for report in reports if report.state is MemberState.VOTER and report.has_leader}
+    voter_count = sum(not member.is_learner for member in members)
+    return checked_servers.issuperset(working_servers) and len(checked_servers) >= compute_quorum(voter_count)
 
 
 class WaitReasons:

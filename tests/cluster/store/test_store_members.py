@@ -338,3 +338,21 @@ def test_voter_with_a_corrupt_log_recovers_beside_a_learner_without_log_entries(
         etcd.start_members("s1", "s2")
         await etcd.wait_for_voters()
         assert await read_value(store, "/key5") == value
+
+
+def test_rejoining_member_keeps_its_old_id_while_a_survivors_report_times_out(etcd):
+    """The survivor may still be writing to the old member, in which case a removal would stall etcd."""
+
+    @run_with_store(etcd)
+    async def _(store):
+        old_ids = {member.id for member in await list_members(store)}
+        etcd.kill_members("s1")
+        await put_value(store, "/key", b"value")
+        etcd.get_supervisor("s2").suspend()
+        etcd.start_members("s1")
+        await etcd.wait_for_reports(["s1"], lambda report: "old connections" in report.reason or report.has_leader)
+        await asyncio.sleep(2 * REPORT_TIMEOUT_S)
+        assert {member.id for member in await list_members(store)} == old_ids
+        etcd.get_supervisor("s2").resume()
+        await etcd.wait_for_voters()
+        assert len(old_ids - {member.id for member in await list_members(store)}) == 1
