@@ -127,7 +127,7 @@ def test_next_run_names_what_will_start_and_asks_again_if_that_changes(api, page
 def test_takeover_asks_again_after_the_lock_has_changed_hands(api, page):
     api.create_user("day-shift", Role.OPERATOR).acquire_lock()
     click_button(page, "Take over")
-    api.client.acquire_lock(force=True, reason="repair")
+    api.client.acquire_lock(force=True, reason="repair", expected_holder="day-shift")
 
     dialog = submit_dialog(page, "Take over", {"Reason": "end of shift"})
 

@@ -3,6 +3,7 @@
 A free lock refuses nobody. Alerts and the controller never consult it.
 """
 
+import shlex
 from collections.abc import Iterable
 from datetime import UTC, datetime
 
@@ -38,5 +39,6 @@ def build_lock_refusal(partition_name: str, lock: LockRecord) -> CommandRefusedE
     return CommandRefusedError(
         f"{lock.holder} has held the control lock of partition {partition_name} since "
         f"{datetime.fromtimestamp(lock.acquired_time, UTC):%Y-%m-%dT%H:%M:%SZ}; ask them to release it, or take it "
-        f"over with `runctl lock take --partition {partition_name} --force --reason TEXT`"
+        f"over with `runctl lock take --partition {partition_name} --force --from {shlex.quote(lock.holder)} "
+        "--reason TEXT`"
     )

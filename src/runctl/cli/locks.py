@@ -18,7 +18,7 @@ def acquire_lock(
     force: Annotated[bool, typer.Option("--force", help="Take the lock over from its holder.")] = False,
     reason: Annotated[str, typer.Option(help="Recorded in the event log. Required with --force.")] = "",
     holder: Annotated[
-        str | None, typer.Option("--from", metavar="NAME", help="Refuse if anyone else holds it.")
+        str | None, typer.Option("--from", metavar="NAME", help="The present holder. A takeover requires it.")
     ] = None,
     request_id: RequestIdOption = None,
 ) -> None:

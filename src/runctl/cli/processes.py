@@ -119,11 +119,11 @@ def show_restart() -> None:
 
 def cancel_restart(
     restart_id: Annotated[
-        str | None, typer.Option("--id", metavar="ID", help="Refuse unless this restart is the running one.")
+        str | None, typer.Option("--id", metavar="ID", help="The restart to cancel, from `restart status`.")
     ] = None,
     request_id: RequestIdOption = None,
 ) -> None:
-    """Stop the rolling restart or reboot where it is."""
+    """Stop the rolling restart or reboot where it is. Without --id, it is refused and gives the ID."""
     restart = create_client().cancel_rolling_restart(restart_id=restart_id, request_id=request_id)
     print_result(restart, _describe_restart(restart))
 

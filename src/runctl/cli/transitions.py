@@ -63,7 +63,9 @@ def start_run(
     is_untimed: Annotated[bool, typer.Option("--untimed", help="Ignore the run type's duration.")] = False,
     rollover: RolloverOption = None,
     comment: CommentOption = "",
-    from_queue: Annotated[bool, typer.Option("--queued", help="Start the first run of the queue.")] = False,
+    from_queue: Annotated[
+        bool, typer.Option("--queued", help="Start the first queued run. Unless that is q1, give --expect-queue.")
+    ] = False,
     parameters: ParametersOption = None,
     queue_digest: ExpectedQueueOption = None,
     last_run_number: Annotated[

@@ -201,6 +201,16 @@ def require_queue_digest(change: ControlChange, name: str, expected_digest: str 
     check_queue_digest(change, name, expected_digest)
 
 
+def check_first_queued_run(change: ControlChange, name: str) -> None:
+    """For a start that names no queue. As in `resolve_queue_position`, only the first run ever queued is certain."""
+    partition = change.control.get_partition(name)
+    if partition.queue and (run := partition.queue[0]).queue_number != 1:
+        raise RefusedError(
+            f"the queue of partition {name} has moved, and now begins with the {run.run_type} run {run.id}; to start "
+            f"that one, use `runctl run start --queued --partition {name} --expect-queue {partition.queue_digest}`"
+        )
+
+
 def check_last_run(change: ControlChange, name: str, expected_number: int | None) -> None:
     """A start that was delayed while someone else started and stopped a run would otherwise open an unwanted one."""
     last_number = change.control.get_partition(name).last_run_number

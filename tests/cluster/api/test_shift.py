@@ -44,7 +44,7 @@ def test_rack_fails_after_the_holder_of_the_control_lock_has_left(start_cluster,
 
     assert "day-shift has held" in run_cli(cluster, "run", "stop", *night_shift, expected_code=1).stderr
     assert run_cli_json(cluster, "lock", *night_shift)[0]["holder"] == "day-shift"
-    run_cli(cluster, "lock", "take", "--force", "--reason", "end of shift", *night_shift)
+    run_cli(cluster, "lock", "take", "--force", "--from", "day-shift", "--reason", "end of shift", *night_shift)
     run = run_cli_json(cluster, "run", "stop", *night_shift)
     assert (run["state"], run["lost_ticks"]) == ("stopped", "0")
     assert "over from day-shift: end of shift" in run_cli(cluster, "get", "events", "--since", "1h").stdout

@@ -138,9 +138,9 @@ def test_a_rolling_restart_waits_for_the_dump_and_replaces_every_process(start_c
     old_pids = list_pids(cluster)
     old_agent_pids = [process.pid for process in cluster.list_processes() if process.kind == "agent"]
     cluster.client.send_alert()
-    cluster.client.start_rolling_restart()
+    restart = cluster.client.start_rolling_restart()
     wait_until(lambda: "dump" in cluster.client.get_rolling_restart().waiting_for)
-    assert cluster.client.cancel_rolling_restart().state == "cancelled"
+    assert cluster.client.cancel_rolling_restart(restart_id=restart.id).state == "cancelled"
     cluster.client.start_rolling_restart(request_id="upgrade")
     check_pids_until_dump_ends(cluster, old_pids)
     assert "has started a rolling restart" in run_cli(cluster, "restart", "cluster", expected_code=1).stderr

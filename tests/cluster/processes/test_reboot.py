@@ -24,11 +24,11 @@ def test_each_server_is_drained_rebooted_once_and_undrained(start_cluster, tmp_p
     assert list_drain_states(cluster) == {"in_service"}
 
     request_directory.mkdir()
-    client.start_rolling_reboot(["r4"])
+    reboot = client.start_rolling_reboot(["r4"])
     wait_until(
         lambda: len(list(request_directory.iterdir())) == 3 and "to reboot" in client.get_rolling_restart().waiting_for
     )
-    client.cancel_rolling_restart()
+    client.cancel_rolling_restart(restart_id=reboot.id)
     assert list_drain_states(cluster) == {"in_service"}
     for path in request_directory.iterdir():
         path.unlink()

@@ -183,9 +183,9 @@ def test_a_rolling_restart_touches_no_rack_while_a_slot_lacks_its_standby(cluste
     agent_pids = [process.pid for process in cluster.list_processes() if process.kind == "agent"]
     cluster.inject_fault("pause", f"process/readout-{server}-0")
     wait_until(lambda: "slots_unprotected" in list_condition_keys(cluster))
-    client.start_rolling_restart()
+    restart = client.start_rolling_restart()
     wait_until(lambda: not all(map(is_process_alive, agent_pids)), interval_s=0.01)
     assert server not in [slot.standby_server for slot in client.list_slots()]
-    client.cancel_rolling_restart()
+    client.cancel_rolling_restart(restart_id=restart.id)
     cluster.restore(f"process/readout-{server}-0")
     cluster.wait_until_healthy()

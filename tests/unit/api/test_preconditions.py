@@ -1,5 +1,7 @@
 """Commands that must not apply to a state other than the one that their operator saw."""
 
+import shlex
+
 import pytest
 
 from runctl.api.errors import CommandRefusedError
@@ -93,7 +95,7 @@ def test_rollback_and_apply_are_refused_after_an_unexpected_generation(api, run_
 
 
 def parse_suggested_command(result):
-    return result.stderr.split("`")[-2].split()[1:]
+    return shlex.split(result.stderr.split("`")[-2])[1:]
 
 
 def test_rollback_that_names_no_generation_is_refused_and_says_what_it_would_undo(api, run_command):
@@ -122,7 +124,40 @@ def test_clear_that_names_no_runs_is_refused_and_lists_them(api, run_command):
 
 def test_cancellation_of_one_rolling_restart_does_not_cancel_the_next(api, run_command):
     first = api.client.start_rolling_restart()
-    api.client.cancel_rolling_restart()
+    api.client.cancel_rolling_restart(restart_id=first.id)
     second = api.client.start_rolling_restart()
     assert run_command("restart", "cancel", "--id", first.id).exit_code == 1
     assert api.client.cancel_rolling_restart(restart_id=second.id).state == "cancelled"
+
+
+def test_cancellation_that_names_no_restart_is_refused_and_describes_the_running_one(api, run_command):
+    restart = api.client.start_rolling_restart()
+    result = run_command("restart", "cancel")
+    assert result.exit_code == 1 and f"admin has started {restart.id}" in result.stderr
+    assert api.client.get_rolling_restart().state == "running"
+    assert run_command(*parse_suggested_command(result)).exit_code == 0
+    assert api.client.get_rolling_restart().state == "cancelled"
+
+
+def test_takeover_that_names_no_holder_is_refused_and_names_the_holder(api, run_command):
+    api.create_user("day-shift", Role.OPERATOR).acquire_lock()
+    result = run_command("lock", "take", "--force", "--reason", "handover")
+    assert result.exit_code == 1 and "day-shift has held" in result.stderr
+    night_shift = api.create_user("night-shift", Role.OPERATOR)
+    night_shift.acquire_lock(force=True, reason="handover", expected_holder="day-shift")
+    result = run_command(*parse_suggested_command(result))
+    assert result.exit_code == 1 and api.client.list_locks()[0].holder == "night-shift"
+    assert run_command(*parse_suggested_command(run_command("lock", "take"))).exit_code == 0
+    assert api.client.list_locks()[0].holder == "admin"
+
+
+def test_queued_start_that_names_no_queue_is_refused_once_the_queue_has_moved(api, run_command):
+    store_configured_partition(api)
+    for run_type in ("pedestal", "laser"):
+        api.client.enqueue_run(60, run_type=run_type)
+    api.client.remove_queued_run("q1")
+    result = run_command("run", "start", "--queued", "--no-wait")
+    assert result.exit_code == 1 and "the laser run q2" in result.stderr
+    assert api.client.list_runs() == []
+    assert run_command(*parse_suggested_command(result), "--no-wait").exit_code == 0
+    assert [run.run_type for run in api.client.list_runs()] == ["laser"]

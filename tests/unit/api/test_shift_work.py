@@ -27,7 +27,7 @@ def test_lock_refuses_other_operators_until_a_logged_takeover(api):
     with pytest.raises(BadInputError, match="reason"):
         night.acquire_lock(force=True)
 
-    night.acquire_lock(force=True, reason="the day shift has left")
+    night.acquire_lock(force=True, reason="the day shift has left", expected_holder="day-shift")
 
     event = night.list_events()[-1]
     assert event.actor == "night-shift"
@@ -48,12 +48,12 @@ def test_lock_refuses_a_loss_declaration_of_another_operator(api):
 
 
 def test_only_the_holder_of_the_lock_cancels_a_rolling_restart(api):
-    api.client.start_rolling_restart()
+    restart = api.client.start_rolling_restart()
     holder = api.create_user("day-shift", Role.OPERATOR)
     holder.acquire_lock()
     with pytest.raises(CommandRefusedError, match="day-shift has held"):
-        api.client.cancel_rolling_restart()
-    assert holder.cancel_rolling_restart().state == "cancelled"
+        api.client.cancel_rolling_restart(restart_id=restart.id)
+    assert holder.cancel_rolling_restart(restart_id=restart.id).state == "cancelled"
 
 
 def test_loss_declaration_loses_a_race_with_the_acquisition_of_the_lock(api):

@@ -21,7 +21,7 @@ class ReleaseLockRequest(CommandRequest):
 class AcquireLockRequest(ReleaseLockRequest):
     """`force` takes the lock over from another holder, and requires a `reason`.
 
-    With `expected_holder`, the takeover is refused if anyone else holds the lock.
+    A takeover is refused unless `expected_holder` holds the lock.
     """
 
     force: bool = False

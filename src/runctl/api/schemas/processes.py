@@ -64,7 +64,7 @@ class RestartProcessRequest(CommandRequest):
 
 
 class CancelRestartRequest(CommandRequest):
-    """The command is refused unless `restart_id`, if given, is the `id` of the rolling restart that is running."""
+    """The command is refused unless `restart_id` is the `id` of the rolling restart that is running."""
 
     restart_id: ExpectedValue = None
 

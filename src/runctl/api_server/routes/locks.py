@@ -42,9 +42,10 @@ async def acquire_lock(context: Context, principal: Operator, request: AcquireLo
         previous, revision = await context.read_record(LOCKS, name)
         if previous and previous.holder == principal.name:
             return Decision(_build_lock(name, previous), compares={key: revision})
-        if previous and not request.force:
+        # Without `expected_holder`, a takeover could displace someone who has only just taken the lock.
+        if previous and (not request.force or request.expected_holder is None):
             raise build_lock_refusal(name, previous)
-        if previous and request.expected_holder not in (None, previous.holder):
+        if previous and request.expected_holder != previous.holder:
             raise CommandRefusedError(
                 f"{previous.holder} holds the control lock of partition {name}, not {request.expected_holder}"
             )

@@ -204,7 +204,14 @@ async def cancel_rolling_restart(
         old, revision = await context.read_record(RESTART)
         if old is None or old.state != "running":
             raise CommandRefusedError("no rolling restart is running")
-        if request.restart_id not in (None, _describe_restart(old).id):
+        running_id = _describe_restart(old).id
+        if request.restart_id is None:
+            raise CommandRefusedError(
+                f"a cancellation must name its restart; {old.operator} has started {running_id}, a rolling "
+                f"{'reboot' if old.is_reboot else 'restart'}; "
+                f"to cancel that one, use `runctl restart cancel --id {running_id}`"
+            )
+        if request.restart_id != running_id:
             raise CommandRefusedError(
                 f"{old.operator} has since started another rolling restart; see `runctl restart status`"
             )

@@ -160,6 +160,8 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
         nonlocal attempted
         transitions.check_last_run(change, name, request.last_run_number)
         transitions.check_queue_digest(change, name, request.queue_digest)
+        if request.from_queue and request.queue_digest is None:
+            transitions.check_first_queued_run(change, name)
         settings = None if request.from_queue else _build_settings(change, request)
         if settings and request.is_untimed:
             settings = replace(settings, duration_s=None)

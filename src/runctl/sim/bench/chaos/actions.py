@@ -112,12 +112,17 @@ def _send_command(client: Client, action: Action) -> None:
                 time.sleep(action.duration_s)
         case OperatorCommand.ROLLING_RESTART:
             deadline = time.monotonic() + action.duration_s
-            with _revert_on_exit(action, client.cancel_rolling_restart):
+            with _revert_on_exit(action, lambda: _cancel_running_restart(client)):
                 client.start_rolling_restart()
                 wait_until(
                     lambda: time.monotonic() > deadline or name not in client.get_rolling_restart().remaining_racks,
                     f"rack {name} has restarted",
                 )
+
+
+def _cancel_running_restart(client: Client) -> None:
+    """The reply to the start may have been lost, so the ID is read from the cluster."""
+    client.cancel_rolling_restart(restart_id=client.get_rolling_restart().id)
 
 
 @contextlib.contextmanager
@@ -128,7 +133,7 @@ def _revert_on_exit(action: Action, send_inverse: Callable[[], object]) -> Itera
         try:
             with contextlib.suppress(CommandRefusedError):
                 send_inverse()
-        except OutcomeUnknownError:
+        except (OutcomeUnknownError, UnavailableError):
             return False
         return True
 
