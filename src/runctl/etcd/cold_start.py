@@ -6,6 +6,10 @@ An acknowledged write is on a majority of the disks. Members wait until the abse
 disk that may be older without anyone knowing, are fewer than a majority, or until nobody is absent. Then some present
 member holds every such write, and so does the longest log. Exactly a majority starts, longest log first. An election
 needs all their votes, so Raft elects nobody whose log is shorter. The others then join as learners.
+
+A member that has to start without data takes its member ID from the running member with the lowest URL, which can be
+one whose log ends before that ID was assigned. So it waits until the running members agree on the IDs. One that
+disagrees with a longer log stops, keeps its disk, and starts last for as long as that longer log is running.
 """
 
 from collections import Counter
@@ -13,7 +17,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from runctl.model.spec import compute_quorum
-from runctl.protocol.store_members import MemberReport, MemberState
+from runctl.protocol.store_members import MemberReport, MemberState, RaftPosition
 
 MAX_OLDER_DISK_COUNT = 1
 
@@ -80,15 +84,26 @@ def decide_start(
     running = [report for report in reports if is_voting(report) and report.cluster_id in (cluster_id, None)]
     if cluster_id is None and not running:
         return Bootstrap(sorted(report.nonce for report in reports))
+    sources = [report for report in running if report in intact]
     waiting = [report for report in reports if report.state is MemberState.WAITING]
     waiting.sort(
         key=lambda report: (report in intact, report.cluster_id == cluster_id, report.position, report.server),
         reverse=True,
     )
-    if own not in waiting[: max(quorum - len(running), int(is_stalled))]:
+
+    def can_start_last(report: MemberReport) -> bool:
+        # If the longer log is lost or damaged meanwhile, a deferred member may hold the only copy of a write.
+        is_covered = report not in intact or any(source.position >= report.position for source in sources)
+        return report.is_deferred and is_covered
+
+    waiting.sort(key=can_start_last)
+    start_count = max(quorum - len(running), int(is_stalled))
+    if sources:
+        # An etcd without data queries the other members before it answers them, so two of them would block each other.
+        start_count = min(start_count, 1)
+    if own not in waiting[:start_count]:
         return Wait("waiting for the members with the longest logs to elect a leader")
     # A position is that of the member's start, so a voter has caught up whatever it reports.
-    sources = [report for report in running if report in intact]
     source = max(sources, key=lambda report: (report.state is MemberState.VOTER, report.position), default=None)
     # From a log without entries, etcd would start with no members, and tell that to every member that joins.
     if source and not own.position.index and (source.state is MemberState.VOTER or source.position.index):
@@ -96,6 +111,19 @@ def decide_start(
     if own in intact or (not intact and own.cluster_id is not None):
         return StartFromDisk()
     return StartEmpty(source.server) if source else Wait("waiting for a member that has data to start")
+
+
+def find_preferred_member(own: MemberReport, others: Sequence[MemberReport]) -> MemberReport | None:
+    """Return the running member whose member IDs prevail over those of the running member `own`, if there is one."""
+    cluster_id = _choose_cluster_id([own, *others])
+
+    def get_rank(report: MemberReport) -> tuple[bool, RaftPosition, str]:
+        is_source = is_voting(report) and report.cluster_id == cluster_id and not report.is_damaged
+        return is_source, report.position, report.server
+
+    running = [report for report in others if report.state is not MemberState.WAITING]
+    preferred = max([own, *running], key=get_rank)
+    return None if preferred is own else preferred
 
 
 def _choose_cluster_id(reports: Sequence[MemberReport]) -> int | None:

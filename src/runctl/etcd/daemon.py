@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import logging
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import closing, suppress
 
 from runctl.etcd.addresses import (
@@ -20,12 +20,21 @@ from runctl.etcd.addresses import (
 )
 from runctl.etcd.binary import EtcdBinaryError, describe_version_conflict
 from runctl.etcd.client import TRANSFER_TIMEOUT_S, EtcdStore, open_store
-from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start, is_voting
+from runctl.etcd.cold_start import (
+    Bootstrap,
+    StartEmpty,
+    StartFromDisk,
+    Wait,
+    decide_start,
+    find_preferred_member,
+    is_voting,
+)
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
 from runctl.etcd.members import (
     are_old_connections_dropped,
     change_membership,
+    fetch_member_ids,
     fetch_member_reports,
     find_member,
     is_member_working,
@@ -208,7 +217,7 @@ class EtcdSupervisor:
         self._discard_data()
         request = {"peerURLs": [get_peer_url(self._server)], "isLearner": True}
         members = await change_membership(self._store, "add", request)
-        return await self._run_etcd(MemberState.LEARNER, self._build_peer_urls(members))
+        return await self._run_etcd(MemberState.LEARNER, self._build_peer_urls(member.peer_urls for member in members))
 
     def _list_other_working_servers(self) -> list[str]:
         return [server for server in self._store.monitor.get_statuses() if server != self._server.name]
@@ -234,7 +243,9 @@ class EtcdSupervisor:
         is_stalled = is_stalled and await lacks_running_voters(
             self._store, [peer_urls[report.server] for report in others if is_voting(report)]
         )
-        match decide_start(self._report, others, peer_urls, self._skipped_servers, is_stalled):
+        decision = decide_start(self._report, others, peer_urls, self._skipped_servers, is_stalled)
+        self._report.sees_membership_conflict &= isinstance(decision, StartEmpty)
+        match decision:
             case Wait(reason):
                 await self._wait_with_reason(reason)
             case Bootstrap(nonces):
@@ -246,23 +257,39 @@ class EtcdSupervisor:
             case StartFromDisk():
                 await self._run_etcd(MemberState.STARTING, peer_urls)
             case StartEmpty(source_server):
-                members = await self._store.rpc.list_peer_members(peer_urls[source_server], DEFAULT_TIMEOUT_S)
-                if find_member(members, self._server) is None:
-                    return await self._wait_with_reason(f"waiting for {source_server} to admit new members")
-                await self._check_version(peer_urls[source_server])
-                logger.warning("a majority of the etcd disks is lost; recovering from the one on %s", source_server)
-                self._discard_data()
-                await self._run_etcd(MemberState.STARTING, self._build_peer_urls(members))
+                await self._try_empty_start(source_server, others, peer_urls)
         return None
+
+    async def _try_empty_start(
+        self, source_server: str, others: list[MemberReport], peer_urls: Mapping[str, str]
+    ) -> None:
+        """etcd takes its member ID from any running member, and exits if that ID has since been removed."""
+        ids_by_server = {
+            report.server: await fetch_member_ids(self._store, peer_urls[report.server])
+            for report in others
+            if report.state is not MemberState.WAITING
+        }
+        member_ids = ids_by_server[source_server]
+        self._report.sees_membership_conflict = any(ids != member_ids for ids in ids_by_server.values())
+        if self._report.sees_membership_conflict:
+            return await self._wait_with_reason(f"waiting for {', '.join(ids_by_server)} to agree on the member IDs")
+        if not any(get_peer_url(self._server) in urls for urls in member_ids.values()):
+            # This member was removed for a rejoin. The quorum that can add it again needs another member's vote.
+            self._report.is_deferred = True
+            return await self._wait_with_reason(f"waiting for {source_server} to admit new members")
+        await self._check_version(peer_urls[source_server])
+        logger.warning("a majority of the etcd disks is lost; recovering from the one on %s", source_server)
+        self._discard_data()
+        return await self._run_etcd(MemberState.STARTING, self._build_peer_urls(member_ids.values()))
 
     def _discard_data(self) -> None:
         self._process.discard_data()
         self._report.cluster_id, self._report.position, self._report.is_verified = None, RaftPosition(), False
 
-    def _build_peer_urls(self, members: list[EtcdMember]) -> dict[str, str]:
+    def _build_peer_urls(self, urls_per_member: Iterable[list[str]]) -> dict[str, str]:
         """etcd matches the other members by URL, so their names need only be distinct."""
         own_url = get_peer_url(self._server)
-        urls = [url for member in members for url in member.peer_urls if url != own_url]
+        urls = [url for member_urls in urls_per_member for url in member_urls if url != own_url]
         return {self._server.name: own_url} | {
             f"{self._server.name}-peer-{index}": url for index, url in enumerate(urls)
         }
@@ -273,12 +300,14 @@ class EtcdSupervisor:
         """Return when etcd has exited, or has to rejoin."""
         logger.info("starting etcd in state=%s at %s", state, self._report.position)
         self._report.state, self._report.reason = state, ""
+        self._report.sees_membership_conflict = self._report.is_deferred = False
         self._skipped_servers, self._blocker, self._spec_revision = [], None, 0
         async with self._process.start_etcd(peer_urls, bootstrap_token) as process:
             tasks = [
                 asyncio.create_task(process.wait()),
                 asyncio.create_task(self._supervise_member()),
                 asyncio.create_task(self._monitor_disk()),
+                asyncio.create_task(self._wait_until_outdated()),
             ]
             try:
                 done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -317,6 +346,31 @@ class EtcdSupervisor:
             except STORE_ERRORS as error:
                 logger.debug("will retry: %s", error)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S if self._report.state is MemberState.VOTER else POLL_INTERVAL_S)
+
+    async def _wait_until_outdated(self) -> None:
+        """Return when this member's outdated member IDs keep another member from starting without data."""
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            with suppress(RpcError):
+                if not self._store.monitor.route and await self._has_outdated_member_ids():
+                    # A member without log entries restarts empty, and then has the IDs of the longer log.
+                    self._report.is_deferred = self._report.position.index > 0
+                    return
+
+    async def _has_outdated_member_ids(self) -> bool:
+        others = await self._fetch_other_reports()
+        peer_urls = self._get_declared_peer_urls()
+        if any(report.has_leader for report in others) or not any(report.sees_membership_conflict for report in others):
+            return False
+        self._report.position = await asyncio.to_thread(read_log_position, self._process.data_directory)
+        preferred = find_preferred_member(self._report, others)
+        if preferred is None:
+            return False
+        own_ids = await fetch_member_ids(self._store, get_peer_url(self._server))
+        if own_ids == await fetch_member_ids(self._store, peer_urls[preferred.server]):
+            return False
+        logger.warning("stopping etcd at %s: %s has other member IDs", self._report.position, preferred.server)
+        return True
 
     async def _monitor_disk(self) -> None:
         """etcd keeps a leader whose disk is slow, although every commit then waits for that disk."""

@@ -55,6 +55,11 @@ async def lacks_running_voters(store: EtcdStore, running_peer_urls: Collection[s
     return any(len(urls.intersection(running_peer_urls)) < compute_quorum(len(urls)) for urls in voter_urls)
 
 
+async def fetch_member_ids(store: EtcdStore, peer_url: str) -> dict[int, list[str]]:
+    """Return the peer URLs by member ID, according to the log that the member at `peer_url` has applied."""
+    return {member.id: member.peer_urls for member in await store.rpc.list_peer_members(peer_url, DEFAULT_TIMEOUT_S)}
+
+
 async def fetch_member_reports(
     peers: PeerPool, servers: Iterable[ServerSpec], checks_connections: bool = True
 ) -> list[MemberReport]:

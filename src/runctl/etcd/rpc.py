@@ -107,6 +107,14 @@ class EtcdMember(Struct):
     is_learner: bool = field(name="isLearner", default=False)
 
 
+class PeerMember(Struct):
+    """A member as the peer port describes it."""
+
+    id: int
+    peer_urls: list[str] = field(name="peerURLs", default_factory=list)
+    is_learner: bool = field(name="isLearner", default=False)
+
+
 class MembersResponse(Response):
     members: list[EtcdMember] = []
 
@@ -136,10 +144,10 @@ class RpcClient:
                 response = await _run_in_task(grpc_method(request_class(**request), metadata=GRPC_METADATA))
         return msgspec.convert(convert_message(response), response_type)
 
-    async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[EtcdMember]:
-        """Return the members, without IDs. Unlike the client port, the peer port answers before there is a quorum."""
+    async def list_peer_members(self, peer_url: str, timeout_s: float) -> list[PeerMember]:
+        """Unlike the client port, the peer port answers before there is a quorum."""
         # A learner that stopped before it had received the log knows no members, and answers null.
-        response_type: Any = list[EtcdMember] | None
+        response_type: Any = list[PeerMember] | None
         return await self._fetch_json(f"{peer_url}/members", response_type, timeout_s) or []
 
     async def fetch_cluster_version(self, url: str, timeout_s: float) -> tuple[int, ...]:

@@ -33,12 +33,16 @@ class MemberReport(Message, kw_only=True):
     nonce: str
     # The cluster that the data directory belongs to: 0 if that is unreadable, and None if there is no data.
     cluster_id: int | None = None
-    # Known only in the state WAITING.
+    # While etcd runs this is a lower bound, read at its start or when another member saw a membership conflict.
     position: RaftPosition = RaftPosition()
     # This supervisor has held the data directory ever since the member was part of a quorum, so it is not older.
     is_verified: bool = False
     # etcd has repeatedly failed to start from the data directory.
     is_damaged: bool = False
+    # This member has to start without data, but the running members disagree about the member IDs.
+    sees_membership_conflict: bool = False
+    # This member starts after the others, because it does not fit the membership that a longer log holds.
+    is_deferred: bool = False
     # If this member bootstrapped the cluster: the nonces of all the members that were empty then.
     bootstrap_nonces: list[str] = []
     # The newest list of members that the supervisor knows, and the generation of the spec that it is from.

@@ -13,11 +13,11 @@ from runctl.etcd.addresses import get_client_address, get_supervisor_address
 from runctl.etcd.daemon import ELECTION_STALL_TIMEOUT_S
 from runctl.etcd.format import FORMAT
 from runctl.etcd.keys import SPEC
-from runctl.etcd.members import REPORT_TIMEOUT_S, list_members
+from runctl.etcd.members import REPORT_TIMEOUT_S, change_membership, list_members
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.rpc import StatusResponse
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
-from runctl.etcd.wal import FRAME_HEADER, _iterate_records, read_cluster_id, read_log_position
+from runctl.etcd.wal import ENTRY_RECORD_PREFIX, FRAME_HEADER, _iterate_records, read_cluster_id, read_log_position
 from runctl.node.credentials import RotationPhase, rotate_credentials
 from runctl.protocol.store_members import MemberState, RaftPosition, SkipAbsentMembers
 from runctl.transport.peers import PeerPool
@@ -31,6 +31,8 @@ from tests.support.etcd_cluster import (
     run_with_store,
 )
 from tests.support.waiting import wait_until
+
+HARD_STATE_RECORD_PREFIX = b"\x08\x03"
 
 
 async def get_voter_ids(store):
@@ -356,3 +358,88 @@ def test_rejoining_member_keeps_its_old_id_while_a_survivors_report_times_out(et
         etcd.get_supervisor("s2").resume()
         await etcd.wait_for_voters()
         assert len(old_ids - {member.id for member in await list_members(store)}) == 1
+
+
+def truncate_after_first_append(data_directory):
+    """Leave the disk of a learner that lost power after the leader's first message, which holds at most 1 MiB."""
+    [log_path] = data_directory.glob("member/wal/*.wal")
+    size_bytes, has_entries = 0, False
+    for record in _iterate_records(log_path.read_bytes()):
+        size_bytes += FRAME_HEADER.size + len(record) + -len(record) % 8
+        has_entries |= record[:2] == ENTRY_RECORD_PREFIX
+        if has_entries and record[:2] == HARD_STATE_RECORD_PREFIX:
+            break
+    os.truncate(log_path, size_bytes)
+    (data_directory / "member/snap/db").unlink()
+
+
+@pytest.mark.parametrize(("fault", "killed_servers"), [("corrupt", ["s1", "s2"]), ("wipe", ["s1", "s2", "s3"])])
+def test_voter_without_a_usable_log_recovers_beside_a_learner_with_outdated_member_ids(etcd, fault, killed_servers):
+    @run_with_store(etcd)
+    async def check_recovery(store):
+        for index in range(6):
+            await put_value(store, f"/key{index}", secrets.token_bytes(300_000))
+        # The first MiB of the log now names a member ID of s2 that has been removed.
+        etcd.kill_members("s2")
+        etcd.start_members("s2")
+        await etcd.wait_for_voters()
+        etcd.kill_members("s1")
+        etcd.wipe_disk("s1")
+        etcd.start_members("s1")
+        learner_directory = etcd.get_data_directory("s1")
+        wait_until(lambda: list(learner_directory.glob("member/wal*")), interval_s=0.001)
+        # Its supervisor must not promote the learner.
+        etcd.get_supervisor("s1").suspend()
+        await put_value(store, "/key", b"acknowledged by s2 and s3")
+        status = await store.call("Maintenance/Status", {}, StatusResponse, WAIT_TIMEOUT_S)
+        await poll_until(lambda: read_log_position(learner_directory).index >= status.raft_index)
+        etcd.kill_members(*killed_servers)
+        truncate_after_first_append(learner_directory)
+        if fault == "wipe":
+            etcd.wipe_disk("s2")
+        else:
+            with next(etcd.get_data_directory("s2").glob("member/wal/*.wal")).open("r+b") as log_file:
+                log_file.seek(2**20)
+                log_file.write(b"corrupt")
+        etcd.start_members(*killed_servers)
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"acknowledged by s2 and s3"
+
+
+def test_wiped_voter_recovers_beside_a_member_that_was_removed_for_a_rejoin(etcd):
+    @run_with_store(etcd)
+    async def check_recovery(store):
+        member_ids = await get_voter_ids(store)
+        etcd.kill_members("s3")
+        await put_value(store, "/key", b"before the removal")
+        await change_membership(store, "remove", {"ID": int(member_ids["s3"])})
+        await put_value(store, "/key", b"acknowledged by s1 and s2")
+        etcd.kill_members("s1", "s2")
+        etcd.wipe_disk("s2")
+        etcd.wipe_disk("s3")
+        etcd.start_members(*etcd.servers)
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"acknowledged by s1 and s2"
+
+
+def test_lagging_voter_with_outdated_member_ids_neither_blocks_wiped_voters_nor_is_elected(start_etcd):
+    etcd = start_etcd(5)
+
+    @run_with_store(etcd)
+    async def check_recovery(store):
+        etcd.kill_members("s1")
+        for server in ("s3", "s4"):
+            etcd.kill_members(server)
+            etcd.start_members(server)
+            await etcd.wait_for_voters("s2", "s3", "s4", "s5")
+        await put_value(store, "/key", b"only s5 keeps this")
+        await put_value(store, "/later", b"1")
+        status = await store.call("Maintenance/Status", {}, StatusResponse, WAIT_TIMEOUT_S)
+        await poll_until(lambda: read_log_position(etcd.get_data_directory("s5")).index >= status.raft_index)
+        etcd.kill_members("s2", "s3", "s4")
+        for server in ("s2", "s3", "s4"):
+            etcd.wipe_disk(server)
+        await etcd.wait_for_reports(["s5"], lambda report: not report.has_leader)
+        etcd.start_members("s1", "s2", "s3", "s4")
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"only s5 keeps this"

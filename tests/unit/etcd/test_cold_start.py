@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start
+from runctl.etcd.cold_start import Bootstrap, StartEmpty, StartFromDisk, Wait, decide_start, find_preferred_member
 from runctl.etcd.members import explain_unsafe_member_change, lacks_running_voters
 from runctl.etcd.rpc import RpcClient
 from runctl.model.identifiers import NodeKind
@@ -65,6 +65,14 @@ def test_empty_member_starts_only_after_the_last_member_with_data():
     assert decide_all(reports)[2] == StartEmpty("a")
 
 
+def test_empty_members_start_one_at_a_time():
+    reports = [build_report("a", 5, MemberState.STARTING), *(build_report(server) for server in "bcde")]
+    for expected_index in (4, 3):
+        decisions = decide_all(reports, "abcde")
+        assert [index for index, decision in enumerate(decisions) if decision == StartEmpty("a")] == [expected_index]
+        reports[expected_index].state = MemberState.STARTING
+
+
 def test_disks_are_never_discarded_when_all_fail_to_start():
     reports = [build_report(server, 5, is_damaged=True) for server in "abc"]
     assert {type(decision) for decision in decide_all(reports)} <= {StartFromDisk, Wait}
@@ -80,6 +88,45 @@ def test_one_more_member_starts_after_a_stalled_election_but_never_beside_a_lead
     assert decide_all(reports, is_stalled=True)[0] == StartFromDisk()
     reports[1].has_leader = True
     assert isinstance(decide_all(reports, is_stalled=True)[0], Wait)
+
+
+def test_deferred_member_starts_after_an_empty_one_and_keeps_its_disk():
+    reports = [build_report("a", 2, is_deferred=True), build_report("b"), build_report("c", 5, MemberState.VOTER)]
+    first, second, _ = decide_all(reports)
+    assert isinstance(first, Wait) and second == StartEmpty("c")
+    reports[1].state = MemberState.STARTING
+    assert decide_all(reports, is_stalled=True)[0] == StartFromDisk()
+
+
+@pytest.mark.parametrize("servers", ["abc", "abcde"])
+def test_longest_log_starts_whichever_members_are_deferred(servers):
+    disks = [(None, False), (None, True), (2, False), (2, True), (ACKNOWLEDGED_INDEX, True)]
+    for states in itertools.product(disks, repeat=len(servers) - 1):
+        # A member with a shorter log is running already.
+        reports = [build_report(servers[0], 1, MemberState.STARTING)]
+        for server, (index, is_deferred) in zip(servers[1:], states, strict=True):
+            reports.append(build_report(server, index, is_deferred=is_deferred))
+        for _ in servers:
+            for report, decision in zip(reports, decide_all(reports, servers), strict=True):
+                if report.state is MemberState.WAITING and not isinstance(decision, Wait):
+                    report.state = MemberState.STARTING
+        started = [report.position for report in reports if report.state is MemberState.STARTING]
+        assert len(started) == compute_quorum(len(servers))
+        assert max(started) == max(report.position for report in reports)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (build_report("a", 5, MemberState.STARTING), build_report("b", 2, MemberState.VOTER)),
+        (build_report("b", 5, MemberState.VOTER), build_report("a", 5, MemberState.VOTER)),
+        (build_report("a", 2, MemberState.VOTER), build_report("b", 5, MemberState.LEARNER)),
+    ],
+)
+def test_exactly_one_running_member_prevails_in_a_membership_conflict(first, second):
+    damaged = build_report("c", 9, is_damaged=True)
+    assert find_preferred_member(first, [second, damaged]) is None
+    assert find_preferred_member(second, [first, damaged]) is first
 
 
 @pytest.mark.parametrize(
