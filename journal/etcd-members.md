@@ -46,3 +46,32 @@ Nothing better exists, and the recovery of an older store takes over from there.
   `/proc/net/tcp` (0.1 s with 10,000 sockets), a waiting member asks ten times a second, and one report that took over 1 s
   restarted the 5 s timeout of the election. The scan now runs only while there is a leader, and only a newly started
   member or a change in having a leader restarts the timeout.
+
+## Outdated member IDs in a cold start
+
+A chaos trial lost the quorum permanently. The voters were B and C. A was a learner that lost power after it had received
+1,952 of about 4,500 entries, and B's log was corrupt. B had to start without data to vote for C. etcd takes its member ID
+from the first peer that answers, in the order of the URLs, whichever member the supervisor has consulted. That was A, whose
+log ended before B's last rejoin. So B took an ID that had been removed, C rejected it, and etcd exited with status 0, on
+every attempt. Release 52dfffc does the same. The first guess, that A's disk had been rolled back, was wrong.
+
+| Option | Result |
+|---|---|
+| Name only C in `--initial-cluster` | etcd requires the list to match the membership. Rejected on paper. |
+| Never start a learner's disk | Misses a learner that is still running, and a lagging voter among five members. Rejected on paper. |
+| Restart all members, longest log first | The only complete copy can be in a running etcd whose disk is corrupt. Rejected on paper. |
+| An empty member waits until the running members agree on the IDs. Of two that disagree, the shorter log stops. | Chosen |
+
+Stopping loses nothing: the disk stays, and the member starts last only while a running member has a log that is at least as
+long. A voter's reported position dates from its start, so running members read their logs again before they compare them.
+In the test of the trial's sequence, the quorum returns about 9 s after the restart, 5 s of which are the election's timeout.
+
+The tests found two more failures:
+
+- An empty member that had been removed for a rejoin kept the first position in the start order, although it could not start,
+  and so blocked the empty voter behind it. It now starts last too. Release 52dfffc has this failure as well.
+- The first version of the fix let two of five members start empty at the same moment. In one of two trials there was no
+  quorum within 60 s, and the peer port of one never answered. An empty etcd queries its peers before it answers them, which
+  is the likely cause. Once a member with data runs, the others now start one at a time.
+
+Not solved: if the only surviving disk is that of a learner that had not caught up, no member can be elected.
