@@ -156,3 +156,14 @@ def test_auxiliary_writer_is_too_slow_only_if_the_backlog_does_not_shrink(age_ch
         observe_statuses(history, [replace(BEHIND, unsaved_age_s=8 + now * age_change_s)] * 3, now)
         times += [now] if history.is_auxiliary_too_slow() else []
     assert min(times, default=None) == expected_time
+
+
+def test_time_in_which_the_controller_misses_most_reports_does_not_count_against_an_owner():
+    history, record = SlotHistory(), observe_statuses(SlotHistory(), (UNREPORTED, SAVING), 0)
+    statuses = {lease.writer: status for lease, status in zip(record.leases, (UNREPORTED, SAVING), strict=True)}
+    eviction_times = []
+    for now in range(15):
+        history.observe_writers(record, statuses, now, TIMEOUT_S, is_view_complete=now >= 10)
+        if history.find_causes():
+            eviction_times.append(now)
+    assert eviction_times == [14]

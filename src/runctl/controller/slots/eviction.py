@@ -145,13 +145,21 @@ class SlotHistory:
         # The nodes that have been the auxiliary writer since the slot last had a writer that kept up.
         self.auxiliary_nodes: list[str] = []
 
-    def observe_writers(self, record: SlotRecord, statuses: Statuses, now: float, timeout_s: float) -> None:
-        """`timeout_s` is the eviction timeout."""
+    def observe_writers(
+        self, record: SlotRecord, statuses: Statuses, now: float, timeout_s: float, is_view_complete: bool = True
+    ) -> None:
+        """`timeout_s` is the eviction timeout.
+
+        `is_view_complete` is false while the controller misses most writers' reports. A controller that is cut off
+        hears only the standby on its own server, which has taken over because it is cut off too. That time must not
+        count against the owner, or the owner would lose its slot at the moment when the controller returns.
+        """
         self._record, self._statuses, self._now, self._timeout_s = record, statuses, now, timeout_s
         max_gap_s = MAX_OBSERVATION_GAP_FRACTION * timeout_s
         self._unready.observe_keys([writer for writer in statuses if not statuses[writer].is_ready], now)
         self._at_fault.observe_keys([writer for writer in statuses if statuses[writer].is_at_fault], now, max_gap_s)
-        self._superseded.observe_keys([writer for writer in statuses if self._is_superseded(writer)], now, max_gap_s)
+        superseded = [writer for writer in statuses if is_view_complete and self._is_superseded(writer)]
+        self._superseded.observe_keys(superseded, now, max_gap_s)
         auxiliary = record.find_writer(WriterRole.AUXILIARY)
         if any(status.is_keeping_up for status in statuses.values()):
             self.auxiliary_nodes.clear()

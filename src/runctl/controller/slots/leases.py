@@ -299,7 +299,8 @@ class LeaseReconciler:
     def _reconcile_slot(self, slot: SlotId) -> None:
         planner, record, history = self.get_planner(), self._table.get_record(slot), self._histories[slot]
         statuses = self._writers.describe_writers(record, planner.nodesets.selector, planner.capacity.draining_servers)
-        history.observe_writers(record, statuses, self._clock.time, self._membership.timing.eviction_timeout_s)
+        timeout_s = self._membership.timing.eviction_timeout_s
+        history.observe_writers(record, statuses, self._clock.time, timeout_s, self._is_hearing_most_writers)
         if slot not in self._commits:
             self._change_leases(record, statuses, history)
         _update_set(self._unprotected_slots, slot, self._is_unprotected(record, statuses))
@@ -315,9 +316,7 @@ class LeaseReconciler:
 
     def _change_leases(self, record: SlotRecord, statuses: Statuses, history: SlotHistory) -> None:
         slot, planner = record.slot, self._planner
-        causes, standby = history.find_causes(), record.find_writer(WriterRole.STANDBY)
-        if standby and causes.get(standby) is Cause.SUPERSEDED and not self._is_hearing_most_writers:
-            del causes[standby]
+        causes = history.find_causes()
         outgoing = [lease for lease in record.leases if lease.role is WriterRole.OUTGOING]
         new_record = retire_leases(record, [lease.epoch for lease in outgoing if history.can_retire(lease)])
         planner.unplaced_loads.pop(slot, None)

@@ -63,7 +63,7 @@ class WriterMonitor:
         If not, this controller is new, overloaded or badly connected, and a missing report says little of its writer.
         """
         membership, now = self._membership, self._membership.clock.time
-        if now - membership.isolation_end_time < membership.timing.failure_timeout_s:
+        if membership.is_isolated() or now - membership.isolation_end_time < membership.timing.failure_timeout_s:
             return False
         members = [member for member in membership.list_members(NodeKind.READOUT) if member.is_alive]
         reports = [self._progress.writer_reports.get(member.node.name) for member in members]
