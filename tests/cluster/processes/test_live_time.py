@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shlex
 import signal
 import time
 from dataclasses import dataclass
@@ -20,6 +21,15 @@ from tests.support.waiting import wait_until
 
 TOLERANCE_S = 2
 SAVED_DATA_FOLLOWER = "from runctl.sdk import follow_slots\nfor batch in follow_slots(): pass"
+# The imports precede the gate. On a busy machine they take seconds, which would be blind time that no test knows of.
+GATED_TRIGGER = """
+import os, runpy, sys, time
+import runctl.client.client, runctl.sdk.slot_follower
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.05)
+sys.argv = sys.argv[2:]
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
 
 
 @dataclass
@@ -48,7 +58,7 @@ def gate_path(tmp_path_factory):
 @pytest.fixture
 def cluster(shared_cluster, gate_path):
     """An idle cluster that is live, with the example trigger as a required process."""
-    script = f"until [ -e {gate_path} ]; do sleep 0.05; done; exec python3 {TRIGGER_PATH}"
+    script = shlex.join(["exec", "python3", "-c", GATED_TRIGGER, str(gate_path), str(TRIGGER_PATH)])
     readiness = {"command": ["test", "-e", str(gate_path)], "interval_s": 0.2}
     settings = {"required": True, "api_role": "operator", "placement": {"site": "surface"}, "readiness": readiness}
     finish_captures(shared_cluster)
@@ -205,8 +215,8 @@ def test_time_without_a_required_follower_is_marked(cluster):
     assert (report.supernova_live_fraction, report.supernova_unwatched_s) == (1, report.supernova_live_s)
     assert "no required follower was declared" in run_cli(cluster, "report", "uptime", "--since", start_tick).stdout
 
+    declare_processes(cluster, build_shell_process("broken", "exit 1", required=True, api_role="operator"))
     with measure_period(cluster) as period:
-        declare_processes(cluster, build_shell_process("broken", "exit 1", required=True, api_role="operator"))
         time.sleep(5)
     wait_until(lambda: not cluster.client.report_uptime(period.start_tick, period.end_tick).supernova_pending_s)
     dead_s = cluster.client.report_uptime(period.start_tick, period.end_tick).supernova_dead_s

@@ -1,6 +1,7 @@
 import asyncio
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
@@ -44,6 +45,11 @@ def test_idle_process_releases_the_buffers_of_a_backlog(thread_count):
     assert (result.returncode, result.stderr) == (0, "")
 
 
-def test_release_task_ends_without_malloc_trim(monkeypatch):
+def test_buffers_are_still_released_without_malloc_trim(monkeypatch):
+    release_buffers = Mock(side_effect=[None, None, InterruptedError])
     monkeypatch.setattr(memory.ctypes, "CDLL", lambda _: object())
-    asyncio.run(asyncio.wait_for(memory.release_freed_memory(), 10))
+    monkeypatch.setattr(memory, "RELEASE_INTERVAL_S", 0)
+    monkeypatch.setattr(memory, "BUSY_INTERVAL_COUNT", 1)
+    monkeypatch.setattr(memory, "release_unused_buffers", release_buffers)
+    with pytest.raises(InterruptedError):
+        asyncio.run(memory.release_freed_memory())
