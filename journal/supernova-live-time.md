@@ -69,3 +69,14 @@ checkpoint after it still has the old position. The follower now stores the next
 One run showed a healthy follower of saved data as 10 s behind after a pause. Every tick below a log's trimmed tick counted as saved,
 including holes whose gap records it had not read yet. That would degrade a partition. It did not recur in three attempts on real clusters,
 so `test_follower_lag.py` has the order of events. Each scan now carries over the previous backlog instead.
+
+## The cost in an idle cluster
+
+Live time was first committed twice a second, and the controller's tick, from which outages are recorded, once more. They now share one
+read and one commit per second. On virtual time, 30 idle seconds took 96 commits before, and take at most 38 now, six of them trend samples.
+The price is that a controller that fails loses up to 1 s of decided segments instead of 0.5 s, which are then `unknown`. The errors
+above were measured before that change. Summaries are still taken twice a second, because their interval sets the error at each edge.
+
+etcd compacts history that is older than 30 s, and so holds at most about 60 versions of the two keys: 0.5 MB with a full day's record.
+No controller or API server watches them, and no command compares them, so a command shares only etcd's log with this commit. That follows
+from the code; the effect on a command's latency was not measured.

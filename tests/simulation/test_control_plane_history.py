@@ -4,10 +4,14 @@ import asyncio
 
 import pytest
 
+from runctl.controller.periodic_records import COMMIT_INTERVAL_S
+from runctl.controller.trends import SAMPLE_INTERVAL_S
 from runctl.etcd.keys import EVENTS, TERM
-from runctl.etcd.shift_tables import ALARM_HISTORY
+from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK
 from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import to_seconds
 from runctl.model.timing import CAPTURE_KINDS
+from runctl.runs.live_time_records import LIVE_TIME
 from tests.simulation.faults import cut_links, get_host, list_hosts, lose_store_quorum, pause_control_plane
 from tests.simulation.health_checks import read_alarms, run_health_script
 from tests.simulation.scenario import hold_fault
@@ -78,5 +82,20 @@ def test_event_outlives_the_term_of_its_controller():
         await asyncio.sleep(3)
         assert get_active_controller(cluster) != name
         assert [event.kind for event in cluster.read_table(EVENTS).values()].count("decision") == 1
+
+    run_health_script(play_script)
+
+
+def test_idle_cluster_stores_its_periodic_records_in_one_commit_per_second():
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(10)
+        revision, [old_segments] = cluster.store.revision, cluster.read_table(LIVE_TIME).values()
+        old_tick = cluster.read_table(CONTROLLER_TICK)[CONTROLLER_TICK.prefix]
+        await asyncio.sleep(30)
+        commit_count = cluster.store.revision - revision
+        assert commit_count <= 30 / COMMIT_INTERVAL_S + 30 / SAMPLE_INTERVAL_S + 2
+        [segments] = cluster.read_table(LIVE_TIME).values()
+        assert to_seconds(segments[-1].end_tick - old_segments[-1].end_tick) > 28
+        assert to_seconds(cluster.read_table(CONTROLLER_TICK)[CONTROLLER_TICK.prefix] - old_tick) > 28
 
     run_health_script(play_script)

@@ -15,6 +15,8 @@ from runctl.controller.history_retention import HistoryPruner
 from runctl.controller.lag import LagEstimator
 from runctl.controller.live_time import LiveTimeRecorder
 from runctl.controller.observations import SlotObserver
+from runctl.controller.outages import OutageRecorder
+from runctl.controller.periodic_records import PeriodicCommitter
 from runctl.controller.processes.absence_observer import AbsenceObserver
 from runctl.controller.processes.failures import FailureRecorder
 from runctl.controller.processes.followers import FollowerMonitor
@@ -267,13 +269,15 @@ class ActiveTerm:
         self.publisher.senders += [agents.send_spec_version, replicas.send_desired_state, transitions.forget_agent]
         rejected_keys = RejectedKeyMonitor(membership, agents, self._progress, self._clock, self._network)
         self._condition_sources.append(rejected_keys.list_conditions)
-        live_time = self._create_live_time_recorder(agents)
-        return [rejected_keys, replicas, transitions, restart, failures, self._followers, live_time]
+        recorders = self._create_periodic_recorders(agents)
+        return [rejected_keys, replicas, transitions, restart, failures, self._followers, *recorders]
 
-    def _create_live_time_recorder(self, agents: AgentTable) -> Reconciler:
+    def _create_periodic_recorders(self, agents: AgentTable) -> list[Reconciler]:
         dumps = DumpReadiness(self.membership, self._progress, self._requests, self._outcomes)
         triggers = TriggerReadiness(self.store, self.membership, agents, self._followers)
-        return LiveTimeRecorder(self.store, self.membership, self._clock, [dumps.build_summary, triggers.build_summary])
+        live_time = LiveTimeRecorder(self.membership, self._clock, [dumps.build_summary, triggers.build_summary])
+        outages = OutageRecorder(self.store, self.membership, self._clock)
+        return [live_time, PeriodicCommitter(self.store, [live_time, outages])]
 
     def _create_archive_reconciler(self) -> ArchiveReconciler:
         archive = ArchiveReconciler(

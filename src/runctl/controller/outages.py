@@ -5,15 +5,15 @@ adds an event and a past alarm. So an outage is recorded exactly once, whichever
 """
 
 import asyncio
-import contextlib
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass
 
+from runctl.controller.periodic_records import COMMIT_INTERVAL_S, RecordUpdate
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, build_event_key
 from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK
-from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.alarms import Alarm
 from runctl.model.events import Event
@@ -22,7 +22,6 @@ from runctl.model.health import Condition, Health
 from runctl.model.ticks import Tick, to_seconds, to_ticks
 from runctl.runs.tables import REBUILD
 
-COMMIT_INTERVAL_S = 1.0
 # Longer than two commit intervals and an ordinary change of controller together.
 MIN_OUTAGE_S = 4.0
 OUTAGE_KEY = "control_plane_outage"
@@ -41,31 +40,29 @@ class OutageRecorder:
         # Without the detector time, a controller can store no tick, but it is not down.
         self._clockless_s = 0.0
 
-    async def run(self) -> None:
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                await self._store_tick()
-            await asyncio.sleep(COMMIT_INTERVAL_S)
+    def list_keys(self) -> list[str]:
+        return [CONTROLLER_TICK.prefix, REBUILD.prefix]
 
-    async def _store_tick(self) -> None:
-        keys = [CONTROLLER_TICK.prefix, REBUILD.prefix]
-        entry, rebuild_entry = (await self._store.etcd.get_keys(keys)).entries
+    def build_update(self, values: Mapping[str, bytes | None]) -> RecordUpdate | None:
         now, tick = asyncio.get_running_loop().time(), self._clock.get_confirmed_tick()
         if tick is None:
             self._clockless_s += COMMIT_INTERVAL_S
-            return
-        start_tick = CONTROLLER_TICK.decode(entry.value) if entry.value else tick
+            return None
+        stored_value = values[CONTROLLER_TICK.prefix]
+        start_tick = CONTROLLER_TICK.decode(stored_value) if stored_value else tick
         if start_tick == self._sent_tick:
             # The monotonic clock does not take a step of the detector time for an outage.
             start_tick = Tick(tick - to_ticks(now - self._send_time))
-        elif rebuild_entry.value:
+        elif values[REBUILD.prefix]:
             # The store was rolled back, so its tick gives the age of the copy. The recovery has its own events.
             start_tick = tick
         puts = self._build_records(start_tick, Tick(tick - to_ticks(self._clockless_s)))
-        puts[entry.key] = CONTROLLER_TICK.encode(tick)
+        puts[CONTROLLER_TICK.prefix] = CONTROLLER_TICK.encode(tick)
         self._sent_tick, self._send_time = tick, now
-        if (await self._store.commit(Transaction({entry.key: entry.revision}, puts))).outcome is Outcome.APPLIED:
-            self._clockless_s = 0.0
+        return RecordUpdate(puts, self._reset_clockless_time)
+
+    def _reset_clockless_time(self) -> None:
+        self._clockless_s = 0.0
 
     def _build_records(self, start_tick: Tick, end_tick: Tick) -> dict[str, bytes]:
         spec, duration_s = self._membership.spec, to_seconds(end_tick - start_tick)

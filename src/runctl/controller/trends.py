@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 from runctl.controller.failovers import Failover
 from runctl.controller.lag import UNKNOWN_LAG, LagEstimator
-from runctl.controller.outages import OutageRecorder
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
@@ -42,11 +41,6 @@ class TrendRecorder:
         self._progress.listeners.append(self._observe_reports)
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(OutageRecorder(self._store, self._membership, self._clock).run())
-            await self._record_samples()
-
-    async def _record_samples(self) -> None:
         membership = self._membership
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
