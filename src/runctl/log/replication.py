@@ -364,7 +364,10 @@ class Replicator:
             return
         for other in self._pending_by_batch.get(batch, {}).values():
             if other.partner_time > now:
-                other.partner_time, other.partner_interval_s = now, self.nodes[replica.node].peak_interval_s
+                # The partner's peak may stem from an outage seconds ago. If it has just synced this batch quickly, the
+                # link is not what delays the other node.
+                interval_s = min(self.nodes[replica.node].peak_interval_s, now - other.send_time)
+                other.partner_time, other.partner_interval_s = now, interval_s
                 self._check_silence(other.replica.node)
 
     def _handle_connection_change(self, name: str) -> None:
