@@ -223,7 +223,10 @@ This is a model's review too. It wrote none of what it judged, and nobody has re
 | The simulated operator's retry | Stricter: a command that was dropped now happens. The real server gives up after 20 attempts, and the model does not. |
 | Two killed replicas in the promise check | Stricter: no loss is allowed, and another step still requires `ring_overrun`. |
 | Hypothesis's deadline and `too_slow` | **Removed for all tests.** They measured the machine's load. The examples and assertions are unchanged. |
-| Other tests since 006611a | Only additions |
+| Takeovers and cancellations name their target | As strict, for a changed rule. The refusals without a target have new tests. |
+| `test_live_time.py`: the trigger's imports precede its gate, and a period starts after its declaration | Accepted. Both remove time of unknown length from a known interval, and the tolerance is still 2 s. |
+| `test_memory.py` without `malloc_trim` | As strict, for changed behaviour: the task must go on releasing buffers, where it had to end. |
+| Other tests up to commit 5f59935 | Only additions |
 
 ### Are the checks as strict as in commit 53c6a88?
 
