@@ -86,7 +86,8 @@ def test_each_step_of_a_scan_starts_after_the_required_process_has_configured(cl
         cluster.client.enqueue_run(run_type=run_type)
     with pytest.raises(CommandRefusedError, match="has runs of type low"):
         cluster.client.apply_config(json.dumps(cluster.read_config() | {"run_types": RUN_TYPES[1:]}))
-    first_number = cluster.client.start_run(from_queue=True).number
+    [partition] = cluster.client.list_partitions()
+    first_number = cluster.client.start_run(from_queue=True, queue_digest=partition.queue_digest).number
     runs = [wait_for_stopped_run(cluster, first_number + index) for index in range(3)]
     assert [run.parameters for run in runs] == [LOW, HIGH, LOW]
     assert [parameters for _, parameters in read_configurations(cluster)[-3:]] == [LOW, HIGH, LOW]
