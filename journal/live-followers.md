@@ -75,18 +75,28 @@ No finished trial is left out; one on `lab` was cancelled at a load of 200. The 
 | `lab` | 0497d7c | quiet | 21 | **3** | 2.59, of the 17 that were recorded | |
 | `lab` | 0497d7c | 150 | | | | No result: the starved controllers did not recover within 90 s. |
 | `lab` | 4910141 | quiet | 24 | **8** | 2.05 | 44 moves that no fault of the last 10 s explains; memory growth of a controller, an etcd member and a replica |
+| `lab`, seeds 901 to 903 | 62b3e09 | quiet | 24 | **1** | 2.48 | Memory growth in each trial. None of the 1,122 moves was unexplained. |
 | `lab`, `--faults 0` | 99e6eda | 107 | 9 | 0 | 3.04 | 8 moves came over 10 s after their fault ended. |
 
 - **The misses on `small`** came from three late alerts, each after all replicas' servers had failed. Twice the replacements were started
   within 1.8 s, and then needed over 3 s, at niceness 10 under a load of 145 and 241. Their imports take 0.5 s of CPU time. The third
   time, two controllers failed with those servers and the other was starved, so the first replacement came after 6.4 s. Its alert
   extended one dump over the next two bursts, which therefore count as misses too.
-- **The misses on `lab`** had timely alerts, as far as those were recorded. A few slots lost ticks as `no_capacity` or `ring_overrun`,
+- **The misses on `lab` up to 4910141** had timely alerts, as far as those were recorded. A few slots lost ticks as `no_capacity` or `ring_overrun`,
   while faults in several racks overlapped with a disturbed controller or etcd. On virtual time, with nine racks as full as those of `lab`, a few rack
   failures left most owners at `slot_capacity` and the returned racks empty, because nothing moves back. A full standby refused its
   slot, which then waited for the control plane. With two racks failing at a time and a control outage of 6 s, four seeds had a peak unsaved age of 1.5 to
   4.8 s, and 0.7 to 1.2 s without the limit. With a prompt control plane it was at most 1.9 s. That fits the real losses, but does not prove their cause.
-  Since 881f720 a full standby saves such a slot before it overruns. The bursts on `lab` have not been repeated with that.
+  Since 881f720 a full standby saves such a slot before it overruns. At 62b3e09, 244 faults caused no `no_capacity` or `ring_overrun` gap.
+- **The miss at 62b3e09** (seed 901) is open. Within 0.1 s, two API servers lost power, and rack r4 lost its inbound traffic and got slow
+  disks for 12 s. The active controller had changed 3 s earlier, and changed again 6 s later. The alert took 0.13 s. Slot 23 alone lost 7.6 s of raw data,
+  from the start of the look-back until one ring depth before the partition ended. Its standby was in r4, and no readout process logged
+  another lease for it in the first 6 s. Its owner was not recorded. Failures in two racks exceed what standbys cover, but the control plane had
+  no scheduled outage, so the slot should have resumed (P5). The gap's reason was `frontend_down`, although no front-end had a fault: a writer that
+  is cut off cannot tell the difference. So `lost_ticks` was 0, and the burst, headroom and age checks failed. On virtual time, 44 runs with a dead
+  or cut-off owner, mostly with a dead or cut-off standby or rack too, lost nothing; 16 of them had a controller restart.
+- **The memory growth at 62b3e09** exceeded the limit of 64 MiB in a controller (102 to 189 MB), a replica of the trigger (169 to 298 MB) and
+  two etcd members (81 to 160 and 164 MB). Trials of 3 to 5 minutes cannot tell a leak from a peak that stays resident. It was not investigated.
 - **The stalled etcd** had one member that was wiped and then lost power, and another whose log was corrupt. The first started from an
   old log, and the second exited at each attempt to start empty from the third. It is not fixed.
 
