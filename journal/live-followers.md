@@ -95,6 +95,13 @@ No finished trial is left out; one on `lab` was cancelled at a load of 200. The 
   no scheduled outage, so the slot should have resumed (P5). The gap's reason was `frontend_down`, although no front-end had a fault: a writer that
   is cut off cannot tell the difference. So `lost_ticks` was 0, and the burst, headroom and age checks failed. On virtual time, 44 runs with a dead
   or cut-off owner, mostly with a dead or cut-off standby or rack too, lost nothing; 16 of them had a controller restart.
+- **That combination loses data repeatably on `lab`.** One quiet trial at the same source replaced the random schedule with it. Before each of
+  6 bursts, r9-s2, surface-s1 and one more readout server lost power for 6 s, and one of r4, r5 and r6 lost its inbound traffic and got disks of
+  0.55 MB/s for 12 s. All alerts came within 0.76 s, but **4 of the 6 dumps** lost data on 1 to 3 slots, as `ring_overrun` or `frontend_down`. Only the first was
+  traced. Slot 267 had its owner in r4 and its standby on a dead server. It got a new standby 6.8 s after the faults and an auxiliary writer after 8.7 s,
+  against about 2 s on virtual time, and a look-back has 5 s of headroom. The first move of a silent owner was logged after 7.5 s, although
+  alarms were logged from 2.7 s on. So the controller changed leases late. Untested explanations: r4 holds an etcd member, and no lease is planned
+  while etcd seems unreachable; or the controller lacked most writers' reports, which withholds auxiliary writers. The release was not measured with these faults.
 - **The memory growth at 62b3e09** exceeded the limit of 64 MiB in a controller (102 to 189 MB), a replica of the trigger (169 to 298 MB) and
   two etcd members (81 to 160 and 164 MB). Trials of 3 to 5 minutes cannot tell a leak from a peak that stays resident. It was not investigated.
 - **The stalled etcd** had one member that was wiped and then lost power, and another whose log was corrupt. The first started from an
