@@ -39,7 +39,7 @@ The help delay, on the slow link. The same constant is the margin over the helpe
 | Peak unsaved age | 1.3 s | 1.8 s | 2.2 s | 3.1 s |
 | Duplicates | 0.4% | 0.7% | 0.8% | 0.8% |
 
-0.25 s is best here, but is about one TCP retransmission, and this case has no CPU limit. [Separate machines](separate-machines.md) later decided for it.
+0.25 s is best here, but is about one TCP retransmission, and this case has no CPU limit. [Separate machines](routing-on-separate-machines.md) later decided for it.
 
 | Change | Case | Without | With |
 |---|---|---|---|
