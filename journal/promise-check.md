@@ -192,6 +192,36 @@ about 5 s. With the active controller at 2% of a core, `run start` took 1.7 s un
     code: a full standby lacks capacity throughout such an outage, and records that when storage returns before its owner's next report.
     **Fixed:** the shortage now counts only from when storage works.
 
+## The repeat at 7a5ab53
+
+A model that wrote none of the product ran one `lab` and two `small` clusters at once, on 32 cores and one disk, with a load average
+of 30 to 75. Dumps lasted 8 s. `lab` had its own rates, and `small` four times its raw rates. Every run is listed.
+**`basic` has not passed in full on `lab`.**
+
+| Profile | Steps, seed | Result |
+|---|---|---|
+| `small` | `basic`, 54 | Passed: 26 faults, 17,298 calls, 11 dumps, 3.0 GB. With a controller, slots resumed within 4.3 s of each tolerated fault. |
+| `small` | `compound`, 52 | Passed without a loss: 43 faults, 26,257 calls, 12 dumps, 4.3 GB |
+| `small` | `outages`, 53 | Passed: 9 faults, 7,476 calls, 86 slot outages with the documented reasons |
+| `lab` | `basic`, steps 1 to 9, 51 | **Failed** after step 8: finding 33. It also showed 34 and 35. Nothing was exported, and the reviewer's timeout interrupted the writing of the record, so the evidence is from logs and commands. |
+| `lab` | `basic`, steps 4, 16, 17, 20 and 21, 55 | Passed: 7 faults, 5,148 calls, 2 dumps, 3.6 GB. It also showed finding 35. |
+
+Each of P1 to P6 has checks, and each check has a test with a defective record. The rejection of stale epochs (P2) is only counted,
+4 to 219 writes per run; `test_failover.py` asserts it. No step has a damaged disk, a slow link, a queued run, a rollover, a store
+rollback, or the destruction of all copies, and none checks auxiliary writers.
+
+33. **Open, in the product:** health was not `healthy` 120 s after one storage disk was wiped. The logs without a second copy
+    numbered 545 after 12 s, 346 after 65 s and 190 after 105 s. By then, 23 transfers to the wiped node had failed with "could not
+    read ... from any source", and each excludes the target for `FAILURE_BACKOFF_S`, 2 s. Several of those slots were repaired
+    later, and no `storage_lost` gap was listed. The cause is unproven; archiving may trim ranges that are already queued.
+    The guarantees give no repair time, but they tolerate a further fault only while health is `healthy`.
+34. A dump lost 207 slot-seconds on all 600 slots as `alert_late`, which the check would reject. **The step is wrong under this load:**
+    it waits until every slot has saved the dump's start, so its second alert was accepted 3.5 s after the first. That look-back then
+    began 10.02 s earlier, outside the 10 s ring.
+35. **Open:** after a rack loss without a control plane and a kill of every writer, 247 slots lost 266 slot-seconds. In the second
+    run, 17 slots lost 22, and slots resumed in 12.3 s; on `small` they took at most 3.6 s and lost nothing. This exceeds the design,
+    and the check allows it. But the reason was `no_capacity`, and the guarantees list `ring_overrun` or `storage_full` for it.
+
 ## Fixed, each with a test
 
 1. After a blackout, `get slots` showed a restarted process's PID under its predecessor's epoch, which looks like two
