@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from runctl.controller.daemon import Controller
+from runctl.controller.process import Controller
 from runctl.frontend.clock import ProcessClock
 from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from runctl.controller.periodic_records import COMMIT_INTERVAL_S
-from runctl.controller.trends import SAMPLE_INTERVAL_S
+from runctl.controller.run.trends import SAMPLE_INTERVAL_S
 from runctl.etcd.keys import EVENTS, TERM
 from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK
 from runctl.model.identifiers import NodeKind

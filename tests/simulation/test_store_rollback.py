@@ -7,11 +7,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.daemon import Controller
+from runctl.controller.process import Controller
 from runctl.controller.slots.fences import FenceSender
-from runctl.controller.store.recovery import RECOVERY
 from runctl.controller.store.rollback_detector import ObservedState
-from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TERM
+from runctl.etcd.keys import EXTENTS, LOSSES, RECOVERY, SLOTS, TERM
 from runctl.etcd.store import MAX_OPERATION_COUNT, Snapshot, Transaction
 from runctl.model.control import RunState
 from runctl.model.gaps import Gap, GapReason

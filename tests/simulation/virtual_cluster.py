@@ -10,7 +10,7 @@ from unittest.mock import patch
 from crc32c import crc32c
 from msgspec.structs import replace
 
-from runctl.controller.daemon import Controller
+from runctl.controller.process import Controller
 from runctl.etcd.keys import SLOTS, SPEC
 from runctl.etcd.store import Transaction
 from runctl.model.chunks import Fragment, build_data_chunk

@@ -56,7 +56,7 @@ class AgentCache:
             format_version=FORMAT_VERSION,
             cluster_name=self.spec.name,
             server_name=settings.server_name,
-            bootstrap_addresses=[node.address for node in (agent, *self.spec.list_nodes(NodeKind.CONTROLLER))],
+            bootstrap_addresses=[node.address for node in (agent, *self.spec.list_controllers())],
             packed_spec=pack_spec(self.spec),
             digest=self._bootstrap_digest,
             generation=self.spec.generation,

@@ -26,7 +26,7 @@ from runctl.agent.supervisor import Supervisor, discover_processes
 from runctl.agent.windows import WindowRelay
 from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import DATA_KINDS, ClusterSpec, NodeSpec, iterate_server_nodes
+from runctl.model.spec import DATA_KINDS, FIRST_CELL, ClusterSpec, NodeSpec
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
@@ -60,14 +60,15 @@ CACHE_WRITES_PER_S = 150
 
 def choose_cache_write_delay(spec: ClusterSpec, server_name: str) -> float:
     """A few agents write at once, so that a transition outlives the controllers' files."""
-    if any(node.server.name == server_name for node in spec.list_nodes(NodeKind.CONTROLLER)):
+    if any(node.server.name == server_name for node in spec.list_controllers()):
         return 0.0
     return random.uniform(MIN_CACHE_WRITE_DELAY_S, max(1.0, len(spec.servers) / CACHE_WRITES_PER_S))
 
 
-def build_daemon_identity(node: NodeSpec) -> ProcessIdentity:
+def build_daemon_identity(spec: ClusterSpec, node: NodeSpec) -> ProcessIdentity:
     has_own_address = node.kind in DATA_KINDS and (node.server.data_host or node.disk.port)
-    return ProcessIdentity(node.name, node.kind, address=node.address if has_own_address else None)
+    address = node.address if has_own_address else None
+    return ProcessIdentity(node.name, node.kind, address=address, cell=spec.find_node_cell(node) or FIRST_CELL)
 
 
 class Agent:
@@ -147,7 +148,7 @@ class Agent:
     async def _check_startup(self, is_restart: bool) -> None:
         """An agent that has processes to supervise must not give up because of one daemon's port."""
         node = self._context.node
-        if conflicts := find_port_conflicts([node] if is_restart else iterate_server_nodes(node.server)):
+        if conflicts := find_port_conflicts([node] if is_restart else self._cache.spec.list_daemons(node.server)):
             raise StartupError(f"{'; '.join(conflicts)}; free the port, or change the server's host or base_port")
         if not is_restart and not self._cache.record.marks.term:
             await check_cluster_identity(self._context)
@@ -265,5 +266,5 @@ class Agent:
 
     def _list_declared_daemons(self) -> list[ProcessIdentity]:
         server = self._cache.spec.servers_by_name.get(self._settings.server_name)
-        nodes = iterate_server_nodes(server) if server else ()
-        return [build_daemon_identity(node) for node in nodes if node.kind is not NodeKind.AGENT]
+        nodes = self._cache.spec.list_daemons(server) if server else ()
+        return [build_daemon_identity(self._cache.spec, node) for node in nodes if node.kind is not NodeKind.AGENT]

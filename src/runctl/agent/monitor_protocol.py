@@ -17,8 +17,9 @@ import msgspec
 from msgspec import Struct
 
 from runctl.model.control import ProcessTarget
-from runctl.model.identifiers import Address, NodeKind
+from runctl.model.identifiers import Address, CellId, NodeKind
 from runctl.model.processes import DesiredRunState, ReplicaRecord
+from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import Tick
 
 PEER_CREDENTIALS = struct.Struct("iII")
@@ -32,6 +33,8 @@ class ProcessIdentity(Struct, frozen=True):
     replica: ReplicaRecord | None = None
     # Set if the daemon's address can change without its agent's, so that such a change restarts it.
     address: Address | None = None
+    # A new server's bundle can name another cell than the one that `apply` gave it. Its daemons then restart.
+    cell: CellId = FIRST_CELL
 
     @property
     def termination_timeout_s(self) -> float:

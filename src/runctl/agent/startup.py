@@ -41,7 +41,7 @@ def find_port_conflicts(nodes: Iterable[NodeSpec]) -> list[str]:
 
 async def check_cluster_identity(context: NodeContext) -> None:
     """Raise StartupError if controllers answer and all of them reject this server's credentials."""
-    attempts = (context.network.connect(node.address) for node in context.spec.list_nodes(NodeKind.CONTROLLER))
+    attempts = (context.network.connect(node.address) for node in context.spec.list_controllers())
     results = await asyncio.gather(*attempts, return_exceptions=True)
     connections = [result for result in results if isinstance(result, Connection)]
     for connection in connections:

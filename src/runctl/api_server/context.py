@@ -13,8 +13,8 @@ from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, Store
 from runctl.frontend.clock import DetectorClock
 from runctl.model.events import Event
-from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
+from runctl.node.cell_client import CellClient, ControlPlaneClient, build_cell_directory
 from runctl.node.context import NodeContext
 from runctl.node.controller_client import ControllerClient
 from runctl.transport.peers import PeerPool
@@ -29,7 +29,8 @@ class ApiContext:
         # `mirror.get_view(TABLE)` works for any table under STATE_PREFIX. It is empty while `mirror.revision` is 0.
         self.mirror = Mirror(store, STATE_PREFIX)
         self.peers = PeerPool(node_context.network)
-        self.controller = ControllerClient(self.peers, [])
+        self._run_controller = ControllerClient(self.peers, [])
+        self.controller = ControlPlaneClient(self._run_controller.call, CellClient(self.peers, node_context.spec))
         self.clock = DetectorClock(node_context)
         self._events = EventOutbox(store)
         self._services: dict[Callable[[ApiContext], Any], Any] = {}
@@ -39,7 +40,8 @@ class ApiContext:
     def _set_spec(self, spec: ClusterSpec) -> None:
         # The applied spec, or the one that the process started with until etcd has provided one.
         self.spec = spec
-        self.controller.addresses = [node.address for node in spec.list_nodes(NodeKind.CONTROLLER)]
+        self._run_controller.addresses = [node.address for node in spec.list_controllers()]
+        self.controller.cells.set_directory(build_cell_directory(spec))
         self.clock.set_spec(spec)
 
     def get_service(self, service_type: Callable[["ApiContext"], ServiceT]) -> ServiceT:

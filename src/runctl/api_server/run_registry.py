@@ -10,16 +10,17 @@ from runctl.api_server.context import ApiContext
 from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
 from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, SLOTS, TERM, Table, parse_log_key
 from runctl.etcd.store import LIST_TIMEOUT_S, Store
-from runctl.model.archive import ArchiveLoss, SlotRanges, expand_slots
+from runctl.model.archive import ArchiveLoss
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
-from runctl.model.gaps import Gap, GapReason, merge_gaps
+from runctl.model.gaps import Gap, GapReason, LogGap, merge_gaps
 from runctl.model.identifiers import Stream
 from runctl.model.leases import LogState
 from runctl.model.run_state_cache import RecordT
+from runctl.model.slot_ranges import SlotRanges, expand_slots
 from runctl.model.ticks import MAX_TICK, Tick
 from runctl.protocol.runs import GetLogProgress, LogProgress
-from runctl.runs.accounting import CaptureSnapshot, LogGap
+from runctl.runs.accounting import CaptureSnapshot
 from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 from runctl.transport.errors import TransportError
 

@@ -9,12 +9,11 @@ from msgspec.structs import asdict
 from runctl.api.schemas.dumps import DumpInfo, DumpState
 from runctl.api.schemas.runs import ExclusionInfo, PartitionInfo, RunInfo, SlotLoss
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
-from runctl.model.gaps import GapReason
+from runctl.model.gaps import GapReason, LogGap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.schedule import Exclusion
 from runctl.model.spec import ClusterSpec, PartitionSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, count_ticks
-from runctl.runs.accounting import LogGap
 from runctl.runs.coverage import compute_coverage, group_equivalent_slots
 
 

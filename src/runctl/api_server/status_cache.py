@@ -147,7 +147,7 @@ class StatusCache:
         if not self._is_store_available:
             key, kind = "store_unavailable", NodeKind.ETCD
             missing = "a quorum of the etcd store" + ("" if self._health else f" or {missing}")
-        servers = [node.server.name for node in self._context.spec.list_nodes(kind)]
+        servers = [server.name for server in self._context.spec.servers if kind in server.roles]
         return Condition(
             key=key,
             # Without a controller, nothing confirms that the slots are being saved.

@@ -15,10 +15,12 @@ from runctl.archive.repository import FileRepository
 from runctl.archive.scrub import Scrubber
 from runctl.archive.source import DataSource
 from runctl.archive.transfers import Transfer
+from runctl.node.cell_client import CellClient, ControlPlaneClient
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, PollArchiver, WriteTask
+from runctl.protocol.cells import CellDirectory
 from runctl.transport.connection import Connection, Router
 from runctl.transport.peers import PeerPool
 
@@ -112,7 +114,10 @@ async def run_daemon(context: NodeContext) -> None:
     controller_router = Router()
     link = ControllerLink(context, controller_router)
     peers = PeerPool(context.network)
-    controller_router.add(PollArchiver, Archiver(repository, DataSource(link, peers)).handle_poll)
+    cells = CellClient(peers, context.spec)
+    source = DataSource(ControlPlaneClient(link.call, cells), peers)
+    controller_router.add(CellDirectory, lambda _, directory: cells.set_directory(directory))
+    controller_router.add(PollArchiver, Archiver(repository, source).handle_poll)
     listener = await context.network.listen(context.node.address, FileServer(repository, scrubber))
     with contextlib.closing(listener), contextlib.closing(peers):
         async with asyncio.TaskGroup() as tasks:

@@ -10,8 +10,9 @@ import typer
 
 from runctl.api.errors import BadInputError
 from runctl.cli.options import parse_duration
-from runctl.cli.output import format_bytes, format_fields, format_table, print_notice, print_result
+from runctl.cli.output import format_fields, format_table, print_notice, print_result
 from runctl.cli.sim import OverridesOption
+from runctl.model.formatting import format_bytes
 
 DEFAULT_NOISE_DURATION = "30m"
 DEFAULT_FAULT_COUNT = 100

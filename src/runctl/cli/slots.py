@@ -8,7 +8,8 @@ from runctl.api.schemas.slots import MoveResult, SlotInfo
 from runctl.api.targets import parse_slots_argument
 from runctl.cli.events import EVENT_COLUMNS
 from runctl.cli.options import RequestIdOption, create_client
-from runctl.cli.output import Column, format_bytes, format_fields, format_table, print_result, print_table
+from runctl.cli.output import Column, format_fields, format_table, print_result, print_table
+from runctl.model.formatting import format_bytes
 from runctl.model.health import format_slots
 
 

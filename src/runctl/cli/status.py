@@ -89,6 +89,7 @@ def format_status(status: ClusterStatus) -> str:
         "Ring headroom (s)": status.min_ring_headroom_s,
         "Unacknowledged alarms": status.unacknowledged_alarm_count,
         "Active controller": status.active_controller,
+        "Cell controllers": ", ".join(server or "none" for server in status.cell_controllers) or None,
         "etcd leader": status.store_leader,
         "Generation": status.generation,
     }

@@ -18,7 +18,6 @@ from runctl.model.spec import (
     ClusterSpec,
     build_disk_name,
     compute_quorum,
-    iterate_server_nodes,
 )
 from runctl.model.ticks import to_seconds
 from runctl.model.timing import derive_timing
@@ -147,7 +146,7 @@ def check_cluster(config: ConfigFile, spec: ClusterSpec) -> Iterator[Problem]:
 def _check_ports(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterator[Problem]:
     users = {slot.frontend: f"a front-end of module {slot.module!r}" for slot in spec.slots}
     for server in spec.servers:
-        addresses = [node.address for node in iterate_server_nodes(server)]
+        addresses = [node.address for node in spec.list_daemons(server)]
         if NodeKind.ETCD in server.roles:
             offsets = (ETCD_PEER_PORT_OFFSET, ETCD_SUPERVISOR_PORT_OFFSET)
             addresses += (Address(server.host, server.base_port + offset) for offset in offsets)
@@ -157,7 +156,7 @@ def _check_ports(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterato
         if taken := next((address for address in addresses if address in users), None):
             yield Problem(path, f"{taken} is already used by {users[taken]}; change host or base_port")
         for address in [address for address, count in Counter(addresses).items() if count > 1]:
-            names = [node.name for node in iterate_server_nodes(server) if node.address == address]
+            names = [node.name for node in spec.list_daemons(server) if node.address == address]
             cause = f"port {address.port} is used twice ({', '.join(names)}); give the newer disk another `port`"
             yield Problem((*server_paths[server.name], "disks"), cause)
         users.update(dict.fromkeys(addresses, f"server {server.name!r}"))
@@ -166,7 +165,8 @@ def _check_ports(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterato
 def _check_roles(spec: ClusterSpec, server_paths: dict[str, KeyPath]) -> Iterator[Problem]:
     """Capture and healing must survive the loss of any rack, and of the link to the other sites."""
     control_kinds = (NodeKind.ETCD, NodeKind.CONTROLLER, NodeKind.API)
-    servers = {kind: [node.server for node in spec.list_nodes(kind)] for kind in (*control_kinds, NodeKind.STORAGE)}
+    servers = {kind: [server for server in spec.servers if kind in server.roles] for kind in control_kinds}
+    servers[NodeKind.STORAGE] = [node.server for node in spec.list_nodes(NodeKind.STORAGE)]
     if missing_kinds := [kind for kind in servers if not servers[kind]]:
         yield Problem(("sites",), f"no server has the role {' or '.join(missing_kinds)}")
         return

@@ -15,7 +15,6 @@ from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
 from runctl.runs.exclusions import collect_slots
 
-STEP_NOTICE_S = 600.0
 # More than a front-end that agrees with the cluster clock can be ahead of it.
 MAX_SAVED_LEAD_S = 1.0
 
@@ -51,18 +50,6 @@ class ClockHealth:
             if now - time < FAULT_HOLD_S:
                 cause = f"front-end {address} answered a clock request with a reply that violates the protocol"
                 yield from build_condition("frontend_reply", address, cause, "check the front-end with `runctl doctor`")
-        if gain_ticks := clock.state.get_server_gain_ticks(now):
-            yield Condition(
-                key=f"server_clock/{clock.server_name}",
-                health=Health.HEALTHY,
-                cause=f"the clock of server {clock.server_name} runs {'fast' if gain_ticks > 0 else 'slow'}, by "
-                f"{abs(to_seconds(gain_ticks)):.1f} s so far; the cluster clock and the front-ends are not affected",
-                remedy="run `chronyc tracking` on that server; this ends when its time has been corrected",
-                subjects=(clock.server_name,),
-            )
-        if (step := clock.state.latest_step) and now - step.time < STEP_NOTICE_S:
-            cause = f"the cluster clock stepped by {to_seconds(step.step_ticks):+.1f} s to follow the front-ends"
-            yield Condition(key="clock_step", health=Health.HEALTHY, cause=cause, remedy="check the timing system")
         yield from self._list_repeated_tick_conditions(now)
 
     def _list_repeated_tick_conditions(self, now: float) -> Iterator[Condition]:

@@ -55,12 +55,10 @@ class Election:
         timeout_s: float,
         *,
         is_active_server_down: bool = False,
-        size_factor: float = 1.0,
     ) -> bool:
-        """`size_factor` scales the backoff's durations, as a term's first passes are longer in a large cluster."""
         stored_term = stored.term if stored else 0
         if stored_term != self._term:
-            was_short = self._term > 0 and now - self._term_time < size_factor * SHORT_TERM_S
+            was_short = self._term > 0 and now - self._term_time < SHORT_TERM_S
             self._short_term_count = min(self._short_term_count + 1, len(BACKOFFS_S) - 1) if was_short else 0
             self._term, self._term_time, self._confirmed_time = stored_term, now, now
         self.heard_term = 0
@@ -88,8 +86,8 @@ class Election:
         if is_partly_cut_off or self._duel_count:
             timeout_s += CAMPAIGN_DELAY_S * 2 ** max(0, self._duel_count - 1)
         # The backoff protects a controller that is only busy, and the other daemons of its server are then heard.
-        if now - self._term_time < size_factor * BACKOFF_WINDOW_S and not is_active_server_down:
-            timeout_s += size_factor * BACKOFFS_S[self._short_term_count]
+        if now - self._term_time < BACKOFF_WINDOW_S and not is_active_server_down:
+            timeout_s += BACKOFFS_S[self._short_term_count]
         return now > WARM_UP_S and now - self._confirmed_time > timeout_s and not is_confirmed_by_peer
 
 

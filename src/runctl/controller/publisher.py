@@ -4,8 +4,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.slots.requests import RequestIndex
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
 from runctl.frontend.clock import DetectorClock
@@ -23,8 +21,6 @@ SCHEDULE_RECEIVERS = (NodeKind.READOUT, NodeKind.AGENT)
 class DesiredStatePublisher:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
-    _requests: RequestIndex
     _clock: DetectorClock
     # A loop that sends to many members calls this for each, so that heartbeats continue meanwhile.
     _record_message: Callable[[], None]
@@ -33,10 +29,12 @@ class DesiredStatePublisher:
         # Each sends a connected member its full desired state: at the start of the term, when the member registers,
         # and when the spec changes.
         self.senders: list[Callable[[Member], None]] = []
+        # Called with each new schedule, before it is sent.
+        self.on_schedule: Callable[[Schedule], None] = lambda schedule: None
         self.has_seen_higher_term = False
         # None until `follow_schedule` is called.
         self._schedule: Schedule | None = None
-        self._store.mirror.get_view(SPEC).listeners.append(self._apply_spec)
+        self._store.mirror.get_view(SPEC).listeners.append(lambda *_: self.broadcast_desired_state())
 
     def follow_schedule(self) -> None:
         """Publish the schedule of the control record from now on. An older store must have been recovered first."""
@@ -47,11 +45,7 @@ class DesiredStatePublisher:
         schedule = derive_schedule(self._store.control)
         if schedule != self._schedule:
             self._schedule = schedule
-            self._requests.set_inputs(schedule, self._membership.spec, self._membership.clock.time)
-            if schedule.windows:
-                # A new window may have requested those ticks in time.
-                start_tick = min(window.start_tick for window in schedule.windows)
-                self._table.request_commit(self._table.losses.list_late_slots(start_tick))
+            self.on_schedule(schedule)
             update = ScheduleUpdate(schedule, self._clock.get_present_tick(), self._store.control)
             for kind in SCHEDULE_RECEIVERS:
                 self.broadcast(kind, update)
@@ -78,10 +72,5 @@ class DesiredStatePublisher:
             send_state(member)
 
     def build_leadership(self) -> Leadership:
-        controllers = self._membership.list_members(NodeKind.CONTROLLER)
-        addresses = [member.node.address for member in controllers]
+        addresses = [member.node.address for member in self._membership.peers]
         return Leadership(self._store.term, self._membership.timing, addresses, self._membership.spec.generation)
-
-    def _apply_spec(self, *_: object) -> None:
-        self._requests.set_inputs(self._requests.schedule, self._membership.spec, self._membership.clock.time)
-        self.broadcast_desired_state()

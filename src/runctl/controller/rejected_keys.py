@@ -6,15 +6,14 @@ import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
 from runctl.frontend.clock import DetectorClock
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import NodeSpec
 from runctl.protocol.credentials import CheckCredentials
-from runctl.protocol.leases import CaptureState
 from runctl.transport.errors import AuthenticationError, TransportError
 from runctl.transport.network import Network
 from runctl.transport.peers import PeerPool
@@ -29,7 +28,7 @@ FINDING_LIFETIME_S = 30.0
 class RejectedKeyMonitor:
     _membership: Membership
     _agents: AgentTable
-    _progress: ProgressTable
+    _cells: CellMonitor
     _clock: DetectorClock
     _network: Network
 
@@ -58,11 +57,8 @@ class RejectedKeyMonitor:
         spec = self._membership.spec
         agents = spec.list_nodes(NodeKind.AGENT)
         silent_agents = [agent for agent in agents if not self._agents.is_reachable(agent.server.name)]
-        silent_frontends = self._clock.unreachable | {
-            slot.frontend
-            for slot in spec.slots
-            if self._progress.get_state(slot.slot) is CaptureState.FRONTEND_UNREACHABLE
-        }
+        summaries = self._cells.list_current_summaries().values()
+        silent_frontends = self._clock.unreachable.union(*(summary.unreachable_frontends for summary in summaries))
         self._server_times = _keep_findings(self._server_times, {agent.server.name for agent in silent_agents})
         self._frontend_times = _keep_findings(self._frontend_times, set(map(str, silent_frontends)))
         selected = _select_agents(silent_agents, check_index)

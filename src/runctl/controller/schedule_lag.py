@@ -11,7 +11,6 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.health import Condition, Health
@@ -26,7 +25,6 @@ MAX_LAG_S = 0.75
 @dataclass(eq=False)
 class ScheduleLagMonitor:
     _store: TermStore
-    _progress: ProgressTable
 
     def __post_init__(self) -> None:
         self._get_time = asyncio.get_running_loop().time
@@ -34,7 +32,6 @@ class ScheduleLagMonitor:
         self._missing_versions: deque[tuple[int, float]] = deque()
         self._newest_version = 0
         self._version_missed = Signal()
-        self._progress.listeners.append(lambda report: self.observe_version(report.schedule_version))
 
     def observe_version(self, schedule_version: int) -> None:
         if schedule_version > self._newest_version:

@@ -13,6 +13,7 @@ from runctl.controller.term_store import TermStore
 from runctl.frontend.clock import DetectorClock
 from runctl.model.health import Condition, Health, format_slots
 from runctl.model.identifiers import SlotId
+from runctl.model.losses import SMALL_LOSSES_KEY
 from runctl.model.outcomes import (
     LOSS_WINDOW_S,
     MAX_LOSS_FRACTION,
@@ -23,7 +24,6 @@ from runctl.model.outcomes import (
 )
 from runctl.model.ticks import MAX_TICK
 from runctl.protocol.leases import CaptureState
-from runctl.runs.losses import SMALL_LOSSES_KEY
 
 
 class Diagnosis(NamedTuple):

@@ -8,9 +8,10 @@ from typing import Any
 from runctl.controller.batching import BatchCommitter
 from runctl.controller.servers.detector import ObserverClock
 from runctl.etcd.event_outbox import EventOutbox
-from runctl.etcd.keys import DIRECTIVES, TERM
-from runctl.etcd.mirror import Mirror
+from runctl.etcd.keys import CELL_TERMS, DIRECTIVES, TERM, TermRecord
+from runctl.etcd.mirror import Mirror, TableView
 from runctl.etcd.store import (
+    ABSENT_REVISION,
     STORE_PROBE_INTERVAL_S,
     StoreUnavailableError,
     Transaction,
@@ -19,6 +20,7 @@ from runctl.etcd.store import (
 from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.events import Event
+from runctl.model.identifiers import CellId
 from runctl.runs.tables import CONTROL
 
 logger = logging.getLogger(__name__)
@@ -30,8 +32,17 @@ SLOW_STORE_TIMEOUT_S = 2.5
 COMMIT_TIMEOUT_S = 6.0
 
 
+def get_term_entry(mirror: Mirror, cell: CellId | None) -> tuple[TableView[TermRecord], str]:
+    """Return the view and the key of the term of `cell`, or else of the run controllers."""
+    return (
+        (mirror.get_view(TERM), TERM.build_key())
+        if cell is None
+        else (mirror.get_view(CELL_TERMS), CELL_TERMS.build_key(cell))
+    )
+
+
 class TermStore:
-    def __init__(self, mirror: Mirror, term: int, controller_name: str) -> None:
+    def __init__(self, mirror: Mirror, term: int, controller_name: str, cell: CellId | None = None) -> None:
         self.mirror = mirror
         self.etcd = mirror.store
         self.term = term
@@ -41,7 +52,10 @@ class TermStore:
         self.is_reachable = True
         # Setting this ends the term. The next one starts by recovering the store.
         self.is_rolled_back = False
-        self._term_revision = mirror.get_view(TERM).get_revision()
+        self._terms, self._term_key = get_term_entry(mirror, cell)
+        self._term_revision = self._terms.revisions.get(self._term_key, ABSENT_REVISION)
+        # Every commit compares these keys.
+        self.guards = {self._term_key: self._term_revision}
 
     @property
     def directives(self) -> Directives:
@@ -53,7 +67,7 @@ class TermStore:
 
     async def commit(self, transaction: Transaction) -> TransactionResult:
         """Commit under the guard of this term. The mirror shows the result when this returns."""
-        compares = {**transaction.compares, TERM.prefix: self._term_revision}
+        compares = {**transaction.compares, **self.guards}
         return await self.mirror.commit(Transaction(compares, transaction.puts, transaction.deletes), COMMIT_TIMEOUT_S)
 
     def record_event(self, kind: str, message: str, *, actor: str | None = None, **subjects: Any) -> None:
@@ -63,7 +77,7 @@ class TermStore:
         self._events.add_event(event)
 
     def has_term_ended(self) -> bool:
-        return self.is_rolled_back or self.mirror.get_view(TERM).get_revision() != self._term_revision
+        return self.is_rolled_back or self._terms.revisions.get(self._term_key, ABSENT_REVISION) != self._term_revision
 
     async def monitor_reachability(self, clock: ObserverClock) -> None:
         while True:
@@ -89,7 +103,7 @@ class TermStore:
 
     async def _confirm_term(self) -> bool:
         try:
-            snapshot = await self.etcd.get_keys([TERM.prefix], SLOW_STORE_TIMEOUT_S)
+            snapshot = await self.etcd.get_keys([self._term_key], SLOW_STORE_TIMEOUT_S)
         except StoreUnavailableError:
             return False
         return snapshot.entries[0].revision == self._term_revision

@@ -1,6 +1,7 @@
 """The key schema: typed tables of JSON values.
 
-Controllers mirror every key under LIVE_PREFIX. Keys under HISTORY_PREFIX are read on demand.
+Controllers mirror the keys under LIVE_PREFIX, except those of slots that are not theirs.
+Keys under HISTORY_PREFIX are read on demand.
 """
 
 import secrets
@@ -64,7 +65,13 @@ class TermRecord(msgspec.Struct, frozen=True):
     incarnation: Incarnation
 
 
+# Of the run controllers, and of each cell's controllers.
 TERM = Table(STATE_PREFIX + "term", TermRecord)
+CELL_TERMS = Table(STATE_PREFIX + "cell_terms/", TermRecord)
+# The evidence that the store is older than the cluster. A cell's controller writes RECOVERY, and the run controller
+# replaces it with one CELL_RECOVERIES key per cell, which that cell deletes when it has recovered its slots.
+RECOVERY = Table(STATE_PREFIX + "recovery", str)
+CELL_RECOVERIES = Table(STATE_PREFIX + "cell_recoveries/", str)
 SPEC = Table(STATE_PREFIX + "spec", ClusterSpec)
 DIRECTIVES = Table(STATE_PREFIX + "directives", Directives)
 # Keyed by slot.
@@ -82,6 +89,13 @@ EVENTS = Table(HISTORY_PREFIX + "events/", Event)
 
 def build_event_key(event: Event) -> str:
     return EVENTS.build_key(int(event.time * 1e6), secrets.token_hex(4))
+
+
+def find_key_slot(key: str) -> SlotId | None:
+    """Return the slot of a key that only the controller of that slot's cell reads, or None for any other key."""
+    if key.startswith((SLOTS.prefix, EXTENTS.prefix, LOSSES.prefix)):
+        return SlotId(int(key.removeprefix(LIVE_PREFIX).split("/", 2)[1]))
+    return None
 
 
 def parse_log_key(table: Table[ValueT], key: str) -> tuple[SlotId, Stream]:

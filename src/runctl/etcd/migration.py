@@ -6,6 +6,7 @@ new one, so a controller that crashes leaves the remaining slots to its successo
 """
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
 from collections.abc import Mapping
@@ -16,7 +17,16 @@ import msgspec
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.keys import LIVE_PREFIX, LOSSES, SLOTS, TRIMS, Table
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import ABSENT_REVISION, STORE_RETRY_INTERVAL_S, Entry, Outcome, Transaction
+from runctl.etcd.store import (
+    ABSENT_REVISION,
+    LIST_TIMEOUT_S,
+    STORE_RETRY_INTERVAL_S,
+    Entry,
+    Outcome,
+    StoreUnavailableError,
+    Transaction,
+    compute_prefix_end,
+)
 from runctl.model.gaps import Gap, intersect_gaps, list_skipped_ranges, remove_overlaps, subtract_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.leases import LogState, SlotRecord, build_recovered_record
@@ -56,10 +66,15 @@ async def migrate_store(mirror: Mirror, spec: ClusterSpec) -> None:
     """Return once `mirror` has no key of version 1."""
     while any(mirror.get_view(table).values for table in _OLD_TABLES):
         logger.info("migrating the store to format_version=%d", FORMAT_VERSION)
-        for transaction in plan_migration(mirror.list_entries(), spec):
-            if (await mirror.commit(transaction)).outcome is not Outcome.APPLIED:
-                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
-                break
+        with contextlib.suppress(StoreUnavailableError):
+            # No controller's mirror has the losses of all slots.
+            entries, _ = await mirror.store.get_range(
+                LIVE_PREFIX, compute_prefix_end(LIVE_PREFIX), timeout_s=LIST_TIMEOUT_S
+            )
+            for transaction in plan_migration(entries, spec):
+                if (await mirror.commit(transaction)).outcome is not Outcome.APPLIED:
+                    break
+        await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
 
 def plan_migration(entries: list[Entry], spec: ClusterSpec) -> list[Transaction]:

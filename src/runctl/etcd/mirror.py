@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 
 WATCH_DELAY_LIMIT_S = 0.02
 
+KeyFilter = Callable[[str], bool]
+
 
 class TableView(Generic[ValueT]):
     def __init__(self, table: Table[ValueT]) -> None:
@@ -76,6 +78,20 @@ class Mirror:
         # Called before the mirror adopts a listing that is older than what it has shown.
         self._on_rollback = on_rollback
         self._restart_requested = Signal()
+        # The filter of the latest listing, which the watch continues, and the one for the next listing.
+        self._key_filter: KeyFilter = lambda key: True
+        self._next_key_filter: KeyFilter = self._key_filter
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether the keys that the latest `set_key_filter` selects have been listed."""
+        return self.revision > 0 and self._key_filter is self._next_key_filter
+
+    def set_key_filter(self, key_filter: KeyFilter) -> None:
+        """Hold only the keys for which `key_filter` is true. If the mirror is running, it lists them again."""
+        self._next_key_filter = key_filter
+        if self.revision:
+            self._restart_requested.notify()
 
     def get_view(self, table: Table[ValueT]) -> TableView[ValueT]:
         if table.prefix not in self._views:
@@ -84,9 +100,6 @@ class Mirror:
                 if key.startswith(table.prefix):
                     view.apply_entry(entry)
         return self._views[table.prefix]
-
-    def list_entries(self) -> list[Entry]:
-        return list(self._entries.values())
 
     def clear_listeners(self) -> None:
         for view in self._views.values():
@@ -150,6 +163,7 @@ class Mirror:
         if revision < self.revision or any(entry.revision < shown.get(entry.key, entry).revision for entry in entries):
             self._on_rollback()
         self._ahead = {key: known for key, known in self._ahead.items() if superseded.get(key) != known}
+        self._key_filter = self._next_key_filter
         listed = {key: Entry(key, None, revision) for key in self._entries} | {entry.key: entry for entry in entries}
         self._apply_batch([entry for key, entry in listed.items() if revision >= self._ahead.get(key, 0)], revision)
 
@@ -161,6 +175,8 @@ class Mirror:
         self.changed.notify()
 
     def _apply_entry(self, entry: Entry) -> None:
+        if not self._key_filter(entry.key):
+            entry = Entry(entry.key, None, entry.revision)
         if entry.value is None:
             if self._entries.pop(entry.key, None) is None:
                 return

@@ -10,8 +10,8 @@ from itertools import starmap
 from runctl.frontend.cluster_clock import CONFIRMED_S, ClusterClock
 from runctl.frontend.replies import is_reply_valid
 from runctl.frontend.routes import Routes, build_routes
-from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import ClusterSpec
+from runctl.model.identifiers import Address
+from runctl.model.spec import FIRST_CELL, ClusterSpec
 from runctl.model.ticks import Tick
 from runctl.node.context import NodeContext
 from runctl.node.signals import Signal
@@ -132,7 +132,10 @@ class DetectorClock(ProcessClock):
         self.updated.notify()
 
     async def _poll_controllers(self) -> None:
-        nodes = (node for node in self._spec.list_nodes(NodeKind.CONTROLLER) if node.name != self._context.node.name)
+        # One cell's controllers are enough to carry the agreed time through a restart of all run controllers.
+        cell = self._context.node.controlled_cell or FIRST_CELL
+        controllers = (*self._spec.list_controllers(), *self._spec.list_controllers(cell))
+        nodes = (node for node in controllers if node.name != self._context.node.name)
         calls = (partial(self._controller_peers.call, node.address) for node in nodes)
         await asyncio.gather(*map(self._fetch_reference, calls))
 

@@ -151,7 +151,9 @@ def _check_ports(bundle: Bundle) -> CheckResult:
         name = AGENT_LOCK_NAME if node.kind is NodeKind.AGENT else node.name
         return build_socket_address(directory, name) in bound_addresses
 
-    if conflicts := find_port_conflicts(node for node in iterate_server_nodes(bundle.server) if not is_running(node)):
+    if conflicts := find_port_conflicts(
+        node for node in bundle.spec.list_daemons(bundle.server) if not is_running(node)
+    ):
         return CheckResult("ports", Verdict.FAILED, "; ".join(conflicts))
     hosts = " and ".join(sorted(bundle.server.hosts))
     return CheckResult("ports", Verdict.OK, f"every port on {hosts} is free or is used by its own daemon")

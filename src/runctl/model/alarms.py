@@ -19,6 +19,7 @@ RACK_KEY_PREFIX = "rack_down/"
 OUTAGE_KEYS = ("store_unavailable", "controller_unavailable")
 ISOLATION_KEY = "controller_isolated"
 STARVATION_KEY = "controller_starved"
+CELL_UNAVAILABLE_KEY = "cell_unavailable"
 # Each says why the active controller does not know the state of some servers.
 VISIBILITY_KEYS = (ISOLATION_KEY, STARVATION_KEY)
 CONSEQUENCE_KEYS = (

@@ -9,13 +9,11 @@ from msgspec import Struct, field
 from runctl.model.blocks import LogRange
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.slot_ranges import SlotRanges, compress_slots, expand_slots
 from runctl.model.ticks import Tick, TickRange
 
 # The suffix of a file that is not complete yet.
 WRITING_SUFFIX = ".writing"
-
-# Inclusive pairs of first and last slot.
-SlotRanges = tuple[tuple[int, int], ...]
 
 
 class FileRange(Struct, frozen=True, array_like=True, gc=False):
@@ -80,18 +78,6 @@ def find_file_range(ranges: Iterable[FileRange], slot: SlotId) -> FileRange | No
     return next(
         (file_range for file_range in ranges for first, last in file_range.slot_ranges if first <= slot <= last), None
     )
-
-
-def compress_slots(slots: Iterable[int]) -> SlotRanges:
-    ranges: list[tuple[int, int]] = []
-    for slot in sorted(slots):
-        first = ranges.pop()[0] if ranges and ranges[-1][1] + 1 == slot else slot
-        ranges.append((first, slot))
-    return tuple(ranges)
-
-
-def expand_slots(slot_ranges: SlotRanges) -> list[SlotId]:
-    return [SlotId(slot) for first, last in slot_ranges for slot in range(first, last + 1)]
 
 
 def build_file_ranges(ranges: Iterable[LogRange]) -> tuple[FileRange, ...]:

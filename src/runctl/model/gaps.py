@@ -3,9 +3,11 @@
 from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from itertools import pairwise
+from typing import NamedTuple
 
 from msgspec import Struct
 
+from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick, TickRange, TickSet, merge_ranges, resolve_overlaps
 
 
@@ -126,3 +128,9 @@ def merge_observed_losses(losses: Sequence[Gap]) -> list[Gap]:
         else:
             merged.append(loss)
     return merged
+
+
+class LogGap(NamedTuple):
+    slot: SlotId
+    stream: Stream
+    gap: Gap

@@ -6,6 +6,7 @@ from itertools import groupby
 from operator import attrgetter
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from runctl.model.identifiers import SlotId
 from runctl.model.spec import PartitionSpec
@@ -52,6 +53,25 @@ class Condition(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 def compute_health(conditions: Iterable[Condition]) -> Health:
     return max((condition.health for condition in conditions), key=attrgetter("level"), default=Health.HEALTHY)
+
+
+def merge_conditions(conditions: Iterable[Condition]) -> list[Condition]:
+    """Return one condition per key. For example, a failed row makes every cell report `slots_recovering`."""
+    merged: dict[str, Condition] = {}
+    for condition in conditions:
+        first = merged.setdefault(condition.key, condition)
+        modules = None if first.modules is None or condition.modules is None else {*first.modules, *condition.modules}
+        if condition.exceeds_condition(first):
+            first = replace(
+                first,
+                health=compute_health([first, condition]),
+                cause="; ".join(dict.fromkeys([*first.cause.split("; "), *condition.cause.split("; ")])),
+                slots=tuple(sorted({*first.slots, *condition.slots})),
+                subjects=tuple(dict.fromkeys([*first.subjects, *condition.subjects])),
+            )
+        if first is not condition:
+            merged[condition.key] = replace(first, modules=None if modules is None else tuple(sorted(modules)))
+    return list(merged.values())
 
 
 def format_names(names: Sequence[str], limit: int = 6) -> str:

@@ -5,6 +5,8 @@ from typing import Literal, NamedTuple, NewType
 
 SlotId = NewType("SlotId", int)
 Epoch = NewType("Epoch", int)
+# The position of a cell in `ClusterSpec.cells`.
+CellId = NewType("CellId", int)
 RunNumber = NewType("RunNumber", int)
 DumpNumber = NewType("DumpNumber", int)
 # Random for each start of a daemon. A storage node's incarnation is its boot ID.

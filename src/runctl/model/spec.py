@@ -9,8 +9,11 @@ from functools import cached_property
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, SlotId, Stream, format_url
+from runctl.model.cells import CellSpec, assign_cells
+from runctl.model.identifiers import FRONTEND_STREAMS, Address, CellId, NodeKind, SlotId, Stream, format_url
+from runctl.model.slot_ranges import expand_slots
 from runctl.model.ticks import Tick, convert_tick_to_time, convert_time_to_tick
 
 # Offsets from `ServerSpec.base_port`. Readout process N listens at its offset plus N.
@@ -25,6 +28,8 @@ PORT_OFFSETS = {
 }
 ETCD_PEER_PORT_OFFSET = 4
 ETCD_SUPERVISOR_PORT_OFFSET = 7
+# The controller of cell N listens at this offset plus N. It follows the ports of 256 readout processes.
+CELL_PORT_OFFSET = 264
 DEFAULT_FLUSH_INTERVAL_S = 0.1
 DEFAULT_MIN_READY_S = 10.0
 DEFAULT_READY_TIMEOUT_S = 300.0
@@ -35,6 +40,10 @@ DISK_PORT_COUNT = 293
 DEFAULT_DISK_PATH = "."
 # The daemons that listen on `data_host`.
 DATA_KINDS = (NodeKind.STORAGE, NodeKind.ARCHIVER)
+# The daemons that report to the controllers of their cell.
+CELL_KINDS = (NodeKind.READOUT, NodeKind.STORAGE)
+# It also has the logs of any slot that left the configuration before the cluster had cells.
+FIRST_CELL = CellId(0)
 
 
 class DiskSpec(Struct, frozen=True):
@@ -72,6 +81,10 @@ class ServerSpec(Struct, frozen=True, kw_only=True):
     def hosts(self) -> set[str]:
         return {self.host, self.data_host or self.host}
 
+    @property
+    def storage_node_count(self) -> int:
+        return max(1, len(self.disks)) if NodeKind.STORAGE in self.roles else 0
+
 
 class PlacementSpec(Struct, frozen=True, kw_only=True):
     site: str | None = None
@@ -96,6 +109,8 @@ class NodeSpec(Struct, frozen=True):
     server: ServerSpec
     address: Address
     disk: DiskSpec = DiskSpec()
+    # Set for the controller of a cell. Any other controller is a run controller.
+    controlled_cell: CellId | None = None
 
     @property
     def disk_name(self) -> str:
@@ -216,6 +231,24 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     run_types: tuple[RunTypeSpec, ...] = ()
     reboot_command: tuple[str, ...] = ()
     alarm_webhook_url: str | None = None
+    # Set by `apply`, which extends the cells of the previous generation. The configuration file does not have them.
+    assigned_cells: tuple[CellSpec, ...] = ()
+
+    @cached_property
+    def cells(self) -> tuple[CellSpec, ...]:
+        return self.assigned_cells or assign_cells(self)
+
+    @cached_property
+    def cell_ids(self) -> list[CellId]:
+        return list(map(CellId, range(len(self.cells))))
+
+    @cached_property
+    def cells_by_slot(self) -> dict[SlotId, CellId]:
+        return {slot: cell for cell in self.cell_ids for slot in expand_slots(self.cells[cell].slot_ranges)}
+
+    @cached_property
+    def cells_by_server(self) -> dict[str, CellId]:
+        return {name: cell for cell in self.cell_ids for name in self.cells[cell].servers}
 
     @cached_property
     def servers_by_name(self) -> dict[str, ServerSpec]:
@@ -231,7 +264,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def nodes_by_name(self) -> dict[str, NodeSpec]:
-        return {node.name: node for server in self.servers for node in iterate_server_nodes(server)}
+        return {node.name: node for server in self.servers for node in self.list_daemons(server)}
 
     @cached_property
     def nodes_by_kind(self) -> dict[NodeKind, list[NodeSpec]]:
@@ -282,9 +315,37 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     def list_nodes(self, kind: NodeKind) -> list[NodeSpec]:
         return list(self.nodes_by_kind[kind])
 
+    def list_controllers(self, cell: CellId | None = None) -> list[NodeSpec]:
+        """Return the controllers of `cell`, or else the run controllers. One of them is active at a time."""
+        return [node for node in self.nodes_by_kind[NodeKind.CONTROLLER] if node.controlled_cell == cell]
+
+    def list_daemons(self, server: ServerSpec) -> list[NodeSpec]:
+        """Return all built-in daemons of `server`, its agent first."""
+        nodes = list(iterate_server_nodes(server))
+        if NodeKind.CONTROLLER in server.roles:
+            for cell in self.cell_ids:
+                name = f"{NodeKind.CONTROLLER}-{server.name}@cell{cell}"
+                address = Address(server.host, server.base_port + CELL_PORT_OFFSET + cell)
+                nodes.append(NodeSpec(name, NodeKind.CONTROLLER, server, address, controlled_cell=cell))
+        return nodes
+
+    def find_node_cell(self, node: NodeSpec) -> CellId | None:
+        """Return the cell whose controllers `node` reports to, or None if it reports to the run controllers."""
+        return self.cells_by_server.get(node.server.name, FIRST_CELL) if node.kind in CELL_KINDS else None
+
+    def select_cell(self, cell: CellId) -> "ClusterSpec":
+        """Return the cluster as the controller of `cell` sees it: only that cell's slots, writers and storage nodes."""
+        servers = [
+            replace(server, roles=tuple(role for role in server.roles if role in CELL_KINDS))
+            for server in self.servers
+            if self.cells_by_server.get(server.name) == cell
+        ]
+        slots = [slot for slot in self.slots if self.cells_by_slot[slot.slot] == cell]
+        return replace(self, servers=tuple(servers), slots=tuple(slots), assigned_cells=self.cells)
+
 
 def iterate_server_nodes(server: ServerSpec) -> Iterator[NodeSpec]:
-    """Yield the built-in daemons of `server`, its agent first."""
+    """Yield the daemons of `server`, its agent first, without the cells' controllers."""
     for kind in (NodeKind.AGENT, *server.roles):
         host = (kind in DATA_KINDS and server.data_host) or server.host
         for disk in (kind is NodeKind.STORAGE and server.disks) or (DiskSpec(),):

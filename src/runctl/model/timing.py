@@ -1,4 +1,4 @@
-"""Every timer of capture and healing. Only those of the controller's bookkeeping follow from the cluster's size."""
+"""Every timer of capture and healing. They follow from the flush interval and the ring, not from the cluster's size."""
 
 from msgspec import Struct
 
@@ -24,9 +24,6 @@ BOOT_SETTLE_S = 3.0
 DISK_CALL_TIMEOUT_S = 30.0
 # A timer can fire up to a millisecond early, and must not then fire again for the same period.
 MIN_TIMER_DELAY_S = 0.002
-# The rates, per kind of daemon, at which one controller receives heartbeats and progress reports.
-HEARTBEATS_PER_SECOND = 2000
-REPORTS_PER_SECOND = 700
 CAPTURE_KINDS = (NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER)
 
 
@@ -57,6 +54,11 @@ class Timing(Struct, frozen=True, kw_only=True):
         return 2 * self.heartbeat_interval_s
 
     @property
+    def summary_interval_s(self) -> float:
+        """Between two summaries of a cell in which nothing urgent happens."""
+        return self.progress_interval_s / 2
+
+    @property
     def agent_timeout_s(self) -> float:
         """For agents and archivers, a wrong suspicion costs more than a late one."""
         return max(2.0, 4 * self.agent_heartbeat_interval_s)
@@ -69,6 +71,10 @@ class Timing(Struct, frozen=True, kw_only=True):
     def get_heartbeat_interval(self, kind: NodeKind) -> float:
         return self.heartbeat_interval_s if kind in CAPTURE_KINDS else self.agent_heartbeat_interval_s
 
+    def get_suspicion_timeout(self, kind: NodeKind) -> float:
+        """Return the silence after which a daemon gets no new work. It is half of what would show that it is down."""
+        return (STALL_TOLERANCE_S + 3 * self.get_heartbeat_interval(kind) + JITTER_S) / 2
+
     def get_failure_timeout(self, kind: NodeKind) -> float:
         return self.failure_timeout_s if kind in CAPTURE_KINDS else self.agent_timeout_s
 
@@ -80,14 +86,12 @@ def derive_scrub_read_interval(spec: ClusterSpec) -> float:
 
 def derive_timing(spec: ClusterSpec) -> Timing:
     """Raise ValueError unless a standby saves within half of the ring."""
-    reporter_count = max(len(spec.servers), len(spec.nodes_by_kind[NodeKind.READOUT]))
-    sender_count = max(reporter_count, len(spec.nodes_by_kind[NodeKind.STORAGE]))
-    progress_interval_s = max(MIN_PROGRESS_INTERVAL_S, reporter_count / REPORTS_PER_SECOND)
+    progress_interval_s = max(MIN_PROGRESS_INTERVAL_S, spec.flush_interval_s)
     # If both writers of a slot fail, their successor must start within the half ring that a look-back leaves.
     eviction_timeout_s = min(MAX_EVICTION_TIMEOUT_S, 0.3 * spec.ring_depth_s)
     timing = Timing(
         flush_interval_s=spec.flush_interval_s,
-        heartbeat_interval_s=max(MIN_HEARTBEAT_INTERVAL_S, sender_count / HEARTBEATS_PER_SECOND),
+        heartbeat_interval_s=max(MIN_HEARTBEAT_INTERVAL_S, spec.flush_interval_s / 2),
         progress_interval_s=progress_interval_s,
         eviction_timeout_s=max(eviction_timeout_s, 3 * progress_interval_s),
     )

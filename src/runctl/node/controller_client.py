@@ -9,6 +9,7 @@ from runctl.protocol.membership import NOT_ACTIVE, GetLeadership
 from runctl.transport.errors import RefusedError, TransportError, UnreachableError
 from runctl.transport.peers import PeerPool
 
+DEFAULT_CALL_TIMEOUT_S = 2.0
 PROBE_TIMEOUT_S = 0.3
 RETRY_INTERVAL_S = 0.05
 
@@ -20,7 +21,7 @@ class ControllerClient:
         # The owner replaces this list when the spec changes.
         self.addresses = addresses
 
-    async def call(self, request: Request[ReplyT], timeout_s: float = 2.0) -> ReplyT:
+    async def call(self, request: Request[ReplyT], timeout_s: float = DEFAULT_CALL_TIMEOUT_S) -> ReplyT:
         """Send `request` again to each new active controller until one replies, so it must be idempotent."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):

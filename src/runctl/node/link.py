@@ -1,4 +1,7 @@
-"""A daemon's connections to all controllers, so that a standby can take over without anyone redialling."""
+"""A daemon's connections to all its controllers, so that a standby can take over without anyone redialling.
+
+Readout processes and storage nodes connect to the controllers of their cell, and all others to the run controllers.
+"""
 
 import asyncio
 import itertools
@@ -7,7 +10,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from runctl.model.identifiers import Address, NodeKind
+from runctl.model.identifiers import Address
 from runctl.model.run_state_cache import RunStateCache
 from runctl.model.timing import MIN_TIMER_DELAY_S, derive_timing
 from runctl.node.context import NodeContext
@@ -23,6 +26,7 @@ from runctl.protocol.membership import (
     Register,
     RunStateCacheReport,
     ScheduleUpdate,
+    merge_marks,
 )
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import AuthenticationError, RefusedError, UnreachableError
@@ -38,7 +42,9 @@ class ControllerLink(Router):
         super().__init__()
         self._context = context
         self._router = router
-        self._addresses = [node.address for node in context.spec.list_nodes(NodeKind.CONTROLLER)]
+        self._addresses = [
+            node.address for node in context.spec.list_controllers(context.spec.find_node_cell(context.node))
+        ]
         self._connections: dict[Address, Connection] = {}
         self._active: Connection | None = None
         self._active_changed = Broadcast()
@@ -105,6 +111,12 @@ class ControllerLink(Router):
         if connection is not self._active:
             raise RefusedError(f"the sender is not the controller of term={self.marks.term}", NOT_ACTIVE)
         return self._router.dispatch_message(connection, message)
+
+    def raise_marks(self, marks: HighWaterMarks) -> None:
+        """Pass on what other daemons have seen."""
+        previous, self.marks = self.marks, merge_marks([self.marks, marks])
+        if self.marks != previous:
+            self.broadcast(MarksReport(self.marks))
 
     def accept_direct_schedule(self, update: ScheduleUpdate) -> None:
         """Adopt a committed schedule that no controller has sent, if it is newer than the one in force."""

@@ -19,4 +19,4 @@ def unpack_spec(data: bytes) -> ClusterSpec:
 
 def compute_spec_digest(spec: ClusterSpec) -> str:
     """The generation is left out, so applying the file that the agents started with transfers nothing."""
-    return hashlib.sha256(msgspec.json.encode(replace(spec, generation=0))).hexdigest()
+    return hashlib.sha256(msgspec.json.encode(replace(spec, generation=0, assigned_cells=spec.cells))).hexdigest()

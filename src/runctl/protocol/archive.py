@@ -4,7 +4,9 @@ A new file is staged, catalogued in etcd, and only then published under its fina
 staged file that overlaps another file, so no crash or link cut archives a tick twice.
 """
 
+from collections.abc import Iterable
 from enum import StrEnum
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -15,6 +17,7 @@ from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, SlotId, Stream
 from runctl.model.ticks import Tick
 from runctl.protocol.base import Done, Message, Request
+from runctl.protocol.storage import Trim
 
 
 class CopyState(StrEnum):
@@ -179,3 +182,68 @@ class MarkedFiles(Message):
 class MarkFilesCopied(Request[MarkedFiles]):
     selection: FileSelection
     copy: OffsiteCopy
+
+
+class FileKey(NamedTuple):
+    """The ranges of different logs share a file if they have the same key."""
+
+    stream: Stream
+    stop_tick: Tick
+    run_numbers: tuple[int, ...]
+    dump_numbers: tuple[int, ...]
+
+
+class PlannedFile(NamedTuple):
+    key: FileKey
+    ranges: tuple[FileRange, ...]
+    estimated_bytes: float
+
+
+class StreamRanges(Struct, frozen=True, array_like=True, gc=False):
+    """The ticks of one file or task."""
+
+    stream: Stream
+    ranges: tuple[FileRange, ...]
+
+
+def list_stream_ranges(holders: Iterable[ArchiveFile | WriteTask]) -> list[StreamRanges]:
+    return [StreamRanges(holder.stream, holder.ranges) for holder in holders]
+
+
+class ArchivePlan(Message, kw_only=True):
+    # The files that are due, and whose ranges are final.
+    files: list[PlannedFile] = []
+    # The logs' new trimmed ticks.
+    trims: list[Trim] = []
+    backlog_bytes: float = 0.0
+    backlog_age_ticks: int = 0
+
+
+class PlanArchive(Request[ArchivePlan], kw_only=True):
+    """From the run controller, which holds the catalogue, to the controller of a cell, which holds the logs.
+
+    The lists omit the files that are trimmed as of `trims_revision`.
+    """
+
+    trims_revision: int
+    directives_revision: int
+    catalogued: list[StreamRanges]
+    # Those catalogued files whose ticks may be trimmed.
+    protected: list[StreamRanges]
+    # The files that are being written, or that await the catalogue.
+    unfinished: list[StreamRanges]
+    file_bytes: float
+    archiver_count: int
+
+
+class CheckArchived(Request[Done], kw_only=True):
+    """The controller of a cell refuses it if one of its `slots` has saved ticks in the range that no file holds."""
+
+    # For example "run 7".
+    label: str
+    slots: frozenset[SlotId]
+    stream: Stream
+    start_tick: Tick
+    stop_tick: Tick
+    trims_revision: int
+    catalogued: list[StreamRanges]

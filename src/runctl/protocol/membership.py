@@ -1,6 +1,9 @@
 """How daemons and controllers find and observe each other."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
@@ -23,9 +26,13 @@ class HighWaterMarks(Struct, frozen=True):
     schedule_version: int = 0
     run_number: int = 0
     dump_number: int = 0
-    # The sum of the versions of all slot records. Only controllers know it.
+    # The sum of the versions of a cell's slot records. Only that cell's controllers know it.
     slot_version: int = 0
     spec_generation: int = 0
+
+
+def merge_marks(marks: Iterable[HighWaterMarks]) -> HighWaterMarks:
+    return HighWaterMarks(*map(max, zip(*map(astuple, marks), strict=True)))
 
 
 class MarksReport(Message):

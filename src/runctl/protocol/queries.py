@@ -28,6 +28,8 @@ class HealthReport(Message, kw_only=True):
     min_ring_headroom_s: float | None
     stale_write_count: int
     followers: list[FollowerStatus] = []
+    # For each cell, the server of its active controller, or None if the cell has no current summary.
+    cell_controllers: list[str | None] = []
 
 
 class GetHealth(Request[HealthReport]):

@@ -17,7 +17,7 @@ from runctl.node.memory import retain_freed_memory
 from runctl.protocol.clock import PollFrontend
 from runctl.protocol.frontend import ReadRings
 from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, PeerReport, ReportProgress, WakePeer
-from runctl.protocol.membership import ScheduleUpdate
+from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport, ScheduleUpdate
 from runctl.protocol.windows import HeldSlots, SetWindows
 from runctl.readout.confirmation import confirm_leases
 from runctl.readout.following import FollowerService
@@ -55,6 +55,7 @@ class Readout:
         router.add(SetWindows, self._set_windows)
         router.add(GetPeerReport, self.slots.peers.build_report)
         router.add(PeerReport, self.slots.peers.handle_report)
+        router.add(GetRunStateCache, lambda *_: RunStateCacheReport(self._link.run_state_cache))
         router.add(WakePeer, self.slots.peers.handle_wake)
         router.add(ReportProgress, lambda _, report: self._link.send(report) if self._is_report_acknowledged else None)
         router.add(PollFrontend, lambda _, poll: self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S))

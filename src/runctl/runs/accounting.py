@@ -3,24 +3,17 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, RunRecord
-from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.gaps import Gap, GapReason, LogGap, clip_gaps, merge_gaps
+from runctl.model.identifiers import SlotId
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, merge_ranges, subtract_ranges
 from runctl.protocol.runs import LogProgress
 from runctl.runs.coverage import Coverage, compute_coverage, compute_gaps, iterate_logs
-
-
-class LogGap(NamedTuple):
-    slot: SlotId
-    stream: Stream
-    gap: Gap
 
 
 class CaptureSnapshot:

@@ -11,7 +11,7 @@ from runctl.model.control import AlertRecord, CaptureRecord, ControlRecord, Dump
 from runctl.model.events import Event
 from runctl.model.schedule import Exclusion
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, ceil_to_grid, to_ticks
 from runctl.runs.coverage import derive_schedule, get_group_slots
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS, build_alert_key
 from runctl.transport.errors import RefusedError
@@ -51,6 +51,15 @@ class ControlChange:
         tick = ceil_to_grid(max(tick, min_tick, self.control.last_tick), self.spec.grid_ticks)
         self.update_control(last_tick=tick)
         return tick
+
+    def list_ended_records(self) -> list[CaptureRecord]:
+        """Return the runs and dumps that request no further ticks, and are not settled."""
+        runs = [run for run in self.control.runs.values() if run.stop_tick != MAX_TICK]
+        dumps = self.control.dumps.values()
+        return [
+            *runs,
+            *(dump for dump in dumps if dump.stop_tick <= (self.present_tick or 0) or self.is_in_future(dump)),
+        ]
 
     def is_in_future(self, dump: DumpRecord) -> bool:
         """Return whether the clock has stepped back to before `dump`. Nothing may wait for such a dump to end."""

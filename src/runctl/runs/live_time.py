@@ -13,6 +13,8 @@ from runctl.model.ticks import MAX_TICK, Tick, resolve_overlaps, to_ticks
 SUMMARY_INTERVAL_S = 0.5
 # A summary describes the present, so it says nothing about a longer interval than this since the previous one.
 MAX_SUMMARY_GAP_TICKS = to_ticks(2.0)
+# These follow from etcd's records, and not from what the controller hears.
+CONFIGURED_STATES = (LiveState.FOLLOWER_IDLE, LiveState.SLOTS_EXCLUDED, LiveState.UNWATCHED)
 _PRECEDENCE = {state: index for index, state in enumerate(LiveState)}
 
 
@@ -50,3 +52,14 @@ class LiveTimeTracker:
             build_segment(findings[index].state, part_start_tick, part_end_tick, findings[index].subject)
             for part_start_tick, part_end_tick, index in resolve_overlaps(ranges)
         ]
+
+
+def mark_unknown(summary: ReadinessSummary) -> ReadinessSummary:
+    """For a controller that is cut off or starved: slots and followers that look failed to it may be working."""
+    findings = [
+        finding
+        if finding.state in CONFIGURED_STATES
+        else Finding(LiveState.UNKNOWN, "", finding.start_tick, finding.end_tick)
+        for finding in summary.findings
+    ]
+    return summary._replace(findings=findings)

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
-from runctl.controller.archive.catalogue import Catalogue, SpanHistory
+from runctl.controller.archive.catalogue import Catalogue
 from runctl.controller.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
 from runctl.controller.archive.health import ArchiveHealth
 from runctl.controller.archive.lookup import FileLookup
@@ -15,6 +15,7 @@ from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.requests import ReleaseService
 from runctl.controller.archive.tasks import TaskAssigner
 from runctl.controller.servers.membership import Membership
+from runctl.controller.span_history import SpanHistory
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkQueue
 from runctl.etcd.keys import ARCHIVE_LOSSES, DIRECTIVES, LIVE_PREFIX

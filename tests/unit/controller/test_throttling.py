@@ -3,7 +3,7 @@ from unittest.mock import patch
 
 import pytest
 
-from runctl.controller.active import TermRouter
+from runctl.controller.term import TermRouter
 from runctl.controller.throttling import MAX_DELAY_S, MAX_LOOP_FRACTION, QueryThrottle
 from runctl.protocol.membership import NOT_ACTIVE
 from runctl.protocol.queries import GetSlots

@@ -67,6 +67,8 @@ class ClusterStatus(ResponseModel):
     dump_number: int | None
     open_dumps: list[OpenDump] = []
     active_controller: str | None
+    # For each cell, the server of its active controller.
+    cell_controllers: list[str | None] = []
     store_leader: str | None
     is_store_available: bool
     api_server: str

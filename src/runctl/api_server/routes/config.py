@@ -30,6 +30,7 @@ from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
 from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
+from runctl.model.cells import assign_cells
 from runctl.model.control import ControlRecord
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.spec import ClusterSpec, NodeSpec
@@ -152,7 +153,7 @@ async def _plan_apply(
     puts = {CONFIG_FILES.build_key(generation): CONFIG_FILES.encode(zlib.compress(request.text.encode()))}
     if not changes:
         return Decision(result, None, compares, puts)
-    spec = replace(spec, generation=generation)
+    spec = replace(spec, generation=generation, assigned_cells=assign_cells(spec, old_spec.cells if old_spec else ()))
     if old_spec:
         if may_be_truncated and is_truncated_copy(
             await _read_text(context, old_generation), old_spec, request.text, spec

@@ -37,10 +37,10 @@ from runctl.api_server.run_views import (
 from runctl.api_server.search import RecordQuery
 from runctl.etcd.shift_tables import RUN_TAGS, RunTagRecord
 from runctl.model.control import CaptureRecord
-from runctl.model.gaps import clip_gaps
+from runctl.model.gaps import LogGap, clip_gaps
 from runctl.model.identifiers import SlotId
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
-from runctl.runs.accounting import CaptureSnapshot, LogGap, list_all_gaps, list_record_gaps
+from runctl.runs.accounting import CaptureSnapshot, list_all_gaps, list_record_gaps
 from runctl.runs.coverage import list_record_modules
 from runctl.runs.tables import DUMPS, RUNS
 

@@ -6,8 +6,8 @@ import logging
 import math
 from dataclasses import dataclass, field
 
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.term_store import TermStore
 from runctl.model.archive import ArchiveFile
 from runctl.model.identifiers import NodeKind
@@ -75,7 +75,7 @@ class ArchiverPool:
 
     _store: TermStore
     _membership: Membership
-    _progress: ProgressTable
+    _cells: CellMonitor
     _unsettled_names: set[str]
 
     def __post_init__(self) -> None:
@@ -163,7 +163,8 @@ class ArchiverPool:
         if self._membership.spec.archive.max_bytes_per_s or is_dump_open:
             return False
         max_age_s = self._membership.timing.flush_interval_s + _MAX_CAPTURE_LAG_S
-        return all(report.unsaved_age_s <= max_age_s for report in self._progress.reports.values())
+        ages_s = [summary.max_unsaved_age_s for summary in self._cells.list_current_summaries().values()]
+        return all(age_s is not None and age_s <= max_age_s for age_s in ages_s)
 
     def _build_poll(self, view: ArchiverView, session: str) -> PollArchiver:
         busy_count = sum(other.task is not None for other in self.views.values())

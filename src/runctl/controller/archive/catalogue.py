@@ -1,4 +1,4 @@
-"""The file catalogue and the spans of all runs and dumps, as the active controller holds them in memory.
+"""The file catalogue, as the run controller holds it in memory.
 
 Only the active controller writes the catalogue, so its copy needs no watch. A key exists only while its file does, so
 the catalogue's size follows the surface's contents and not the cluster's age.
@@ -6,37 +6,20 @@ the catalogue's size follows the surface's contents and not the cluster's age.
 
 import asyncio
 from bisect import bisect_left, insort
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.archive.planning import Span, build_spans
+from runctl.controller.span_history import iterate_entries
 from runctl.controller.term_store import TermStore
 from runctl.etcd.archive_tables import CATALOGUE, RESTORED_OFFSITE_COPIES
-from runctl.etcd.keys import Table, ValueT
-from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, Store, StoreUnavailableError, Transaction
+from runctl.etcd.keys import TRIMS
+from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, StoreUnavailableError, Transaction
 from runctl.model.archive import ArchiveFile, FileState
-from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, Tick
 from runctl.model.timing import SCAN_INTERVAL_S
-from runctl.runs.tables import CONTROL, DUMPS, RUNS
-
-# Small transactions do not delay the commits of a failover.
-KEYS_PER_TRANSACTION = 100
-_PAGE_SIZE = 200
-
-
-async def _iterate_entries(store: Store, table: Table[ValueT], start_key: str) -> AsyncIterator[Entry]:
-    while True:
-        entries = (await store.get_range(start_key, table.prefix_end, limit=_PAGE_SIZE)).entries
-        for entry in entries:
-            yield entry
-        if len(entries) < _PAGE_SIZE:
-            return
-        start_key = entries[-1].key + "\0"
 
 
 @dataclass(eq=False)
@@ -60,7 +43,7 @@ class Catalogue:
     async def load_files(self) -> None:
         while not self.loaded.is_set():
             try:
-                async for entry in _iterate_entries(self._store.etcd, CATALOGUE, CATALOGUE.prefix):
+                async for entry in iterate_entries(self._store.etcd, CATALOGUE, CATALOGUE.prefix):
                     self._apply_entry(entry)
                 self.loaded.set()
             except StoreUnavailableError:
@@ -89,6 +72,10 @@ class Catalogue:
     def list_untrimmed_files(self) -> list[ArchiveFile]:
         """Return the files that, with the trimmed prefixes, hold every archived tick."""
         return [file for file in self.untrimmed_files.values() if file.state is not FileState.WITHDRAWN]
+
+    def get_trims_revision(self) -> int:
+        """Return the revision of the latest trim. A file leaves `untrimmed_files` only once its trims are stored."""
+        return max(self._store.mirror.get_view(TRIMS).revisions.values(), default=ABSENT_REVISION)
 
     def locate_tick(self, slot: SlotId, stream: Stream, tick: Tick) -> tuple[ArchiveFile | None, Tick]:
         """Return the stored file that holds `tick`, and the first tick from `tick` on that a stored file holds."""
@@ -124,58 +111,3 @@ class Catalogue:
             self._revisions[entry.key] = entry.revision
             insort(self._names_by_end_tick, (file.end_tick, name))
         self.unsettled_names.add(name)
-
-
-class SpanHistory:
-    def __init__(self, mirror: Mirror) -> None:
-        self._store = mirror.store
-        self._control = mirror.get_view(CONTROL)
-        self._control_revision = -1
-        # Of two concurrent refreshes, the older read could otherwise be applied last, and never be repeated.
-        self._refresh_lock = asyncio.Lock()
-        self._spans_by_key: dict[str, list[Span]] = {}
-        self._last_numbers = {RUNS.prefix: 0, DUMPS.prefix: 0}
-        # The keys in RUNS and DUMPS of the records that may still change.
-        self.unsettled_keys: set[str] = set()
-        # Sorted by stop_tick.
-        self.spans: list[Span] = []
-
-    def get_spans(self, key: str) -> list[Span] | None:
-        return self._spans_by_key.get(key)
-
-    async def refresh_spans(self) -> None:
-        """Read the records that are new or were unsettled. Raise StoreUnavailableError if etcd does not answer."""
-        async with self._refresh_lock:
-            await self._read_changed_records()
-
-    async def _read_changed_records(self) -> None:
-        revision = self._control.get_revision()
-        if revision == self._control_revision:
-            return
-        keys = sorted(self.unsettled_keys)
-        for index in range(0, len(keys), KEYS_PER_TRANSACTION):
-            for entry in (await self._store.get_keys(keys[index : index + KEYS_PER_TRANSACTION])).entries:
-                self._apply_entry(entry)
-        async for entry in _iterate_entries(self._store, RUNS, RUNS.build_key(self._last_numbers[RUNS.prefix] + 1)):
-            self._apply_entry(entry)
-        async for entry in _iterate_entries(self._store, DUMPS, DUMPS.build_key(self._last_numbers[DUMPS.prefix] + 1)):
-            self._apply_entry(entry)
-        spans = (span for spans in self._spans_by_key.values() for span in spans)
-        self.spans = sorted(spans, key=lambda span: span.stop_tick)
-        self._control_revision = revision
-
-    def is_dump_capturing(self) -> bool:
-        return any(not dump.is_closed for dump in (self._control.get() or ControlRecord()).dumps.values())
-
-    def _apply_entry(self, entry: Entry) -> None:
-        self.unsettled_keys.discard(entry.key)
-        if entry.value is None:
-            return
-        record: CaptureRecord = (
-            RUNS.decode(entry.value) if entry.key.startswith(RUNS.prefix) else DUMPS.decode(entry.value)
-        )
-        prefix = DUMPS.prefix if isinstance(record, DumpRecord) else RUNS.prefix
-        self._last_numbers[prefix] = max(self._last_numbers[prefix], record.number)
-        self._spans_by_key[entry.key] = build_spans(record)
-        if not record.is_settled:
-            self.unsettled_keys.add(entry.key)

@@ -19,8 +19,8 @@ from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
 from runctl.model.formatting import format_count
-from runctl.model.identifiers import NodeKind, SlotId, Stream
-from runctl.model.ticks import MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import MIN_TICK, Tick, clip_ranges
 from runctl.protocol.archive import CopyState
 
 # For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
@@ -95,15 +95,6 @@ class CopyReconciler:
                 files = [file for file in files if not any(other.has_intact_copy(file) for other in remaining)]
                 if count := sum(view.has_intact_copy(file) and self.is_partly_trimmed(file) for file in files):
                     yield f"it holds the only copy of {format_count(count, 'archive file')}"
-
-    def list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
-        if not self._catalogue.loaded.is_set():
-            return None
-        ranges = [(MIN_TICK, self.trimmed_ticks.get((slot, stream), MIN_TICK))]
-        for file in self._catalogue.list_untrimmed_files():
-            if file.stream is stream and (file_range := file.find_range(slot)):
-                ranges.append((file_range.start_tick, file_range.end_tick))
-        return clip_ranges(merge_ranges(ranges), *ticks)
 
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
         file = holders[0].copies[name].file

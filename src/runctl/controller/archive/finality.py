@@ -7,11 +7,11 @@ ticks are planned, so that it does not hold up the other logs.
 
 from collections.abc import Callable, Iterable
 
-from runctl.controller.archive.planning import PlannedFile
 from runctl.model.archive import iterate_log_ranges
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
+from runctl.protocol.archive import PlannedFile
 
 
 class FinalityGate:

@@ -5,9 +5,8 @@ from dataclasses import dataclass
 
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.copies import CopyReconciler
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.health import classify_silent_disk
 from runctl.controller.term_store import TermStore
 from runctl.etcd.shift_tables import ALARMS
@@ -29,8 +28,7 @@ _INVENTORY_CONDITION_KEYS = ("surface_filling", "archive_file_lost", "archive_co
 class ArchiveHealth:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
-    _progress: ProgressTable
+    _cells: CellMonitor
     _pool: ArchiverPool
     _copies: CopyReconciler
 
@@ -45,7 +43,7 @@ class ArchiveHealth:
 
     def list_disks(self) -> Iterator[DiskStatus]:
         members = self._membership.list_members(NodeKind.ARCHIVER)
-        capture_rate = sum(map(self._progress.get_rate, self._table.records))
+        capture_rate = self._cells.sum_capture_rates()
         for member in members:
             server, view = member.node.server, self._pool.views.get(member.node.name)
             report = view.report if view else None
@@ -56,7 +54,7 @@ class ArchiveHealth:
                 site=server.site,
                 rack=server.rack,
                 kind=NodeKind.ARCHIVER,
-                state=_classify_disk(view) if member.is_alive else classify_silent_disk(self._membership),
+                state=_classify_disk(view) if member.is_alive else classify_silent_disk(self._membership, member),
                 capacity_bytes=report.capacity_bytes if report else 0,
                 used_bytes=report.used_bytes if report else 0,
                 free_bytes=report.free_bytes if report else 0,

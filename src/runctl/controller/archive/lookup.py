@@ -4,9 +4,10 @@ import zlib
 from dataclasses import dataclass
 
 from runctl.controller.archive.archivers import ArchiverPool
-from runctl.controller.archive.catalogue import Catalogue, SpanHistory
+from runctl.controller.archive.catalogue import Catalogue
 from runctl.controller.archive.losses import ArchiveLossRecorder
 from runctl.controller.archive.planning import Span, list_overlapping_spans
+from runctl.controller.span_history import SpanHistory
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.archive import ArchiveFile, FileState

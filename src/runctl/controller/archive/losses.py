@@ -11,8 +11,9 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from runctl.controller.archive.archivers import ArchiverPool
-from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue
+from runctl.controller.archive.catalogue import Catalogue
 from runctl.controller.archive.copies import CopyReconciler
+from runctl.controller.span_history import KEYS_PER_TRANSACTION
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.etcd.keys import ARCHIVE_LOSSES

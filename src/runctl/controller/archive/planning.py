@@ -11,10 +11,11 @@ from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from runctl.model.archive import ArchiveFile, FileRange, SlotRanges, build_file_ranges, expand_slots
+from runctl.model.archive import ArchiveFile, build_file_ranges
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.control import CaptureRecord, DumpRecord, SlotGroup
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.slot_ranges import SlotRanges, expand_slots
 from runctl.model.ticks import (
     MAX_TICK,
     Tick,
@@ -26,7 +27,7 @@ from runctl.model.ticks import (
     subtract_ranges,
     to_seconds,
 )
-from runctl.protocol.archive import WriteTask
+from runctl.protocol.archive import FileKey, PlannedFile, StreamRanges
 from runctl.runs.coverage import get_group_slots, list_group_streams
 
 # A remainder of a window that is shorter than this fraction of a file joins the file before it.
@@ -61,21 +62,6 @@ class LogBacklog(NamedTuple):
     skipped: Sequence[TickRange]
 
 
-class FileKey(NamedTuple):
-    """The ranges of different logs share a file if they have the same key."""
-
-    stream: Stream
-    stop_tick: Tick
-    run_numbers: tuple[int, ...]
-    dump_numbers: tuple[int, ...]
-
-
-class PlannedFile(NamedTuple):
-    key: FileKey
-    ranges: tuple[FileRange, ...]
-    estimated_bytes: float
-
-
 def build_spans(record: CaptureRecord) -> list[Span]:
     pauses = () if isinstance(record, DumpRecord) else record.pauses
     is_drill = isinstance(record, DumpRecord) and record.is_drill
@@ -107,7 +93,7 @@ def list_overlapping_spans(file: ArchiveFile, spans: Iterable[Span]) -> list[Spa
     ]
 
 
-def collect_log_ranges(holders: Iterable[ArchiveFile | WriteTask]) -> dict[LogId, list[TickRange]]:
+def collect_log_ranges(holders: Iterable[ArchiveFile | StreamRanges]) -> dict[LogId, list[TickRange]]:
     """Return the ranges of each log that `holders` cover. They may overlap and are not sorted."""
     grouped: dict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
     for holder in holders:

@@ -11,40 +11,41 @@ import functools
 import math
 from dataclasses import dataclass
 
+from msgspec.structs import astuple
+
 from runctl.controller.archive.archivers import ArchiverPool
-from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION, Catalogue, SpanHistory
+from runctl.controller.archive.catalogue import Catalogue
 from runctl.controller.archive.copies import CopyReconciler
-from runctl.controller.archive.finality import FinalityGate
 from runctl.controller.archive.health import ArchiveHealth
 from runctl.controller.archive.lookup import FileLookup
 from runctl.controller.archive.losses import ArchiveLossRecorder
-from runctl.controller.archive.planning import FilePlanner, LogBacklog, collect_log_ranges
 from runctl.controller.archive.requests import ReleaseService
 from runctl.controller.archive.tasks import TaskAssigner
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
+from runctl.controller.span_history import KEYS_PER_TRANSACTION, SpanHistory
 from runctl.controller.storage.health import classify_disk
 from runctl.controller.term_store import TermStore
 from runctl.controller.watchdog import Watchdog
-from runctl.controller.work_queue import WorkPriority, WorkQueue
-from runctl.etcd.keys import TRIMS
+from runctl.controller.work_queue import WorkQueue
+from runctl.etcd.keys import DIRECTIVES, TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
-from runctl.model.archive import ArchiveFile, SlotRanges, expand_slots
 from runctl.model.blocks import LogId
-from runctl.model.identifiers import NodeKind, SlotId, Stream
-from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
-from runctl.protocol.archive import WriteTask
+from runctl.model.identifiers import CellId, NodeKind, Stream
+from runctl.model.slot_ranges import SlotRanges, expand_slots
+from runctl.model.ticks import MIN_TICK, Tick
+from runctl.protocol.archive import PlanArchive, WriteTask, list_stream_ranges
 from runctl.protocol.maintenance import DiskState
 from runctl.protocol.membership import StorageReport
 from runctl.transport.connection import Router
+from runctl.transport.errors import TransportError
 
 # A new controller first deals with the failure that made it active.
 _START_DELAY_S = 1.0
 _PASS_INTERVAL_S = 1.0
-# A hole in a log closes this long after it has left the ring, at the latest, unless storage nodes are missing.
-_HOLE_CLOSING_TIMEOUT_S = 5.0
+# Planning is the least urgent work of a cell, so it waits for a failover.
+_PLAN_TIMEOUT_S = 5.0
 # The first pass examines the whole catalogue.
 _PASS_TIMEOUT_S = 600.0
 # Files are due by time and span many logs, so each pass plans all logs with untrimmed data. This limits its cost.
@@ -64,28 +65,24 @@ _LOW_SPACE_STATES = (DiskState.FILLING, DiskState.RESERVE, DiskState.FULL)
 class ArchiveReconciler:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
-    _progress: ProgressTable
+    _cells: CellMonitor
     _clock: DetectorClock
     _router: Router
     _watchdog: Watchdog
     _work: WorkQueue
 
     def __post_init__(self) -> None:
-        store, membership, table, progress = self._store, self._membership, self._table, self._progress
+        store, membership, cells = self._store, self._membership, self._cells
         self._catalogue = Catalogue(store)
         self._history = SpanHistory(store.mirror)
-        self._pool = ArchiverPool(store, membership, progress, self._catalogue.unsettled_names)
+        self._pool = ArchiverPool(store, membership, cells, self._catalogue.unsettled_names)
         self.copies = CopyReconciler(store, membership, self._catalogue, self._pool)
         self._assigner = TaskAssigner(self._pool, store.term)
-        self.health = ArchiveHealth(store, membership, table, progress, self._pool, self.copies)
+        self.health = ArchiveHealth(store, membership, cells, self._pool, self.copies)
         self._losses = ArchiveLossRecorder(store, self._catalogue, self._pool, self.copies, self._work)
         lookup = FileLookup(self._catalogue, self._history, self._pool, self._losses, self._work)
         lookup.add_handlers(self._router)
-        ReleaseService(store, membership, table, progress, self._clock, lookup, self._losses).add_handlers(self._router)
-        self._gate = FinalityGate(lambda slot, stream: self._table.get_log_state(slot, stream).final_tick)
-        # The last non-zero rate of each log that declares none.
-        self._measured_rates: dict[LogId, float] = {}
+        ReleaseService(store, membership, cells, self._clock, lookup, self._losses).add_handlers(self._router)
 
     async def run(self) -> None:
         await asyncio.sleep(_START_DELAY_S)
@@ -108,7 +105,8 @@ class ArchiveReconciler:
                     await self.copies.reconcile_copies()
                     await self._losses.reconcile_losses()
                     if loop.time() >= next_planning_time:
-                        next_planning_time = loop.time() + 2 * len(self._table.records) / _PLANNED_LOGS_PER_S
+                        spec = self._membership.spec
+                        next_planning_time = loop.time() + 2 * len(spec.slots) / len(spec.cells) / _PLANNED_LOGS_PER_S
                         await self._commit_trims(await self._plan_files())
                         self._forget_trimmed_files()
                         self._pool.max_bytes_per_s = self._compute_rate_limit()
@@ -119,56 +117,38 @@ class ArchiveReconciler:
                     )
 
     async def _plan_files(self) -> dict[LogId, Tick]:
-        """Plan the next files, and return the logs' new trimmed ticks."""
-        spec = self._membership.spec
-        present_tick = self._clock.get_confirmed_tick()
-        if present_tick is None:
-            return {}
-        settled_tick = floor_to_grid(
-            present_tick - to_ticks(1 + 2 * self._membership.timing.progress_interval_s), spec.grid_ticks
-        )
-        settled_tick = self._gate.start_pass(settled_tick, to_ticks(spec.ring_depth_s + _HOLE_CLOSING_TIMEOUT_S))
-        file_ticks = ceil_to_grid(to_ticks(spec.archive.file_duration_s), spec.grid_ticks)
-        planner = FilePlanner(self._history.spans, settled_tick, file_ticks, self._compute_file_bytes())
-        assigned = collect_log_ranges(self._list_assigned())
-        untrimmed_files = self._catalogue.untrimmed_files.values()
-        protected = collect_log_ranges(file for file in untrimmed_files if self.copies.is_protected(file))
-        trims: dict[LogId, Tick] = {}
+        """Have the cells plan the next files, and return the logs' new trimmed ticks."""
+        request, plans = self._build_plan_request(), []
 
-        def plan_log(log: LogId) -> None:
-            trimmed_tick, saved_tick = self.copies.trimmed_ticks.get(log, MIN_TICK), self._progress.get_saved_tick(*log)
-            if saved_tick <= trimmed_tick:
-                return
-            state = self._table.get_log_state(*log)
-            unprotected = subtract_ranges([(trimmed_tick, saved_tick)], protected.get(log, ()))
-            protected_tick = min(state.final_tick, unprotected[0][0] if unprotected else saved_tick)
-            if protected_tick > trimmed_tick:
-                trims[log] = protected_tick
-            if unprotected:
-                unassigned = subtract_ranges(
-                    unprotected, [*assigned.get(log, ()), *self._gate.list_stalled_ranges(log)]
-                )
-                planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, state.skipped))
+        async def fetch_plan(cell: CellId) -> None:
+            with contextlib.suppress(TransportError):
+                plans.append(await self._cells.client.call_cell(cell, request, _PLAN_TIMEOUT_S))
 
-        logs = [(slot, stream) for slot, record in self._table.records.items() for stream in record.logs]
-        await self._work.run_for_keys(plan_log, logs, WorkPriority.ARCHIVE)
-        archiver_count = sum(view.is_current and not view.is_draining for view in self._pool.views.values())
-        due_files = planner.list_due_files(archiver_count)
-        self._assigner.planned_files, awaited_ranges = self._gate.select_final_files(due_files)
-        for slot, stream, _, end_tick in awaited_ranges:
-            self._table.await_ranges(slot, stream, [(MIN_TICK, end_tick)])
-        self.health.set_backlog(planner.backlog_bytes, present_tick - planner.oldest_backlog_tick)
-        return trims
+        summaries = self._cells.list_current_summaries()
+        await asyncio.gather(*(fetch_plan(cell) for cell, summary in summaries.items() if summary.is_reconciling))
+        files = [file for plan in plans for file in plan.files]
+        self._assigner.planned_files = sorted(files, key=lambda file: (not file.key.dump_numbers, file.key.stop_tick))
+        if plans:
+            age_ticks = max(plan.backlog_age_ticks for plan in plans)
+            self.health.set_backlog(sum(plan.backlog_bytes for plan in plans), age_ticks)
+        return {(slot, stream): tick for plan in plans for slot, stream, tick in map(astuple, plan.trims)}
 
-    def _list_assigned(self) -> list[ArchiveFile | WriteTask]:
-        """Return the untrimmed files, the staged files that await the catalogue, and the running tasks."""
+    def _build_plan_request(self) -> PlanArchive:
         catalogue, views = self._catalogue, self._pool.views.values()
         new_names = catalogue.unsettled_names - catalogue.files.keys()
-        return [
-            *catalogue.list_untrimmed_files(),
-            *(view.copies[name].file for name in new_names for view in views if name in view.copies),
-            *(view.task for view in views if isinstance(view.task, WriteTask)),
-        ]
+        staged = [view.copies[name].file for name in new_names for view in views if name in view.copies]
+        tasks = [view.task for view in views if isinstance(view.task, WriteTask)]
+        return PlanArchive(
+            trims_revision=catalogue.get_trims_revision(),
+            directives_revision=self._store.mirror.get_view(DIRECTIVES).get_revision(),
+            catalogued=list_stream_ranges(catalogue.list_untrimmed_files()),
+            protected=list_stream_ranges(
+                file for file in catalogue.untrimmed_files.values() if self.copies.is_protected(file)
+            ),
+            unfinished=list_stream_ranges([*staged, *tasks]),
+            file_bytes=self._compute_file_bytes(),
+            archiver_count=sum(view.is_current and not view.is_draining for view in views),
+        )
 
     async def _commit_trims(self, trims: dict[LogId, Tick]) -> None:
         revisions = self._store.mirror.get_view(TRIMS).revisions
@@ -194,16 +174,6 @@ class ArchiveReconciler:
                 for file_range in file.ranges
             ):
                 del self._catalogue.untrimmed_files[file.name]
-
-    def _estimate_rate(self, slot: SlotId, stream: Stream) -> float:
-        spec = self._membership.spec.slots_by_id.get(slot)
-        if spec and (declared_rate := spec.raw_bytes_per_s if stream is Stream.RAW else spec.reduced_bytes_per_s):
-            return declared_rate
-        report = self._progress.reports.get(slot)
-        for progress in report.streams if report else ():
-            if progress.bytes_per_s:
-                self._measured_rates[slot, progress.stream] = progress.bytes_per_s
-        return self._measured_rates.get((slot, stream), 0.0)
 
     def _list_storage_reports(self) -> list[StorageReport]:
         members = self._membership.list_members(NodeKind.STORAGE)
@@ -232,7 +202,7 @@ class ArchiveReconciler:
         return _REPAIR_BYTES_PER_S if self.copies.at_risk_files and not is_limited else 0.0
 
     def _compute_rate_limit(self) -> float:
-        capture_rate = sum(map(self._progress.get_rate, self._table.records))
+        capture_rate = self._cells.sum_capture_rates()
         if self._is_yielding_to_dump():
             return self._membership.spec.replica_count * max(_DUMP_MIN_BYTES_PER_S, _DUMP_RATE_FACTOR * capture_rate)
         rate = self._membership.spec.archive.max_bytes_per_s or max(_MIN_BYTES_PER_S, _RATE_FACTOR * capture_rate)

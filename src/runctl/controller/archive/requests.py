@@ -7,26 +7,27 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.archive.catalogue import KEYS_PER_TRANSACTION
 from runctl.controller.archive.lookup import FileLookup
 from runctl.controller.archive.losses import ArchiveLossRecorder
-from runctl.controller.archive.planning import Span, collect_log_ranges, list_overlapping_spans
+from runctl.controller.archive.planning import Span, list_overlapping_spans
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
+from runctl.controller.span_history import KEYS_PER_TRANSACTION
 from runctl.controller.term_store import TermStore
 from runctl.frontend.clock import DetectorClock
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
-from runctl.model.blocks import LogId
 from runctl.model.health import format_names
 from runctl.model.schedule import compute_max_lookback_s
-from runctl.model.ticks import TickRange, subtract_ranges, to_seconds
+from runctl.model.spec import FIRST_CELL
+from runctl.model.ticks import to_seconds
 from runctl.protocol.archive import (
+    CheckArchived,
     FileSelection,
     MarkedFiles,
     MarkFilesCopied,
     ReleaseArchiveFiles,
     ReleasedFiles,
+    list_stream_ranges,
 )
 from runctl.runs.tables import DUMPS, RUNS
 from runctl.transport.connection import Connection, Router
@@ -37,8 +38,7 @@ from runctl.transport.errors import RefusedError
 class ReleaseService:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
-    _progress: ProgressTable
+    _cells: CellMonitor
     _clock: DetectorClock
     _lookup: FileLookup
     _losses: ArchiveLossRecorder
@@ -53,10 +53,8 @@ class ReleaseService:
     async def _select_files_to_change(self, selection: FileSelection) -> list[ArchiveFile]:
         """Call this with the catalogue's lock."""
         spans = await self._lookup.select_spans(selection)
-        archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
         for span in spans:
-            self._check_archived(span, archived)
-            await asyncio.sleep(0)
+            await self._check_archived(span)
         return [file for _, file in sorted((await self._lookup.select_files(selection)).items())]
 
     async def _wait_until_writable(self) -> None:
@@ -116,22 +114,24 @@ class ReleaseService:
         )
         return has_real_dump and file.state is FileState.STORED and file.offsite_copy is None
 
-    def _check_archived(self, span: Span, archived: dict[LogId, list[TickRange]]) -> None:
+    async def _check_archived(self, span: Span) -> None:
         """Refuse to release a run or dump to which files will still be added."""
         label = _describe_span(span)
         if (
             DUMPS.build_key(span.number) if span.is_dump else RUNS.build_key(span.number)
         ) in self._history.unsettled_keys:
             raise RefusedError(f"{label} has not ended, or has pending ticks; wait, or give its files by name")
-        for slot in sorted(span.slots):
-            log = (slot, span.stream)
-            start_tick = max(span.start_tick, self._table.get_trimmed_tick(*log))
-            end_tick = min(span.stop_tick, self._progress.get_saved_tick(*log))
-            skipped = self._table.get_log_state(*log).skipped
-            if start_tick < end_tick and subtract_ranges([(start_tick, end_tick)], [*archived.get(log, ()), *skipped]):
-                raise RefusedError(
-                    f"slot {slot} of {label} is not archived yet; see `runctl get storage`, and try again"
-                )
+        request = CheckArchived(
+            label=label,
+            slots=span.slots,
+            stream=span.stream,
+            start_tick=span.start_tick,
+            stop_tick=span.stop_tick,
+            trims_revision=self._catalogue.get_trims_revision(),
+            catalogued=list_stream_ranges(self._catalogue.list_untrimmed_files()),
+        )
+        for cell in sorted({self._membership.spec.cells_by_slot.get(slot, FIRST_CELL) for slot in span.slots}):
+            await self._cells.call_cell(cell, request)
 
     def _describe_lookback_hold(self, file: ArchiveFile) -> str:
         spec = self._membership.spec

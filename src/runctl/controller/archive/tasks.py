@@ -9,9 +9,9 @@ import itertools
 from collections.abc import Hashable
 
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
-from runctl.controller.archive.planning import PlannedFile
-from runctl.model.archive import ArchiveFile, expand_slots
-from runctl.protocol.archive import CopyState, CopyTask, WriteTask
+from runctl.model.archive import ArchiveFile
+from runctl.model.slot_ranges import expand_slots
+from runctl.protocol.archive import CopyState, CopyTask, PlannedFile, WriteTask
 
 _RETRY_DELAY_S = 3.0
 # A file may exceed its task's `max_bytes` by one read, and by the HDF5 metadata of its logs.

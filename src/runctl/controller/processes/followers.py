@@ -1,27 +1,28 @@
 """What the controller does with the records that replicas write: it shows their lag and alarms, and deletes them."""
 
 import asyncio
+import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Iterator
 
 from runctl.controller.processes.rollouts import FollowerProgress
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import Transaction
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
-from runctl.model.extents import list_extent_ranges
-from runctl.model.followers import Checkpoint, FollowerStatus, UnreadRanges, derive_lag_limit_s, find_live_position
+from runctl.model.followers import Checkpoint, FollowerStatus, derive_lag_limit_s, find_live_position
 from runctl.model.health import Condition, Health, format_names
-from runctl.model.identifiers import Address
+from runctl.model.identifiers import Address, CellId
 from runctl.model.processes import format_replica_name
-from runctl.model.ticks import MIN_TICK, Tick, count_ticks, intersect_ranges, to_seconds, to_ticks
+from runctl.model.ticks import MIN_TICK, Tick, to_seconds, to_ticks
+from runctl.protocol.cells import FollowerLags, MeasureFollowerLags
 from runctl.runs.transitions import get_partition_spec
+from runctl.transport.errors import TransportError
 
 SCAN_INTERVAL_S = 1.0
 # Followers go on working while etcd is down, but their checkpoints show that only this long after it has returned.
@@ -29,21 +30,18 @@ CHECKPOINT_RECOVERY_S = 3.0
 
 
 class FollowerMonitor:
-    def __init__(
-        self, store: TermStore, membership: Membership, table: SlotTable, progress: ProgressTable, clock: DetectorClock
-    ) -> None:
+    def __init__(self, store: TermStore, membership: Membership, cells: CellMonitor, clock: DetectorClock) -> None:
         self._store = store
         self._mirror = store.mirror
         self._membership = membership
-        self._table = table
-        self._progress = progress
+        self._cells = cells
         self._clock = clock
         # The start of this term, or the last time at which etcd was unreachable.
         self._outage_time = membership.clock.time
         # By replica name: its latest heartbeat tick, and when this controller first saw that.
         self._heartbeats: dict[str, tuple[Tick, float]] = {}
-        # By replica name: the saved ticks that it had not processed at the previous scan.
-        self._backlogs: dict[str, UnreadRanges] = {}
+        # Each cell's latest answer. A cell that does not answer keeps its previous one.
+        self._saved_lags: dict[CellId, FollowerLags] = {}
         # The last monotonic time at which each front-end was faulty.
         self._fault_times: dict[Address, float] = {}
         # The present tick at which `progress` was measured.
@@ -79,27 +77,41 @@ class FollowerMonitor:
         replica_counts = {process.name: process.replicas for process in self._membership.spec.processes}
         is_current, lag_limit_s = self.are_checkpoints_current(), derive_lag_limit_s(self._membership.spec)
         scan_tick = self._clock.get_present_tick() or MIN_TICK
+        checkpoints = {}
         for key, checkpoint in sorted(self._mirror.get_view(CHECKPOINTS).values.items()):
             process, index = parse_replica_key(CHECKPOINTS, key)
             if index < replica_counts.get(process, 0):
-                name = format_replica_name(process, index)
-                if checkpoint.is_live:
-                    lag_s = self._compute_live_lag(checkpoint)
-                else:
-                    lag_s = self._compute_saved_lag(name, checkpoint)
-                # A follower that hangs between runs has no saved data to fall behind on.
-                if (silence_s := self._measure_silence(name, checkpoint)) > lag_limit_s:
-                    lag_s = max(lag_s, silence_s)
-                statuses.append(FollowerStatus(name, process, len(checkpoint.unread), lag_s))
-                processed_tick = max((unread[-1][0] for unread in checkpoint.unread.values() if unread), default=0)
-                progress[name] = FollowerProgress(lag_s, lag_limit_s, processed_tick, is_current)
-                await asyncio.sleep(0)
+                checkpoints[format_replica_name(process, index)] = checkpoint
+        await self._fetch_saved_lags(checkpoints)
+        for name, checkpoint in checkpoints.items():
+            if checkpoint.is_live:
+                lag_s = self._compute_live_lag(checkpoint)
+            else:
+                lag_s = max((lags.lags_s.get(name, 0.0) for lags in self._saved_lags.values()), default=0.0)
+            # A follower that hangs between runs has no saved data to fall behind on.
+            if (silence_s := self._measure_silence(name, checkpoint)) > lag_limit_s:
+                lag_s = max(lag_s, silence_s)
+            statuses.append(FollowerStatus(name, process, len(checkpoint.unread), lag_s))
+            processed_tick = max((unread[-1][0] for unread in checkpoint.unread.values() if unread), default=0)
+            progress[name] = FollowerProgress(lag_s, lag_limit_s, processed_tick, is_current)
+            await asyncio.sleep(0)
         self._scan_tick = scan_tick
         self.statuses[:] = statuses
         self.progress.clear()
         self.progress.update(progress)
         self._heartbeats = {name: self._heartbeats[name] for name in progress}
-        self._backlogs = {name: backlog for name, backlog in self._backlogs.items() if name in progress}
+
+    async def _fetch_saved_lags(self, checkpoints: dict[str, Checkpoint]) -> None:
+        request = MeasureFollowerLags(
+            {name: checkpoint for name, checkpoint in checkpoints.items() if not checkpoint.is_live}
+        )
+
+        async def fetch_lags(cell: CellId) -> None:
+            with contextlib.suppress(TransportError):
+                self._saved_lags[cell] = await self._cells.client.call_cell(cell, request, SCAN_INTERVAL_S / 2)
+
+        if request.checkpoints:
+            await asyncio.gather(*map(fetch_lags, self._cells.list_current_summaries()))
 
     def _measure_silence(self, name: str, checkpoint: Checkpoint) -> float:
         """Return the seconds since the follower's loop was last seen to store a checkpoint."""
@@ -126,22 +138,6 @@ class FollowerMonitor:
     def list_conditions(self) -> Iterator[Condition]:
         yield from self._list_lag_conditions()
         yield from self._list_replica_alarms()
-
-    def _compute_saved_lag(self, name: str, checkpoint: Checkpoint) -> float:
-        """Return the most seconds of saved data that any one slot has after the checkpoint.
-
-        A trimmed log no longer says which of its ticks were saved. If all counted, a follower that has yet to read the
-        gap of a pause would suddenly be behind by the whole pause. So each scan carries over the previous backlog.
-        """
-        previous, backlog = self._backlogs.get(name, {}), {}
-        for slot, unread in checkpoint.unread.items():
-            if slot_spec := self._membership.spec.slots_by_id.get(slot):
-                stream = slot_spec.resolve_stream(checkpoint.stream)
-                extents = [*self._table.extents.list_values(slot, stream), *self._progress.extents[slot, stream]]
-                earlier = previous.get(slot, [(MIN_TICK, self._table.get_trimmed_tick(slot, stream))])
-                backlog[slot] = intersect_ranges(unread, [*earlier, *list_extent_ranges(extents)])
-        self._backlogs[name] = backlog
-        return to_seconds(max(map(count_ticks, backlog.values()), default=0))
 
     def _list_lag_conditions(self) -> Iterator[Condition]:
         spec = self._membership.spec

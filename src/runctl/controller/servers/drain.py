@@ -11,12 +11,10 @@ from msgspec.structs import replace
 
 from runctl.controller.servers.hazards import DrainHazards
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
-from runctl.model.health import format_slots
-from runctl.model.spec import NodeSpec, iterate_server_nodes
+from runctl.model.spec import NodeSpec
 from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.node.signals import Signal
 from runctl.protocol.maintenance import CheckDrain, DrainState, DrainStatus, GetDrainStatus
@@ -33,7 +31,6 @@ MIRROR_TIMEOUT_S = 1.0
 class DrainReconciler:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
     _router: Router
     _node: NodeSpec
     _hazards: DrainHazards
@@ -54,8 +51,8 @@ class DrainReconciler:
                 is_requested = (
                     server in self._store.directives.pending_drains and server in self._membership.spec.servers_by_name
                 )
-                if is_requested and not self._list_start_blockers(server):
-                    await self._start_drain(server)
+                if is_requested:
+                    await self._start_drain_if_safe(server)
             draining_servers = self._store.directives.draining_servers
             if self._store.etcd.get_leader_server() in draining_servers:
                 try:
@@ -63,25 +60,24 @@ class DrainReconciler:
                 except StoreUnavailableError as error:
                     logger.warning("cannot move the etcd leader away from servers=%s: %s", draining_servers, error)
 
-    async def _start_drain(self, server: str) -> None:
+    async def _start_drain_if_safe(self, server: str) -> None:
         old = self._store.directives
         pending_drains = tuple(name for name in old.pending_drains if name != server)
         new = replace(old, pending_drains=pending_drains, draining_servers=(*old.draining_servers, server))
         # Comparing the control record makes a drain lose a race with an alert.
         key = DIRECTIVES.build_key()
         compares = {key: self._directives.get_revision(), CONTROL.build_key(): self._control.get_revision()}
+        if await self._list_start_blockers(server):
+            return
         if (await self._store.commit(Transaction(compares, {key: DIRECTIVES.encode(new)}))).outcome is Outcome.APPLIED:
             self._store.record_event("drain_started", f"server {server} is giving up its work", servers=(server,))
 
-    def _list_start_blockers(self, server: str) -> list[str]:
+    async def _list_start_blockers(self, server: str) -> list[str]:
         if self._store.control.is_dump_in_progress:
             return ["a dump is in progress"]
-        return list(self._hazards.list_hazards(server, self._store.directives.draining_servers))
+        return await self._hazards.list_hazards(server, self._store.directives.draining_servers)
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
-        nodes = iterate_server_nodes(self._membership.spec.servers_by_name[server])
-        if slots := [slot for node in nodes for slot in self._table.slots_by_node.get(node.name, ())]:
-            yield f"it owns or stands by for slots {format_slots(slots)}"
         if self._node.server.name == server:
             yield "it runs the active controller"
         if self._store.etcd.get_leader_server() == server:
@@ -93,9 +89,9 @@ class DrainReconciler:
         if server not in self._membership.spec.servers_by_name:
             raise RefusedError(f"server {server!r} is not in the configuration", "not_found")
 
-    def _check_drain(self, _: Connection, request: CheckDrain) -> None:
+    async def _check_drain(self, _: Connection, request: CheckDrain) -> None:
         self._require_server(request.server)
-        if hazards := list(self._hazards.list_hazards(request.server, request.other_servers)):
+        if hazards := await self._hazards.list_hazards(request.server, request.other_servers):
             raise RefusedError(
                 f"draining server {request.server} is unsafe: {'; '.join(hazards)}; restore or undrain other servers"
             )
@@ -107,7 +103,7 @@ class DrainReconciler:
         self._require_server(server)
         warnings = list(self._hazards.list_warnings(server, [*directives.draining_servers, *directives.pending_drains]))
         if server in directives.pending_drains:
-            return DrainStatus(server, DrainState.PENDING, self._list_start_blockers(server), warnings=warnings)
+            return DrainStatus(server, DrainState.PENDING, await self._list_start_blockers(server), warnings=warnings)
         if server not in directives.draining_servers:
             return DrainStatus(server, DrainState.IN_SERVICE, [], warnings=warnings)
         blockers = self._list_drain_blockers(server)

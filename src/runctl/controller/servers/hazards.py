@@ -6,20 +6,16 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from runctl.controller.processes.placement import describe_pinned_replicas, list_pinned_replicas
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import list_storage_nodes
-from runctl.controller.slots.capacity import CapacityTracker, list_owned_slots
-from runctl.controller.slots.placement import place_slots
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
-from runctl.controller.storage.replication import count_writable_domains
 from runctl.controller.term_store import TermStore
 from runctl.etcd.process_tables import REPLICAS
-from runctl.model.formatting import format_bytes, format_count
-from runctl.model.health import format_slots
+from runctl.model.formatting import format_count
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord
-from runctl.model.spec import compute_quorum, list_server_nodes
+from runctl.model.spec import compute_quorum
+from runctl.protocol.cells import GetDrainHazards
+from runctl.transport.errors import TransportError
 
 
 class _Service(NamedTuple):
@@ -37,21 +33,22 @@ class _Service(NamedTuple):
 class DrainHazards:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
-    _progress: ProgressTable
+    _cells: CellMonitor
 
-    def list_hazards(self, server_name: str, other_servers: Collection[str]) -> Iterator[str]:
-        """Yield what would fail without `server_name`, given that `other_servers` are drained too."""
-        removed_servers = {server_name, *other_servers}
-        yield from self._list_readout_hazards(server_name, removed_servers)
-        nodes = list_server_nodes(self._membership.spec.servers_by_name[server_name], NodeKind.STORAGE)
-        if any(self._membership.members[node.name].is_serving_storage for node in nodes):
-            yield from self._list_storage_hazards(removed_servers)
-        yield from self.list_quorum_hazards(server_name, removed_servers)
-        replicas = self.list_live_replicas(server_name)
-        for process, names in list_pinned_replicas(self._membership.spec, replicas, removed_servers):
+    async def list_hazards(self, server_name: str, other_servers: Collection[str]) -> list[str]:
+        """Return what would fail without `server_name`, given that `other_servers` are drained too."""
+        spec, removed_servers = self._membership.spec, {server_name, *other_servers}
+        hazards = list(self.list_quorum_hazards(server_name, removed_servers))
+        for process, names in list_pinned_replicas(spec, self.list_live_replicas(server_name), removed_servers):
             if process.required:
-                yield describe_pinned_replicas(names)
+                hazards.append(describe_pinned_replicas(names))
+        if (cell := spec.cells_by_server.get(server_name)) is None:
+            return hazards
+        try:
+            reply = await self._cells.call_cell(cell, GetDrainHazards(server_name, list(other_servers)))
+        except TransportError as error:
+            return [str(error), *hazards]
+        return [*reply.causes, *hazards]
 
     def list_live_replicas(self, server_name: str) -> list[ReplicaRecord]:
         is_live = server_name in self._membership.list_live_servers()
@@ -96,7 +93,7 @@ class DrainHazards:
     def _list_services(self, server_name: str, removed_servers: Collection[str]) -> Iterator[_Service]:
         """Yield the control plane's services that `server_name` has a role in."""
         roles = self._membership.spec.servers_by_name[server_name].roles
-        controllers = self._membership.list_members(NodeKind.CONTROLLER)
+        controllers = self._membership.peers
         working_servers = {
             NodeKind.ETCD: set(self._store.etcd.list_voting_servers()) if NodeKind.ETCD in roles else set(),
             NodeKind.CONTROLLER: {member.node.server.name for member in controllers if member.is_alive},
@@ -104,43 +101,7 @@ class DrainHazards:
         }
         for kind, names in working_servers.items():
             if kind in roles:
-                servers = [member.node.server for member in self._membership.list_members(kind)]
+                servers = [server for server in self._membership.spec.servers if kind in server.roles]
                 remaining_names = names.difference(removed_servers)
                 racks = [server.rack for server in servers if server.name in remaining_names]
                 yield _Service(kind, len(servers), compute_quorum(len(servers)) if kind is NodeKind.ETCD else 1, racks)
-
-    def _list_readout_hazards(self, server_name: str, removed_servers: set[str]) -> Iterator[str]:
-        owners = {
-            slot: member.node.server.name
-            for member in self._membership.list_members(NodeKind.READOUT)
-            if member.node.server.name in removed_servers
-            for slot in list_owned_slots(self._table, member)
-            if slot in self._membership.spec.slots_by_id
-        }
-        if server_name in owners.values():
-            draining_servers = {*removed_servers, *self._store.directives.draining_servers}
-            capacity = CapacityTracker(self._table, self._progress, self._membership, draining_servers)
-            candidates = capacity.ledger.list_candidates()
-            placement = place_slots([capacity.build_load(slot) for slot in owners], candidates)
-            if unplaced := [slot for slot in owners if slot not in placement]:
-                yield f"no other server has capacity for slots {format_slots(unplaced)}"
-
-    def _list_storage_hazards(self, removed_servers: set[str]) -> Iterator[str]:
-        members = self._membership.list_members(NodeKind.STORAGE)
-        removed_nodes = {member.node.name for member in members if member.node.server.name in removed_servers}
-        spec, nodes = self._membership.spec, list_storage_nodes(self._membership, self._store.directives)
-        domain_count = count_writable_domains(node for node in nodes if node.name not in removed_nodes)
-        if domain_count < spec.replica_count:
-            racks = format_count(domain_count, "rack")
-            yield f"storage would remain in {racks}, and replica_count is {spec.replica_count}"
-        moved_bytes = spare_bytes = 0
-        for member in members:
-            if (report := member.storage_report) and member.node.name in removed_nodes:
-                moved_bytes += report.backlog_bytes
-            elif report and member.is_serving_storage:
-                spare_bytes += max(0, report.free_bytes - report.dump_reserve_bytes)
-        if moved_bytes > spare_bytes:
-            yield (
-                f"{format_bytes(moved_bytes)} must be copied, "
-                f"and the other storage nodes have {format_bytes(spare_bytes)} available"
-            )

@@ -7,11 +7,12 @@ from dataclasses import dataclass, field
 
 from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
 from runctl.controller.servers.visibility import Visibility, is_silence_widespread
-from runctl.model.identifiers import Incarnation, NodeKind
+from runctl.model.identifiers import CellId, Incarnation, NodeKind
 from runctl.model.leases import Writer
-from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.model.spec import CELL_KINDS, ClusterSpec, NodeSpec
 from runctl.model.timing import CAPTURE_KINDS, derive_timing
 from runctl.protocol.base import ReplyT, Request
+from runctl.protocol.cells import DaemonState
 from runctl.protocol.membership import Heartbeat, HighWaterMarks, NodeExit, Register, StorageReport
 from runctl.transport.connection import Connection
 from runctl.transport.errors import UnreachableError
@@ -34,6 +35,8 @@ class Member:
     last_heartbeat_time: float = 0.0
     # When it was last heard again after it had counted as down.
     return_time: float = 0.0
+    # In a run controller: what the member's cell last said of it. It is None while that cell has no current summary.
+    cell_state: DaemonState | None = None
     past_incarnations: deque[Incarnation | None] = field(default_factory=lambda: deque(maxlen=8))
 
     @property
@@ -42,6 +45,8 @@ class Member:
 
     @property
     def is_reachable(self) -> bool:
+        if self.cell_state:
+            return self.cell_state.is_reachable
         return self.is_alive and self.connection is not None and not self.connection.is_closed
 
     @property
@@ -52,7 +57,9 @@ class Member:
 class Membership:
     """Times are on `clock`. The api and etcd daemons send no heartbeats, so they are never alive here."""
 
-    def __init__(self, spec: ClusterSpec) -> None:
+    def __init__(self, spec: ClusterSpec, cell: CellId | None = None) -> None:
+        """With `cell`, the members are that cell's daemons and controllers. Otherwise they are all daemons."""
+        self.cell = cell
         self.clock = ObserverClock()
         self.visibility = Visibility()
         self._cut_off_check_time = 0.0
@@ -68,19 +75,30 @@ class Membership:
         self.set_spec(spec)
 
     def set_spec(self, spec: ClusterSpec) -> None:
-        self.spec = spec
+        self.cluster_spec = spec
+        self.spec = spec if self.cell is None else spec.select_cell(self.cell)
         self.timing = derive_timing(spec)
-        self.members = {name: self.members.get(name) or Member(node) for name, node in spec.nodes_by_name.items()}
+        nodes = spec.nodes_by_name
+        if self.cell is not None:
+            daemons = [node for kind in CELL_KINDS for node in self.spec.list_nodes(kind)]
+            nodes = {node.name: node for node in (*daemons, *spec.list_controllers(self.cell))}
+        self.members = {name: self.members.get(name) or Member(node) for name, node in nodes.items()}
         self._members_by_kind: dict[NodeKind, list[Member]] = {kind: [] for kind in NodeKind}
         self._members_by_server: defaultdict[str, list[Member]] = defaultdict(list)
         for name, member in self.members.items():
-            member.node = spec.nodes_by_name[name]
+            member.node = nodes[name]
             self._members_by_kind[member.node.kind].append(member)
             self._members_by_server[member.node.server.name].append(member)
         data_members = [*self.list_members(NodeKind.READOUT), *self.list_members(NodeKind.STORAGE)]
         self._data_server_racks = {member.node.server.name: member.node.server.rack for member in data_members}
-        # The server of each member that is alive, by the member's name.
-        self.alive_nodes = {name: member.node.server.name for name, member in self.members.items() if member.is_alive}
+        # The server of each member whose heartbeats this controller hears, by the member's name.
+        self.alive_nodes = {
+            name: member.node.server.name
+            for name, member in self.members.items()
+            if member.is_alive and not member.cell_state
+        }
+        # The controllers that compete for the same term as this one, which is among them.
+        self.peers = [self.members[node.name] for node in spec.list_controllers(self.cell)]
 
     @property
     def alive_count(self) -> int:
@@ -90,7 +108,7 @@ class Membership:
         return self._members_by_kind[kind]
 
     def list_live_servers(self) -> set[str]:
-        return set(self.alive_nodes.values())
+        return {member.node.server.name for member in self.members.values() if member.is_alive}
 
     def find_member(self, connection: Connection) -> Member | None:
         return self._members_by_connection.get(connection)
@@ -124,19 +142,26 @@ class Membership:
 
     def is_suspected(self, member: Member) -> bool:
         """Servers that fail together can expire a few milliseconds apart, and none should get another's slots."""
-        return self.clock.time - member.last_heartbeat_time > self.timing.failure_timeout_s / 2
+        return self.clock.time - member.last_heartbeat_time > self.timing.get_suspicion_timeout(member.node.kind)
 
     def is_unreliable(self, member: Member) -> bool:
         return self.is_suspected(member) or self.has_lagged(member.node.server.name)
 
     def is_majority_reachable(self) -> bool:
         """If this is false, it may be this controller that is cut off."""
-        members = [member for kind in CAPTURE_KINDS for member in self.list_members(kind)]
+        kinds = (NodeKind.AGENT, NodeKind.CONTROLLER) if self.cell is None else CAPTURE_KINDS
+        members = [member for kind in kinds for member in self.list_members(kind)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
 
     def is_silence_conclusive(self) -> bool:
         """Return whether a member that is not alive has failed. Otherwise this controller may have missed it."""
         return self.visibility.is_silence_conclusive(self.clock.time)
+
+    def is_state_known(self, member: Member) -> bool:
+        """Like `is_silence_conclusive`, for the controller that hears `member`."""
+        if self.cell is None and member.node.kind in CELL_KINDS:
+            return member.cell_state is not None and member.cell_state.is_silence_conclusive
+        return self.is_silence_conclusive()
 
     def is_cut_off(self) -> bool:
         """Unlike `visibility.is_cut_off`, this scans the members, and is true before any of them has timed out."""
@@ -193,6 +218,13 @@ class Membership:
             old, member.storage_report = member.storage_report, report
             if old is None or (old.min_priority, old.is_disk_failed) != (report.min_priority, report.is_disk_failed):
                 self.notify_change(member)
+
+    def record_cell_state(self, member: Member, state: DaemonState | None) -> None:
+        """Adopt what the controller of its cell observes of `member`, which sends no heartbeats to a run controller."""
+        member.cell_state, member.is_alive = state, state is not None and state.is_alive
+        if state:
+            member.incarnation, member.pid, member.storage_report = state.incarnation, state.pid, state.storage_report
+            member.last_heartbeat_time = self.clock.time - state.silence_s
 
     def expire_silent_members(self) -> None:
         silent_members = []

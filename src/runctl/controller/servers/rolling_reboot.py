@@ -6,15 +6,15 @@ server reboots twice, whichever controller is active.
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.hazards import DrainHazards
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.servers.redundancy import RedundancyChecker
 from runctl.controller.term_store import TermStore
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
@@ -30,7 +30,7 @@ class RebootSteps:
     _store: TermStore
     _membership: Membership
     _hazards: DrainHazards
-    _redundancy: RedundancyChecker
+    _cells: CellMonitor
     _list_drain_blockers: Callable[[str], list[str]]
     _agents: AgentTable
     _is_serving: Callable[[ProcessStatus], Awaitable[bool]]
@@ -39,10 +39,10 @@ class RebootSteps:
         """The caller commits the result together with the drains that `drained_servers` implies."""
         if record.old_instances is not None:
             return await self._reboot_batch(record, record.old_instances)
-        if blocker := self._find_blocker(record):
+        if blocker := await self._find_blocker(record):
             return replace(record, waiting_for=blocker)
         if not record.batch:
-            return self._select_batch(record)
+            return await self._select_batch(record)
         instances: dict[str, int] = {
             member.node.name: member.incarnation for member in self._list_members(record) if member.incarnation
         }
@@ -52,7 +52,7 @@ class RebootSteps:
         members = self._membership.members.values()
         return [member for member in members if member.node.server.name in record.batch]
 
-    def _find_blocker(self, record: RestartRecord) -> str | None:
+    async def _find_blocker(self, record: RestartRecord) -> str | None:
         if self._store.control.is_dump_in_progress:
             return "the end of the dump in progress"
         draining_servers = self._store.directives.draining_servers
@@ -60,14 +60,14 @@ class RebootSteps:
             if server in draining_servers:
                 causes = self._list_drain_blockers(server)
             else:
-                causes = list(self._hazards.list_hazards(server, draining_servers)) or ["it is not draining"]
+                causes = await self._hazards.list_hazards(server, draining_servers) or ["it is not draining"]
             if causes:
                 return f"the drain of server {server}: {'; '.join(causes)}"
             if record.old_instances is None and not self._agents.has_reported(server):
                 return f"the agent of server {server}"
-        return self._redundancy.find_missing_redundancy()
+        return await self._cells.find_missing_redundancy()
 
-    def _select_batch(self, record: RestartRecord) -> RestartRecord:
+    async def _select_batch(self, record: RestartRecord) -> RestartRecord:
         done = {*record.rebooted_servers, *record.skipped_servers}
         rack = record.remaining_racks[0]
         servers = [
@@ -80,30 +80,33 @@ class RebootSteps:
         requested = {*self._store.directives.draining_servers, *self._store.directives.pending_drains}
         batch: list[str] = []
         for server in servers:
-            if hazard := next(self._list_batch_hazards(server, batch, requested), None):
-                record = replace(record, waiting_for=f"a safe drain of server {server}: {hazard}")
+            if hazards := await self._list_batch_hazards(server, batch, requested):
+                record = replace(record, waiting_for=f"a safe drain of server {server}: {hazards[0]}")
             else:
                 batch.append(server)
         return replace(record, batch=tuple(batch), drained_servers=tuple(sorted(set(batch) - requested)))
 
-    def _list_batch_hazards(self, server: str, batch: list[str], requested: set[str]) -> Iterator[str]:
+    async def _list_batch_hazards(self, server: str, batch: list[str], requested: set[str]) -> list[str]:
         spec, removed = self._membership.spec, {server, *batch, *requested}
-        yield from self._hazards.list_hazards(server, removed)
+        if server not in spec.servers_by_name:
+            return ["it has left the configuration"]
+        hazards = await self._hazards.list_hazards(server, removed)
         remaining = [other for other in spec.servers if other.name not in removed]
         candidate = spec.servers_by_name[server]
         members = [spec.servers_by_name[name] for name in batch]
         if NodeKind.ARCHIVER in candidate.roles and any(NodeKind.ARCHIVER in other.roles for other in members):
-            yield "another archiver is rebooting"
+            hazards.append("another archiver is rebooting")
         for process in spec.processes:
             matches = process.placement.matches_server
             if matches(candidate) and any(map(matches, members)) and not any(map(matches, remaining)):
-                yield f"process {process.name} would have no server"
+                hazards.append(f"process {process.name} would have no server")
+        return hazards
 
     async def _reboot_batch(self, record: RestartRecord, old_instances: dict[str, int]) -> RestartRecord:
         members = self._list_members(record)
         old = [member for member in members if member.incarnation == old_instances.get(member.node.name, -1)]
         agents = [member for member in old if member.node.kind is NodeKind.AGENT and member.is_reachable]
-        if agents and (blocker := self._find_blocker(record)):
+        if agents and (blocker := await self._find_blocker(record)):
             return replace(record, waiting_for=blocker)
         failures = await asyncio.gather(
             *(self._run_command(agent, record.start_time, old_instances[agent.node.name]) for agent in agents)

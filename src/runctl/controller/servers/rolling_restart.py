@@ -12,13 +12,11 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.hazards import DrainHazards
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.redundancy import RedundancyChecker
 from runctl.controller.servers.rolling_reboot import RebootSteps
-from runctl.controller.slots.capacity import list_owned_slots
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.members import fetch_member_reports
@@ -31,7 +29,7 @@ from runctl.model.processes import RESTART_ORDER, RestartRecord
 from runctl.model.spec import NodeSpec, compute_quorum
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ProcessStatus, RestartAgent, RestartProcess
-from runctl.protocol.queries import MoveSlots, RebalanceSlots
+from runctl.protocol.queries import GetSlots, MoveSlots, RebalanceSlots
 from runctl.protocol.store_members import MemberState
 from runctl.transport.errors import TransportError
 from runctl.transport.network import Network
@@ -47,11 +45,10 @@ MOVE_TIMEOUT_S = 5.0
 class RestartReconciler:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
+    _cells: CellMonitor
     _node: NodeSpec
     _network: Network
     _hazards: DrainHazards
-    _redundancy: RedundancyChecker
     _list_drain_blockers: Callable[[str], list[str]]
     _agents: AgentTable
 
@@ -62,7 +59,7 @@ class RestartReconciler:
             self._store,
             self._membership,
             self._hazards,
-            self._redundancy,
+            self._cells,
             self._list_drain_blockers,
             self._agents,
             self._is_serving,
@@ -138,9 +135,13 @@ class RestartReconciler:
         statuses = self._list_statuses(record.kind, [server for server in servers if server not in skipped_servers])
         if unknown := [status.name for status in statuses if status.state is ProcessState.UNKNOWN]:
             return replace(record, waiting_for=f"the agents of {format_names(unknown)}")
-        members = filter(None, (self._membership.members.get(status.name) for status in statuses))
-        slots = sorted(slot for member in members for slot in list_owned_slots(self._table, member))
-        if slots:
+        if record.kind is NodeKind.READOUT:
+            try:
+                reply = await self._cells.client.get_slots(GetSlots(), MOVE_TIMEOUT_S)
+            except TransportError:
+                return replace(record, waiting_for="an active controller in every cell")
+            names = {status.name for status in statuses}
+            slots = [slot.slot for slot in reply.slots if slot.process in names]
             # Without spare capacity the slots stay, and the ring covers the milliseconds of their owner's restart.
             await self._request_moves(MoveSlots(slots, None, record.operator, excluded_servers=servers))
         instances = {status.name: instance for status in statuses if (instance := self._get_instance(status))}
@@ -148,7 +149,7 @@ class RestartReconciler:
 
     async def _request_moves(self, request: MoveSlots | RebalanceSlots) -> None:
         try:
-            await self._peers.call(self._node.address, request, MOVE_TIMEOUT_S)
+            await self._cells.client.move_slots(request, MOVE_TIMEOUT_S)
         except TransportError as error:
             logger.info("the rolling restart moved no slots: %s", error)
 
@@ -184,7 +185,7 @@ class RestartReconciler:
         if any(self._agents.is_reachable(server) and not self._agents.has_reported(server) for server in servers):
             return "the agents' reports"
         affects_capture = kind in (NodeKind.AGENT, NodeKind.READOUT, NodeKind.STORAGE)
-        if affects_capture and (cause := self._redundancy.find_missing_redundancy()):
+        if affects_capture and (cause := await self._cells.find_missing_redundancy()):
             return cause
         nodes = self._membership.spec.list_nodes(kind)
         others = [node for node in nodes if node.server.name not in servers]

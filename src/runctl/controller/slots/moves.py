@@ -33,7 +33,7 @@ class MoveService:
         if unknown_slots := [slot for slot in request.slots if slot not in spec.slots_by_id]:
             raise RefusedError(f"slots {format_slots(unknown_slots)} are not in the configuration")
         if target is not None and target not in spec.servers_by_name:
-            raise RefusedError(f"server {target!r} is not in the configuration")
+            raise RefusedError(f"server {target!r} has no readout in the cell of slots {format_slots(request.slots)}")
         if target and (uncabled_slots := [slot for slot in request.slots if not spec.is_cabled(slot, target)]):
             raise RefusedError(
                 f"server {target} is not cabled to the front-end of slots {format_slots(uncabled_slots)}"

@@ -36,8 +36,8 @@ DISK_CONDITIONS = {
 }
 
 
-def classify_silent_disk(membership: Membership) -> DiskState:
-    return DiskState.DOWN if membership.is_silence_conclusive() else DiskState.UNKNOWN
+def classify_silent_disk(membership: Membership, member: Member) -> DiskState:
+    return DiskState.DOWN if membership.is_state_known(member) else DiskState.UNKNOWN
 
 
 def classify_disk(membership: Membership, directives: Directives, member: Member) -> DiskState:
@@ -45,7 +45,7 @@ def classify_disk(membership: Membership, directives: Directives, member: Member
     if member.node.name in directives.lost_nodes:
         return DiskState.LOST
     if not member.is_alive or report is None:
-        return classify_silent_disk(membership)
+        return classify_silent_disk(membership, member)
     if report.is_disk_failed:
         return DiskState.FAILED
     if report.is_data_link_down:

@@ -10,7 +10,7 @@ from runctl.model.extents import clip_extents
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MIN_TICK, to_ticks
-from runctl.node.controller_client import ControllerClient
+from runctl.node.cell_client import CellClient
 from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
 from runctl.sim.acknowledgements import read_acknowledged_alerts
 from runctl.sim.audit.digest import MachineDigest, digest_nodes, find_node_directories
@@ -29,11 +29,10 @@ MAX_ATTEMPT_COUNT = 3
 
 async def fetch_cluster_state(spec: ClusterSpec, credentials_directory: Path) -> ClusterState:
     network = TcpNetwork(read_keys(credentials_directory / CLUSTER_KEY_FILE))
-    addresses = [node.address for node in spec.list_nodes(NodeKind.CONTROLLER)]
     try:
         async with connect_store(spec, credentials_directory) as store:
             with contextlib.closing(PeerPool(network)) as peers:
-                return await read_cluster_state(store, ControllerClient(peers, addresses))
+                return await read_cluster_state(store, CellClient(peers, spec))
     except StoreUnavailableError as error:
         raise AuditError(f"cannot read the logs from etcd ({error}); restore its quorum first") from error
 

@@ -28,7 +28,8 @@ from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.leases import SlotRecord
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick
-from runctl.node.controller_client import ControllerClient
+from runctl.node.cell_client import CellClient
+from runctl.node.controller_client import DEFAULT_CALL_TIMEOUT_S
 from runctl.protocol.queries import GetLogLayouts, LogLayout
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.sim.audit.report import AuditError
@@ -54,12 +55,12 @@ class ClusterState:
     acknowledged_alerts: list[Alert] = field(default_factory=list)
 
 
-async def read_cluster_state(store: Store, controller: ControllerClient) -> ClusterState:
+async def read_cluster_state(store: Store, cells: CellClient) -> ClusterState:
     """Layouts, runs and dumps are read before the logs, so the logs are at least as recent while capture goes on."""
     layouts: list[LogLayout] = []
     # Without an active controller, only the traces show saves that are not committed.
     with contextlib.suppress(TransportError):
-        layouts = (await controller.call(GetLogLayouts())).layouts
+        layouts = (await cells.get_log_layouts(GetLogLayouts(), DEFAULT_CALL_TIMEOUT_S)).layouts
     runs, dumps = await read_table(store, RUNS), await read_table(store, DUMPS)
     entries, _ = await store.get_range(LIVE_PREFIX, compute_prefix_end(LIVE_PREFIX), timeout_s=READ_TIMEOUT_S)
     spec = _decode_table(entries, SPEC).get(SPEC.build_key())

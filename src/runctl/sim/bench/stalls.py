@@ -18,7 +18,6 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
-from runctl.model.identifiers import NodeKind
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import FaultKind
@@ -52,7 +51,7 @@ def inject_stalls(cluster: SimulatedCluster, seed: int) -> Iterator[list[Stall]]
 
 
 def _stall_until_input_ends(cluster: SimulatedCluster, generator: random.Random) -> list[Stall]:
-    controller_servers = [node.server for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
+    controller_servers = [node.server for node in cluster.spec.list_controllers()]
     stalls: list[Stall] = []
     while not any(select.select([sys.stdin], [], [], generator.uniform(*STALL_GAP_RANGE_S))):
         if len(stalls) % STALLS_PER_LISTING == 0:

@@ -4,7 +4,6 @@ from ipaddress import IPv4Network
 
 from runctl.agent.cache import FILE_NAME, AgentCache
 from runctl.agent.launcher import AgentSettings
-from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.sim.addresses import is_host_usable
 from runctl.sim.layout import ClusterLayout
@@ -25,7 +24,7 @@ class SpecWatcher:
 
     def find_extended_spec(self, spec: ClusterSpec) -> ClusterSpec | None:
         """Raise ValueError, once per change, if the new hardware has an address that cannot be simulated."""
-        for node in spec.list_nodes(NodeKind.CONTROLLER):
+        for node in spec.list_controllers():
             name = node.server.name
             directory = self._layout.servers_directory / name
             try:

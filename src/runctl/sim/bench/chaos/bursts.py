@@ -20,7 +20,7 @@ from runctl.api.errors import UnavailableError
 from runctl.api.schemas.dumps import DumpInfo, DumpState
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.processes import format_replica_name
-from runctl.model.spec import ClusterSpec, iterate_server_nodes
+from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, Tick, subtract_ranges, to_seconds, to_ticks
 from runctl.protocol.processes import ProcessState
 from runctl.sim.bench.chaos.monitor import format_time
@@ -163,7 +163,7 @@ class BurstScheduler(Scheduler):
         return self._spec.ring_depth_s - self._spec.dump.pretrigger_s + max(lead_range_s) + 0.5
 
     def _build_power_loss(self, server: str) -> Action:
-        nodes = frozenset(node.name for node in iterate_server_nodes(self._spec.servers_by_name[server]))
+        nodes = frozenset(node.name for node in self._spec.list_daemons(self._spec.servers_by_name[server]))
         impact = Impact(nodes, halted_nodes=nodes)
         duration_s = self._get_fault_duration_s(POWER_LOSS_LEAD_RANGE_S)
         return Action(FaultKind.POWER_LOSS, f"server/{server}", impact, duration_s)

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
+from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.sim.bench.chaos.tolerance import DATA_KINDS, Impact, combine_impacts, iterate_exceeded_limits
 from runctl.sim.faults import (
     DISK_CALL_KINDS,
@@ -279,7 +279,7 @@ def _list_target_nodes(spec: ClusterSpec, target: str) -> list[NodeSpec]:
     scope, _, name = target.partition("/")
     if scope in ("site", "rack", "server"):
         servers = (spec.servers_by_name[server] for server in select_servers(spec, target))
-        return [node for server in servers for node in iterate_server_nodes(server)]
+        return [node for server in servers for node in spec.list_daemons(server)]
     return [spec.nodes_by_name[name]] if scope == "process" and name in spec.nodes_by_name else []
 
 

@@ -75,7 +75,9 @@ def _are_sufficient(spec: ClusterSpec, kind: NodeKind, nodes: list[NodeSpec]) ->
     match kind:
         case NodeKind.ETCD:
             return len(nodes) >= compute_quorum(len(spec.list_nodes(kind)))
-        case NodeKind.CONTROLLER | NodeKind.API:
+        case NodeKind.CONTROLLER:
+            return {node.controlled_cell for node in nodes} == {None, *spec.cell_ids}
+        case NodeKind.API:
             return bool(nodes)
         case NodeKind.STORAGE:
             return _count_copy_domains(nodes) >= spec.replica_count

@@ -1,29 +1,26 @@
-"""Repairs a store that is older than the cluster, before any reconciler of the term acts on it.
+"""Repairs a cell's part of a store that is older than the cluster, before any reconciler of the term acts on it.
 
-Invariant: no number or epoch is used twice, and every stored tick ends up in a log. The counters are raised first. Each
-slot then gets one retired lease on all storage nodes, and the log reconciler rebuilds its logs as after any failover.
-The RECOVERY key exists from the first write to the last, so a successor repeats a recovery that was interrupted.
+Invariant: no epoch is used twice, and every stored tick ends up in a log. The run controller restores the schedule.
+Each slot then gets one retired lease on all storage nodes, and the log reconciler rebuilds its logs as after any
+failover. The cell's key in CELL_RECOVERIES exists until the last write, so a successor repeats an interrupted recovery.
 """
 
 import asyncio
 import contextlib
 import logging
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.batching import merge_transactions
-from runctl.controller.publisher import SCHEDULE_RECEIVERS
+from runctl.controller.cell.witness import CellWitness
 from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.log_facts import is_rebuilding
 from runctl.controller.slots.table import SlotTable
-from runctl.controller.store.rollback_detector import RollbackDetector
+from runctl.controller.store.rollback_detector import MAX_RECORD_COUNT
 from runctl.controller.term_store import TermStore
-from runctl.etcd.keys import DIRECTIVES, LOSSES, SPEC, STATE_PREFIX, Table, parse_log_key
-from runctl.etcd.process_tables import REPLICAS, RESTART
-from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
+from runctl.etcd.keys import CELL_RECOVERIES, LOSSES, RECOVERY, Table, parse_log_key
 from runctl.etcd.store import (
     ABSENT_REVISION,
     LIST_TIMEOUT_S,
@@ -33,33 +30,29 @@ from runctl.etcd.store import (
     Transaction,
 )
 from runctl.log.commit import MAX_CHANGE_COUNT
-from runctl.model.control import ControlRecord
-from runctl.model.formatting import format_tick
+from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
-from runctl.model.identifiers import Epoch, NodeKind, SlotId, Stream
+from runctl.model.identifiers import CellId, Epoch, NodeKind, SlotId, Stream
 from runctl.model.leases import LogState, build_recovered_record
-from runctl.model.run_state_cache import RecordT, merge_records
+from runctl.model.run_state_cache import RecordT
+from runctl.model.schedule import Exclusion, Schedule
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MAX_TICK
 from runctl.node.signals import Signal
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
-from runctl.protocol.membership import GetRunStateCache
 from runctl.protocol.storage import GetInventory
-from runctl.runs.change import ControlChange
-from runctl.runs.restoration import compute_rebuild_tick, settle_record, skip_used_numbers
-from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
+from runctl.runs.coverage import derive_schedule, get_group_slots, list_record_modules
+from runctl.runs.tables import DUMPS, RUNS
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
 
 logger = logging.getLogger(__name__)
 
-# The evidence that the store is older.
-RECOVERY = Table(STATE_PREFIX + "recovery", str)
 # A controller that is down may have seen later versions of a slot's record, so this many are skipped.
 SKIPPED_VERSION_COUNT = 2**20
 QUERY_TIMEOUT_S = 1.0
-# All daemons remember about the same run state, so only this many are asked for it.
-MAX_CACHE_SOURCE_COUNT = 32
 # How long the recovery waits for the epochs of storage nodes that it could do without.
 ABSENT_STORAGE_TIMEOUT_S = 3.0
 
@@ -78,15 +71,18 @@ async def call_members(members: Iterable[Member], request: Request[ReplyT]) -> d
 
 
 @dataclass(eq=False)
-class StoreRecovery:
+class CellRecovery:
+    _cell: CellId
     _store: TermStore
     _membership: Membership
     _table: SlotTable
     _router: Router
-    _detector: RollbackDetector
+    _detector: CellWitness
 
     def __post_init__(self) -> None:
-        self._marker = self._store.mirror.get_view(RECOVERY)
+        self._requests = self._store.mirror.get_view(RECOVERY)
+        self._orders = self._store.mirror.get_view(CELL_RECOVERIES)
+        self._order_key = CELL_RECOVERIES.build_key(self._cell)
         self._evidence: str | None = None
         self._is_in_progress = False
         self._returned_members: dict[str, Member] = {}
@@ -95,32 +91,78 @@ class StoreRecovery:
 
     async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
-        self._evidence = self._marker.get() or await self._detector.confirm_regression()
-        if self._evidence is None and self._detector.has_seen_active_controller:
-            return
-        self._is_in_progress = True
-        self._router.add(CheckDeclareLost, self._check_declaration)
-        activate()
-        self._evidence = self._evidence or await self._find_unrecorded_epoch(self._list_storage_members())
-        if evidence := self._evidence:
-            logger.warning("recovering an older store: %s", evidence)
-            await self._collect_run_state_caches()
-            while not await self._restore_control(evidence):
-                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
-            self._store.record_event("store_older", f"etcd is older than the cluster: {evidence}")
-            deadline = asyncio.get_running_loop().time() + ABSENT_STORAGE_TIMEOUT_S
-            while not await self._retire_leases(deadline):
-                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
-            await self._restore_losses()
-            while self._marker.get():
-                await self._store.commit(
-                    Transaction({RECOVERY.prefix: self._marker.get_revision()}, deletes=[RECOVERY.prefix])
-                )
-            self._store.record_event(
-                "store_recovered", "raised all numbers and epochs; the logs are rebuilt from storage"
-            )
+        self._evidence = await self._detector.confirm_regression() or self._get_stored_evidence()
+        if self._evidence or not self._detector.has_seen_active_controller:
+            self._is_in_progress = True
+            self._router.add(CheckDeclareLost, self._check_declaration)
+            activate()
+            self._evidence = self._evidence or await self._find_unrecorded_epoch(self._list_storage_members())
+            self._evidence = self._evidence or self._get_stored_evidence()
+        if self._evidence:
+            logger.warning("recovering an older store: %s", self._evidence)
+            await self._wait_for_order(self._evidence)
+        self._store.guards[self._order_key] = self._orders.get_revision(self._cell)
+        self._orders.listeners.append(self._observe_order)
+        if self._evidence:
+            await self._recover_slots()
         self._is_in_progress = False
         self._detector.has_seen_active_controller = True
+
+    async def fetch_history_schedule(self) -> Schedule:
+        """Return what the recent runs and dumps requested, so that a rebuilt log lists their holes as losses."""
+        while any(map(is_rebuilding, self._table.records.values())):
+            try:
+                runs, dumps = await self._read_recent_records(RUNS), await self._read_recent_records(DUMPS)
+            except StoreUnavailableError:
+                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+                continue
+            history = ControlRecord(
+                runs={run.number: run for run in runs if run.stop_tick != MAX_TICK},
+                dumps={dump.number: dump for dump in dumps},
+            )
+            exclusions = tuple(
+                replace(exclusion, stop_tick=min(exclusion.stop_tick, record.stop_tick))
+                for record in history.list_records()
+                for exclusion in (*record.exclusions, _exclude_later_slots(record, self._membership.spec.slots))
+                if exclusion.slots
+            )
+            return derive_schedule(replace(history, exclusions=exclusions))
+        return Schedule()
+
+    async def _read_recent_records(self, table: Table[RecordT]) -> list[RecordT]:
+        entries, _ = await self._store.etcd.get_range(
+            table.prefix, table.prefix_end, limit=MAX_RECORD_COUNT, descending=True, timeout_s=LIST_TIMEOUT_S
+        )
+        return [table.decode(value) for _, value, _ in reversed(entries) if value]
+
+    def _get_stored_evidence(self) -> str | None:
+        return self._orders.get(self._cell) or self._requests.get()
+
+    async def _request_recovery(self, evidence: str) -> None:
+        compares = {RECOVERY.prefix: ABSENT_REVISION, self._order_key: ABSENT_REVISION}
+        await self._store.commit(Transaction(compares, {RECOVERY.prefix: RECOVERY.encode(evidence)}))
+
+    async def _wait_for_order(self, evidence: str) -> None:
+        """Wait until the run controller has restored the schedule. An older one would skip requested ticks."""
+        while self._orders.get(self._cell) is None or not self._detector.is_run_state_current():
+            if self._get_stored_evidence() is None:
+                await self._request_recovery(evidence)
+            await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+
+    def _observe_order(self, key: str, _old: str | None, evidence: str | None) -> None:
+        """Another controller has found that the store is older, so the next term must recover this cell too."""
+        if evidence and key == self._order_key:
+            self._store.is_rolled_back = True
+
+    async def _recover_slots(self) -> None:
+        deadline = asyncio.get_running_loop().time() + ABSENT_STORAGE_TIMEOUT_S
+        while not await self._retire_leases(deadline):
+            await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+        await self._restore_losses()
+        while self._orders.get(self._cell):
+            await self._store.commit(Transaction({}, deletes=[self._order_key]))
+        self._store.guards[self._order_key] = ABSENT_REVISION
+        self._store.record_event("store_recovered", "raised all numbers and epochs; the logs are rebuilt from storage")
 
     async def run(self) -> None:
         """End the term if a storage node that returns shows that the store is older. The next term recovers it."""
@@ -128,8 +170,7 @@ class StoreRecovery:
             await self._node_returned.wait()
             members, self._returned_members = self._returned_members.values(), {}
             if evidence := await self._find_unrecorded_epoch(members):
-                puts = {RECOVERY.prefix: RECOVERY.encode(evidence)}
-                await self._store.commit(Transaction({RECOVERY.prefix: ABSENT_REVISION}, puts))
+                await self._request_recovery(evidence)
                 self._store.is_rolled_back = True
 
     def _observe_member(self, member: Member) -> None:
@@ -144,85 +185,6 @@ class StoreRecovery:
                 if epoch > (stored_epoch := self._table.get_record(slot).last_epoch):
                     return f"it has epoch {stored_epoch} of slot {slot}, but {node} has seen {epoch}"
         return None
-
-    async def _collect_run_state_caches(self) -> None:
-        """This controller may have been down, or its disk may have gone back together with etcd's."""
-        members = [member for kind in SCHEDULE_RECEIVERS for member in self._membership.list_members(kind)]
-        # An agent's cache survives its restart.
-        members.sort(
-            key=lambda member: (member.is_reachable, member.marks.schedule_version, member.node.kind is NodeKind.AGENT)
-        )
-        reports = await call_members(members[-MAX_CACHE_SOURCE_COUNT:], GetRunStateCache())
-        self._detector.add_run_state_caches(report.cache for report in reports.values())
-
-    async def _restore_control(self, evidence: str) -> bool:
-        """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""
-        mirror, seen = self._store.mirror, self._detector.state
-        stored = self._store.control
-        revisions = mirror.get_view(CONTROL).get_revision(), mirror.get_view(SPEC).get_revision()
-        change = ControlChange(stored, self._membership.spec, None, self._store.controller_name)
-        change.control = max(seen.control, stored, key=lambda control: control.schedule_version)
-        if change.control.schedule_version < seen.marks.schedule_version:
-            change.add_event(
-                "run_records_lost",
-                "no daemon remembers the transitions after "
-                f"{format_tick(change.control.last_tick, change.spec.utc_offset_s)}; their data is kept "
-                "and archived, but check the state of each partition with `runctl status`",
-            )
-        skip_used_numbers(change, seen.marks)
-        try:
-            puts = await self._settle_records(RUNS, merge_records(stored.runs, seen.runs.values()), change.control)
-            puts |= await self._settle_records(DUMPS, merge_records(stored.dumps, seen.dumps.values()), change.control)
-        except StoreUnavailableError as error:
-            logger.warning("cannot read the registry of the older store: %s", error)
-            return False
-        if self._marker.get() is None:
-            # A node that the older store declares lost may have been readmitted since.
-            puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(self._store.directives, lost_nodes=()))
-        puts |= self._build_spec_puts()
-        puts[RECOVERY.prefix] = RECOVERY.encode(evidence)
-        puts[REBUILD.prefix] = REBUILD.encode(compute_rebuild_tick(stored, mirror.get_view(REBUILD).get()))
-        # Declared processes are placed again, with epochs that derive from this term.
-        deletes = [RESTART.prefix, *self._store.mirror.get_view(REPLICAS).values]
-        transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])
-        outcome = (await self._store.commit(transaction)).outcome
-        logger.info("the commit that restores the control record has outcome=%s", outcome.name)
-        return outcome is Outcome.APPLIED
-
-    def _build_spec_puts(self) -> dict[str, bytes]:
-        """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
-        spec = self._membership.spec
-        # A cluster with anything to recover has had a spec, even if only storage's epochs are left to show it. No
-        # lease is granted while the store has none.
-        seen_generation = max(1, self._detector.state.marks.spec_generation)
-        stored = self._store.mirror.get_view(SPEC).get()
-        if (stored.generation if stored else 0) >= seen_generation:
-            return {}
-        if spec.generation < seen_generation:
-            spec = replace(spec, generation=seen_generation + 1)
-        changes = ["recovered without its file; apply the file again"]
-        record = ConfigRecord(
-            generation=spec.generation, time=time.time(), operator=self._store.controller_name, changes=changes
-        )
-        return {SPEC.prefix: SPEC.encode(spec), CONFIGS.build_key(spec.generation): CONFIGS.encode(record)}
-
-    async def _settle_records(
-        self, table: Table[RecordT], records: dict[int, RecordT], control: ControlRecord
-    ) -> dict[str, bytes]:
-        """Return the puts for those of `records` that have left `control` but are not final in the registry."""
-        unsettled = {(type(record), record.number) for record in control.list_records()}
-        ended = {
-            table.build_key(record.number): record
-            for record in records.values()
-            if (type(record), record.number) not in unsettled
-        }
-        # A run whose stop nobody remembers must not claim ticks that may never have been captured.
-        end_tick = self._store.control.last_tick
-        return {
-            key: table.encode(settle_record(ended[key], end_tick))
-            for key, value, _ in (await self._store.etcd.get_keys(list(ended), LIST_TIMEOUT_S)).entries
-            if value is None or not table.decode(value).is_settled
-        }
 
     def _list_storage_members(self) -> list[Member]:
         return self._membership.list_members(NodeKind.STORAGE)
@@ -301,3 +263,11 @@ class StoreRecovery:
         if names := [node.name for node in nodes if request.server in (node.server.name, node.disk_name)]:
             return LossEstimate(names, sorted(self._membership.spec.slots_by_id))
         raise RefusedError(f"{request.server!r} is not one of the storage servers that the recovery of etcd waits for")
+
+
+def _exclude_later_slots(record: CaptureRecord, slots: Iterable[SlotSpec]) -> Exclusion:
+    """A window covers whole modules, which may have gained slots since `record` ended."""
+    is_dump, modules = isinstance(record, DumpRecord), list_record_modules(record)
+    covered = frozenset(slot.slot for slot in slots if is_dump or slot.module in modules)
+    later_slots = covered.difference(*map(get_group_slots, record.slot_groups))
+    return Exclusion(slots=later_slots, start_tick=record.start_tick, applies_to_dumps=is_dump)

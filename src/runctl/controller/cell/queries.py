@@ -1,42 +1,27 @@
-"""Answers to questions about health, slots, servers and logs."""
+"""Answers to questions about slots and logs."""
 
 import asyncio
-from collections.abc import Callable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from runctl.controller.lag import LagEstimator
-from runctl.controller.schedule_lag import ScheduleLagMonitor
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_unreachable_nodes
-from runctl.controller.slots.capacity import list_owned_slots
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
-from runctl.controller.term_store import TermStore
 from runctl.controller.throttling import QueryThrottle
 from runctl.frontend.clock import DetectorClock
 from runctl.model.extents import Extent
-from runctl.model.followers import FollowerStatus
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.health import Condition
-from runctl.model.identifiers import FRONTEND_STREAMS, NodeKind, SlotId, Stream
+from runctl.model.identifiers import FRONTEND_STREAMS, SlotId, Stream
 from runctl.model.leases import WriterRole
-from runctl.model.outcomes import OutcomeTracker
-from runctl.model.spec import NodeSpec, ServerSpec, SlotSpec, iterate_server_nodes
+from runctl.model.spec import SlotSpec
 from runctl.model.ticks import Tick, clip_ranges
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import (
-    GetHealth,
     GetLogLayouts,
-    GetServers,
     GetSlots,
-    HealthReport,
     LogLayout,
     LogLayoutList,
-    ServerState,
-    ServerStatus,
-    ServerStatusList,
     SlotStatus,
     SlotStatusList,
 )
@@ -46,133 +31,10 @@ from runctl.transport.connection import Connection, Router
 # Less than the default timeout of ControllerClient.call.
 FIRST_REPORT_TIMEOUT_S = 1.5
 FIRST_REPORT_POLL_INTERVAL_S = 0.05
-# With the election before it, less than the time that `status` waits for a controller.
-FIRST_HEALTH_TIMEOUT_S = 0.6
-ASSESSED_SLOTS_PER_S = 5000
 
 
 def _find_owner(membership: Membership, table: SlotTable, slot: SlotId) -> Member | None:
     return membership.find_writer_member(table.get_record(slot).owner)
-
-
-@dataclass(eq=False)
-class HealthQueries:
-    _store: TermStore
-    _membership: Membership
-    _progress: ProgressTable
-    _clock: DetectorClock
-    _node: NodeSpec
-    _lag: LagEstimator
-    _outcomes: OutcomeTracker
-    _schedule_lag: ScheduleLagMonitor
-    _follower_statuses: list[FollowerStatus]
-    _list_conditions: Callable[[], list[Condition]]
-
-    def __post_init__(self) -> None:
-        self._get_time = asyncio.get_running_loop().time
-        self._start_time = self._get_time()
-        self._health_report: HealthReport | None = None
-        self._health_inputs: tuple[object, ...] = ()
-        self._health_expiry_time = 0.0
-
-    def add_handlers(self, router: Router) -> None:
-        router.add(GetHealth, self._get_health)
-
-    async def _get_health(self, _connection: Connection, request: GetHealth) -> HealthReport:
-        """A slot is `degraded` until it has reported in this term, which an ordinary failover need not show."""
-        self._schedule_lag.observe_version(request.schedule_version)
-        deadline, outcomes = self._start_time + FIRST_HEALTH_TIMEOUT_S, self._outcomes
-        while self._get_time() < deadline and not outcomes.has_observed_slots(self._membership.spec.slots_by_id.keys()):
-            await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
-        # It needs no throttle, because each API server shares one request among all its clients.
-        return self._get_health_report()
-
-    def _get_health_report(self) -> HealthReport:
-        """A report is reused for a time that grows with its cost, unless a command intervenes."""
-        now, timing = self._get_time(), self._membership.timing
-        inputs = self._membership.spec, self._store.directives, self._store.control, self._store.is_reachable
-        if self._health_report is None or now >= self._health_expiry_time or inputs != self._health_inputs:
-            self._health_report, self._health_inputs = self._build_health_report(), inputs
-            self._health_expiry_time = now + min(
-                timing.progress_interval_s / 2, len(inputs[0].slots) / ASSESSED_SLOTS_PER_S
-            )
-        return replace(self._health_report, present_tick=self._clock.get_present_tick())
-
-    def _build_health_report(self) -> HealthReport:
-        spec = self._membership.spec
-        max_unsaved_age_s, min_ring_headroom_s = self._lag.estimate_lag(spec.slots_by_id)
-        storage_reports = [member.storage_report for member in self._membership.list_members(NodeKind.STORAGE)]
-        return HealthReport(
-            controller_server=self._node.server.name,
-            term=self._store.term,
-            observed_generation=spec.generation,
-            present_tick=self._clock.get_present_tick(),
-            conditions=self._list_conditions(),
-            bytes_per_s=sum(map(self._progress.get_rate, self._lag.list_reporting_slots(spec.slots_by_id))),
-            max_unsaved_age_s=max_unsaved_age_s,
-            min_ring_headroom_s=min_ring_headroom_s,
-            stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
-            followers=self._follower_statuses,
-        )
-
-
-@dataclass(eq=False)
-class ServerQueries:
-    _store: TermStore
-    _membership: Membership
-    _table: SlotTable
-    _list_drain_blockers: Callable[[str], list[str]]
-
-    def add_handlers(self, router: Router) -> None:
-        router.add(GetServers, QueryThrottle(self._list_servers))
-
-    def _list_servers(self, _request: GetServers) -> ServerStatusList:
-        live_servers = self._membership.list_live_servers()
-        servers = [
-            self._describe_server(server, server.name in live_servers) for server in self._membership.spec.servers
-        ]
-        if idle := [
-            server
-            for server in servers
-            if server.state is ServerState.READY and server.slot_capacity and not server.slot_count
-        ]:
-            busy_servers = {server.name for server in servers if server.slot_count > 1}
-            cablings = {
-                self._membership.spec.cabled_servers.get(slot)
-                for slot in self._membership.spec.slots_by_id
-                if (owner := _find_owner(self._membership, self._table, slot))
-                and owner.node.server.name in busy_servers
-            }
-            for server in idle:
-                server.is_rebalance_target = any(cabled is None or server.name in cabled for cabled in cablings)
-        return ServerStatusList(servers)
-
-    def _describe_server(self, server: ServerSpec, is_live: bool) -> ServerStatus:
-        nodes = iterate_server_nodes(server)
-        readouts = [self._membership.members[node.name] for node in nodes if node.kind is NodeKind.READOUT]
-        slot_count = sum(len(list_owned_slots(self._table, member)) for member in readouts)
-        is_draining = server.name in self._store.directives.draining_servers
-        is_drained = is_draining and not self._list_drain_blockers(server.name)
-        if not is_live or (readouts and not any(member.is_reachable for member in readouts)):
-            # A readout process that sends heartbeats is about to reconnect.
-            if not self._membership.is_silence_conclusive() or any(member.is_alive for member in readouts):
-                state = ServerState.UNKNOWN
-            else:
-                state = ServerState.OFF if is_drained else ServerState.DOWN
-        elif is_draining:
-            state = ServerState.DRAINED if is_drained else ServerState.DRAINING
-        else:
-            state = ServerState.PROBATION if self._membership.is_in_backoff(server.name) else ServerState.READY
-        return ServerStatus(
-            name=server.name,
-            site=server.site,
-            rack=server.rack,
-            row=server.row,
-            roles=list(server.roles),
-            state=state,
-            slot_capacity=server.slot_capacity,
-            slot_count=slot_count,
-        )
 
 
 @dataclass(eq=False)

@@ -1,4 +1,4 @@
-"""Stores samples of the data rate and the ring headroom, and an event with the lowest headroom of each failover."""
+"""Follows the lowest ring headroom, and records it in an event for each failover."""
 
 import asyncio
 import math
@@ -10,26 +10,21 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
-from runctl.etcd.shift_tables import SAMPLES, SampleRecord
-from runctl.etcd.store import ABSENT_REVISION, Transaction
-from runctl.frontend.clock import DetectorClock
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId
 from runctl.model.leases import SlotRecord
-from runctl.model.ticks import to_seconds
 from runctl.protocol.leases import ReportProgress
 
-SAMPLE_INTERVAL_S = 5.0
+CHECK_INTERVAL_S = 5.0
 _NO_MINIMUM = float("inf"), 0.0
 
 
 @dataclass(eq=False)
-class TrendRecorder:
+class HeadroomRecorder:
     _store: TermStore
     _membership: Membership
     _table: SlotTable
     _progress: ProgressTable
-    _clock: DetectorClock
     _lag: LagEstimator
 
     def __post_init__(self) -> None:
@@ -43,8 +38,8 @@ class TrendRecorder:
     async def run(self) -> None:
         membership = self._membership
         while True:
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
-            self._store_sample()
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            self._include_overdue_slots()
             # By then, a slot that has not recovered has no headroom left.
             if self._failover and membership.clock.time - self._failover.start_time > membership.spec.ring_depth_s:
                 self._record_failover(self._failover)
@@ -97,15 +92,13 @@ class TrendRecorder:
             min_ring_headroom_s=headroom_s,
         )
 
-    def _store_sample(self) -> None:
-        """While nothing can be stored, the minimum carries over to the next sample. It leaves out unknown lags."""
-        slots = self._membership.spec.slots_by_id
-        if known_slots := list(filter(self._lag.is_known, slots)):
+    def take_lowest_headroom(self) -> float | None:
+        """Return the lowest headroom since the previous call. It leaves out unknown lags."""
+        headroom_s, self._min_headroom_s = self._min_headroom_s, math.inf
+        return headroom_s if headroom_s < math.inf else None
+
+    def _include_overdue_slots(self) -> None:
+        """A slot whose writers are silent loses headroom that no report shows."""
+        if known_slots := list(filter(self._lag.is_known, self._membership.spec.slots_by_id)):
             headroom_s = self._lag.estimate_lag(known_slots).ring_headroom_s
             self._min_headroom_s = min(self._min_headroom_s, math.inf if headroom_s is None else headroom_s)
-        if self._store.is_reachable and self._min_headroom_s < math.inf and (tick := self._clock.get_present_tick()):
-            time_s = to_seconds(tick) - self._membership.spec.utc_offset_s
-            sample = SampleRecord(time_s, sum(map(self._progress.get_rate, slots)), self._min_headroom_s)
-            key = SAMPLES.build_key(int(sample.time * 1e6))
-            self._store.batches.submit(Transaction({key: ABSENT_REVISION}, {key: SAMPLES.encode(sample)}))
-            self._min_headroom_s = float("inf")

@@ -8,13 +8,10 @@ from functools import partial
 from runctl.controller.periodic_records import RecordUpdate
 from runctl.controller.servers.membership import Membership
 from runctl.frontend.clock import DetectorClock
-from runctl.model.live_time import Finding, LiveSegment, LiveState, ReadinessSummary
+from runctl.model.live_time import LiveSegment, LiveState, ReadinessSummary
 from runctl.model.ticks import MAX_TICK, Tick
-from runctl.runs.live_time import SUMMARY_INTERVAL_S, LiveTimeTracker
+from runctl.runs.live_time import SUMMARY_INTERVAL_S, LiveTimeTracker, mark_unknown
 from runctl.runs.live_time_records import DAY_TICKS, LIVE_TIME, clip_segments, extend_record, get_day_start
-
-# These follow from etcd's records, and not from what the controller hears.
-CONFIGURED_STATES = (LiveState.FOLLOWER_IDLE, LiveState.SLOTS_EXCLUDED, LiveState.UNWATCHED)
 
 
 @dataclass(eq=False)
@@ -44,10 +41,7 @@ class LiveTimeRecorder:
 
     def _collect_summaries(self, present_tick: Tick) -> list[ReadinessSummary]:
         summaries = [build_summary(present_tick) for build_summary in self._summary_sources]
-        if self._membership.is_silence_conclusive():
-            return summaries
-        # This controller is cut off or starved, so slots and followers that look failed may be working.
-        return [summary._replace(findings=list(map(_mark_unknown, summary.findings))) for summary in summaries]
+        return summaries if self._membership.is_silence_conclusive() else list(map(mark_unknown, summaries))
 
     def list_keys(self) -> list[str]:
         """Return the key of the oldest day that has uncommitted segments."""
@@ -65,9 +59,3 @@ class LiveTimeRecorder:
 
     def _discard_segments(self, committed_tick: Tick) -> None:
         self._uncommitted = clip_segments(self._uncommitted, committed_tick, MAX_TICK)
-
-
-def _mark_unknown(finding: Finding) -> Finding:
-    if finding.state in CONFIGURED_STATES:
-        return finding
-    return Finding(LiveState.UNKNOWN, "", finding.start_tick, finding.end_tick)

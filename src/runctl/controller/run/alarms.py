@@ -2,20 +2,20 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.visibility import RECONNECT_TIMEOUT_S
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.controller.watchdog import Watchdog
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.alarms import (
+    CELL_UNAVAILABLE_KEY,
     OUTAGE_KEYS,
     RACK_KEY_PREFIX,
     VISIBILITY_KEYS,
@@ -23,7 +23,7 @@ from runctl.model.alarms import (
     advance_alarm,
 )
 from runctl.model.consequences import ConsequenceTracker
-from runctl.model.health import Condition
+from runctl.model.health import Condition, merge_conditions
 from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.node.webhook import post_alarm
 
@@ -41,12 +41,9 @@ WEBHOOK_RETRY_INTERVAL_S = 5.0
 class AlarmReconciler:
     _store: TermStore
     _membership: Membership
-    _table: SlotTable
-    _progress: ProgressTable
+    _cells: CellMonitor
     _watchdog: Watchdog
     _list_conditions: Callable[[], list[Condition]]
-    # These raise alarms but do not affect health.
-    _list_loss_conditions: Callable[[], Iterable[Condition]]
 
     def __post_init__(self) -> None:
         self._alarms = self._store.mirror.get_view(ALARMS)
@@ -71,10 +68,11 @@ class AlarmReconciler:
                     await self._reconcile_alarms()
 
     async def _wait_for_first_boot(self) -> None:
-        if not self._table.records:
+        if self._store.term == 1:
             for _ in range(round(FIRST_BOOT_TIMEOUT_S / SCAN_INTERVAL_S)):
                 await asyncio.sleep(SCAN_INTERVAL_S)
-                if self._progress.reports.keys() >= self._membership.spec.slots_by_id.keys():
+                summaries = self._cells.list_current_summaries().values()
+                if sum(summary.has_all_reports for summary in summaries) == len(self._cells.cell_ids):
                     break
 
     async def _reconcile_alarms(self) -> None:
@@ -89,6 +87,8 @@ class AlarmReconciler:
             self._reconnect_deadline = self._membership.clock.time + RECONNECT_TIMEOUT_S
         if self._membership.clock.time < self._reconnect_deadline or not self._membership.is_silence_conclusive():
             conditions = self._retain_raised_conditions(conditions)
+        else:
+            conditions = self._retain_unknown_cells(conditions)
         for condition in self._list_loss_conditions():
             # Health knows of losses that are not committed yet.
             if not conditions.get(condition.key, condition).exceeds_condition(condition):
@@ -98,6 +98,25 @@ class AlarmReconciler:
         self._mismatch_counts = {key: self._mismatch_counts.get(key, 0) + 1 for key in keys}
         if self._store.is_reachable:
             await asyncio.gather(*(self._reconcile_alarm(key, conditions.get(key)) for key in keys))
+
+    def _list_loss_conditions(self) -> list[Condition]:
+        """These raise alarms but do not affect health."""
+        summaries = self._cells.list_current_summaries().values()
+        conditions = merge_conditions(condition for summary in summaries for condition in summary.loss_conditions)
+        return [*(losses.build_condition() for losses in self._cells.join_losses().values()), *conditions]
+
+    def _retain_unknown_cells(self, conditions: dict[str, Condition]) -> dict[str, Condition]:
+        """A cell that cannot judge its servers raises no alarm about them, and its silence clears none."""
+        summaries = self._cells.list_current_summaries().values()
+        conclusive = [summary for summary in summaries if summary.is_silence_conclusive]
+        if len(conclusive) == len(self._cells.cell_ids):
+            return conditions
+        doubtful_keys = {condition.key for summary in summaries for condition in summary.conditions}
+        doubtful_keys -= {condition.key for summary in conclusive for condition in summary.conditions}
+        confirmed = {key: condition for key, condition in conditions.items() if key not in doubtful_keys}
+        retained = self._retain_raised_conditions(conditions)
+        retained.pop(CELL_UNAVAILABLE_KEY, None)
+        return retained | confirmed
 
     def _retain_raised_conditions(self, conditions: dict[str, Condition]) -> dict[str, Condition]:
         """While the state of the cluster is unknown, only the alarms that say why are raised or cleared."""

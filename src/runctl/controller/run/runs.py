@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from runctl.controller.alerts import AlertRecorder
 from runctl.controller.processes.transition_reports import ProcessFailure, TransitionReports
-from runctl.controller.record_closer import RecordCloser
+from runctl.controller.run.record_closer import RecordCloser
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.controller.watchdog import Watchdog
@@ -64,7 +64,7 @@ class RunReconciler:
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
                 with self._watchdog.monitor_pass("runs"):
                     await self._wait_for_state_file()
-                    await self._store.commit(self._closer.losses.build_transaction(change, *revisions))
+                    await self._store.commit(self._closer.build_transaction(change, *revisions))
             await self._changed.wait(self._compute_timeout(change))
 
     def _compute_timeout(self, change: ControlChange) -> float:

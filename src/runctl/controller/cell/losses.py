@@ -1,33 +1,21 @@
-"""Reports the loss index in alarms and events.
+"""Summarizes the cell's loss index for alarms and events."""
 
-Invariant: the transaction that closes a run or dump with losses also stores their alarm, so no change of controller
-can drop it.
-"""
-
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass
-
-from msgspec.structs import replace
 
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.etcd.shift_tables import ALARMS
-from runctl.etcd.store import Transaction
-from runctl.model.alarms import advance_alarm
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord
-from runctl.model.gaps import Gap, GapReason, intersect_gaps
+from runctl.model.gaps import Gap, GapReason, LogGap, intersect_gaps
 from runctl.model.health import Condition, Health, format_slots
 from runctl.model.identifiers import FRONTEND_STREAMS, SlotId
+from runctl.model.losses import LossSummary, summarize_losses
 from runctl.model.ticks import MIN_TICK, Tick
-from runctl.runs.accounting import LogGap
-from runctl.runs.change import ControlChange
 from runctl.runs.coverage import compute_coverage
-from runctl.runs.losses import LossSummary
 
-CLOSING_EVENT_KINDS = ("run_stopped", "run_settled", "dump_ended", "dump_settled")
 STORAGE_LOSS_KEY = "data_lost/storage"
 
 
@@ -46,30 +34,6 @@ class LossReporter:
             self._observe_loss(key, loss, loss)
         self._table.losses.view.listeners.append(self._observe_loss)
 
-    def build_transaction(self, change: ControlChange, control_revision: int, spec_revision: int) -> Transaction:
-        """Return the transaction of `change`, with the losses of the records that it closes."""
-        compares, puts = {}, {}
-        for index, event in enumerate(list(change.events)):
-            if event.kind not in CLOSING_EVENT_KINDS:
-                continue
-            runs = [run for number, run in change.control.runs.items() if number == event.run_number]
-            dumps = [dump for number, dump in change.control.dumps.items() if number == event.dump_number]
-            summary = self._summarize_losses((runs or dumps)[0])
-            if not summary.slots:
-                continue
-            message = f"{event.message}; it {summary.describe_loss()}"
-            change.events[index] = replace(event, message=message, slots=summary.slots)
-            condition = summary.build_condition()
-            old = self._alarms.get(condition.key)
-            new = advance_alarm(old, condition, time.time(), change.spec.alarm_webhook_url is not None)
-            assert new is not None
-            key = ALARMS.build_key(condition.key)
-            compares[key], puts[key] = self._alarms.get_revision(condition.key), ALARMS.encode(new)
-            if old is None or old.change_count != new.change_count:
-                change.add_event("alarm_raised", f"{condition.key}: {condition.cause}")
-        transaction = change.build_transaction(control_revision, spec_revision)
-        return Transaction({**transaction.compares, **compares}, {**transaction.puts, **puts})
-
     def _observe_loss(self, key: str, old: Gap | None, loss: Gap | None) -> None:
         log = slot, stream = parse_log_key(LOSSES, key)
         if loss and stream in FRONTEND_STREAMS:
@@ -83,12 +47,13 @@ class LossReporter:
             if end_tick > record.start_tick and (coverage := compute_coverage(record, slot).get(stream)):
                 indexed = self._table.losses.list_losses(slot, stream, record.start_tick, record.stop_tick)
                 losses += [LogGap(slot, stream, gap) for gap in intersect_gaps(indexed, coverage.requested)]
-        return LossSummary(record, losses)
+        return summarize_losses(record, losses)
+
+    def list_summaries(self) -> list[LossSummary]:
+        """Return the losses of the runs and dumps that are not settled."""
+        return [summary for summary in map(self._summarize_losses, self._store.control.list_records()) if summary.slots]
 
     def list_conditions(self) -> Iterator[Condition]:
-        for summary in map(self._summarize_losses, self._store.control.list_records()):
-            if summary.slots:
-                yield summary.build_condition()
         alarm = self._alarms.get(STORAGE_LOSS_KEY)
         alarmed_slots = alarm.condition.slots if alarm and not alarm.acknowledged_by else ()
         self._storage_lost_slots.difference_update(alarmed_slots)

@@ -1,0 +1,88 @@
+"""The process of a cell's controller. To the run controllers it is one more daemon."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+
+from runctl.controller.cell.term import CellTerm
+from runctl.controller.cell.witness import CellWitness
+from runctl.controller.election import PeerHeartbeat
+from runctl.controller.process import Controller
+from runctl.controller.store.rollback_detector import ObservedState
+from runctl.controller.term import ActiveTerm
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import EXTENTS, find_key_slot
+from runctl.etcd.store import Store
+from runctl.model.identifiers import CellId
+from runctl.model.slot_ranges import SlotRanges
+from runctl.model.spec import FIRST_CELL, ClusterSpec
+from runctl.node.context import NodeContext
+from runctl.node.link import ControllerLink
+from runctl.protocol.cells import STANDBY_HOLD_S, CellSummary, GetCellSummary
+from runctl.protocol.membership import NOT_ACTIVE, NodeExit, StorageReport
+from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError
+
+# Longer than the commit that wins a term.
+CAMPAIGN_STAGGER_S = 0.1
+
+
+class CellController(Controller[CellWitness]):
+    def __init__(self, node: NodeContext, store: Store, state: ObservedState, cell: CellId) -> None:
+        self._cell = cell
+        self._mirrored_slots: SlotRanges | None = None
+        super().__init__(node, store, lambda mirror: CellWitness(mirror, state))
+        # A standby decodes the large tables as they change, so that taking over does not have to.
+        self._mirror.get_view(EXTENTS)
+        self.add(StorageReport, self._membership.record_storage_report)
+        router = Router()
+        router.add(NodeExit, self._membership.record_exit)
+        router.add(GetCellSummary, self._get_summary)
+        self._link = ControllerLink(node, router)
+
+    def _create_term(self, term: int, record_message: Callable[[], None]) -> ActiveTerm:
+        store = TermStore(self._mirror, term, self._node.node.name, self._cell)
+        return CellTerm(self._node, store, self._membership, self._clock, record_message, self.rollback_detector)
+
+    async def _run_background_tasks(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._link.run())
+            # The spec that this process started with can be older than the store's, and name other slots.
+            await self._mirror.wait_for_revision(1)
+            self._mirror_own_slots()
+
+    def _apply_spec(self, _key: str, _old: ClusterSpec | None, spec: ClusterSpec | None) -> None:
+        super()._apply_spec(_key, _old, spec)
+        if self._mirror.revision:
+            self._mirror_own_slots()
+
+    def _mirror_own_slots(self) -> None:
+        cells = self._membership.cluster_spec.cells
+        slot_ranges = cells[self._cell].slot_ranges if self._cell < len(cells) else ()
+        if slot_ranges != self._mirrored_slots:
+            self._mirrored_slots, cells_by_slot = slot_ranges, self._membership.cluster_spec.cells_by_slot
+
+            def is_mirrored(key: str) -> bool:
+                slot = find_key_slot(key)
+                return slot is None or cells_by_slot.get(slot, FIRST_CELL) == self._cell
+
+            self._mirror.set_key_filter(is_mirrored)
+
+    def _send_heartbeat(self) -> None:
+        super()._send_heartbeat()
+        self._link.raise_marks(self.rollback_detector.get_shared_marks())
+
+    def _compute_campaign_delay(self, peers: list[PeerHeartbeat]) -> float:
+        """Each cell tries the servers in another order, which spreads the active controllers over them."""
+        names = deque(member.node.name for member in self._membership.peers)
+        names.rotate(-self._cell)
+        record = self._terms.values.get(self._term_key)
+        candidates = {peer.heartbeat.node for peer in peers} - {record.node if record else None}
+        rank = len(candidates.intersection(list(names)[: names.index(self._node.node.name)]))
+        return super()._compute_campaign_delay(peers) + rank * CAMPAIGN_STAGGER_S
+
+    async def _get_summary(self, _: Connection, request: GetCellSummary) -> CellSummary:
+        await self._checked.wait_until(lambda: self.active, STANDBY_HOLD_S)
+        if not isinstance(self.active, CellTerm):
+            raise RefusedError(f"{self._node.node.name} is a standby", NOT_ACTIVE)
+        return await self.active.summaries.wait_for_summary(request)

@@ -1,0 +1,154 @@
+"""Builds the summaries that the run controller polls for."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from runctl.controller.cell.headroom import HeadroomRecorder
+from runctl.controller.cell.losses import LossReporter
+from runctl.controller.dump_readiness import DumpReadiness
+from runctl.controller.lag import LagEstimator
+from runctl.controller.schedule_lag import ScheduleLagMonitor
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.slots.log_facts import is_rebuilding
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.settlement import SettlementMonitor
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.term import TermRouter
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import DIRECTIVES, SPEC
+from runctl.frontend.clock import DetectorClock, get_monotonic_time
+from runctl.model.control import ControlRecord
+from runctl.model.health import Condition
+from runctl.model.identifiers import Address
+from runctl.model.live_time import ReadinessSummary
+from runctl.model.outcomes import OutcomeTracker
+from runctl.model.spec import CELL_KINDS
+from runctl.protocol.cells import CellSummary, DaemonState, GetCellSummary
+from runctl.protocol.leases import CaptureState
+from runctl.runs.live_time import SUMMARY_INTERVAL_S, mark_unknown
+from runctl.runs.tables import CONTROL, REBUILD
+
+# A slot is `degraded` until it has reported in this term, which an ordinary change of controller need not show.
+FIRST_SUMMARY_TIMEOUT_S = 0.6
+FIRST_SUMMARY_POLL_INTERVAL_S = 0.02
+
+
+@dataclass(eq=False)
+class SummaryBuilder:
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+    _progress: ProgressTable
+    _clock: DetectorClock
+    _lag: LagEstimator
+    _outcomes: OutcomeTracker
+    _settlement: SettlementMonitor
+    _headroom: HeadroomRecorder
+    _readiness: DumpReadiness
+    _schedule_lag: ScheduleLagMonitor
+    _router: TermRouter
+    _list_conditions: Callable[[], list[Condition]]
+    _list_drain_blockers: Callable[[str], list[str]]
+
+    def __post_init__(self) -> None:
+        self._losses = LossReporter(self._store, self._table)
+        self._start_time = get_monotonic_time()
+        self._readiness_time = -math.inf
+        # Set when something has happened that a command may be waiting for.
+        self._urgent = asyncio.Event()
+        self._settlement.listeners.append(self._urgent.set)
+        for view in (self._store.mirror.get_view(SPEC), self._store.mirror.get_view(DIRECTIVES)):
+            view.listeners.append(lambda *_: self._urgent.set())
+        self._store.mirror.get_view(CONTROL).listeners.append(self._observe_control)
+
+    async def wait_for_summary(self, request: GetCellSummary) -> CellSummary:
+        arrival_time, slots = get_monotonic_time(), self._membership.spec.slots_by_id.keys()
+        self._schedule_lag.observe_version(request.schedule_version)
+        while (
+            get_monotonic_time() < self._start_time + FIRST_SUMMARY_TIMEOUT_S
+            and not self._outcomes.has_observed_slots(slots)
+        ):
+            await asyncio.sleep(FIRST_SUMMARY_POLL_INTERVAL_S)
+        if not request.is_first:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._membership.timing.summary_interval_s):
+                    await self._urgent.wait()
+        self._urgent.clear()
+        return self._build_summary(get_monotonic_time() - arrival_time)
+
+    def _observe_control(self, _key: str, old: ControlRecord | None, new: ControlRecord | None) -> None:
+        if (old and old.exclusions) != (new and new.exclusions):
+            self._urgent.set()
+
+    def _build_summary(self, held_s: float) -> CellSummary:
+        mirror, membership, spec = self._store.mirror, self._membership, self._membership.spec
+        lag, conditions = self._lag.estimate_lag(spec.slots_by_id), self._list_conditions()
+        draining_servers = self._store.directives.draining_servers if self._router.is_complete else ()
+        return CellSummary(
+            term=self._store.term,
+            held_s=held_s,
+            control_revision=mirror.get_view(CONTROL).get_revision(),
+            spec_revision=mirror.get_view(SPEC).get_revision(),
+            directives_revision=mirror.get_view(DIRECTIVES).get_revision(),
+            conditions=self._limit_to_own_modules(conditions),
+            loss_conditions=list(self._losses.list_conditions()),
+            members=[self._describe_member(member) for kind in CELL_KINDS for member in membership.list_members(kind)],
+            is_silence_conclusive=membership.is_silence_conclusive(),
+            has_all_reports=self._progress.reports.keys() >= spec.slots_by_id.keys(),
+            is_rebuilding=mirror.get_view(REBUILD).get() is not None
+            and any(map(is_rebuilding, self._table.records.values())),
+            settlements=self._settlement.list_settlements() if self._router.is_complete else [],
+            losses=self._losses.list_summaries(),
+            drain_blockers={
+                name: self._list_drain_blockers(name) for name in draining_servers if name in spec.servers_by_name
+            },
+            is_reconciling=self._router.is_complete,
+            unreachable_frontends=self._list_unreachable_frontends(),
+            bytes_per_s=sum(map(self._progress.get_rate, self._lag.list_reporting_slots(spec.slots_by_id))),
+            max_unsaved_age_s=lag.unsaved_age_s,
+            min_ring_headroom_s=lag.ring_headroom_s,
+            lowest_headroom_s=self._headroom.take_lowest_headroom(),
+            readiness=self._build_readiness(),
+        )
+
+    def _limit_to_own_modules(self, conditions: list[Condition]) -> list[Condition]:
+        """What affects this whole cell, such as a lack of storage, must not stop a partition that has no slot in it."""
+        if not conditions or len(self._membership.cluster_spec.cells) == 1:
+            return conditions
+        modules = tuple(sorted({slot.module for slot in self._membership.spec.slots}))
+        return [
+            replace(condition, modules=modules) if condition.modules is None else condition for condition in conditions
+        ]
+
+    def _describe_member(self, member: Member) -> DaemonState:
+        membership = self._membership
+        return DaemonState(
+            member.node.name,
+            member.incarnation,
+            member.pid,
+            member.is_alive,
+            member.is_reachable,
+            membership.clock.time - member.last_heartbeat_time,
+            membership.is_silence_conclusive(),
+            membership.is_in_backoff(member.node.server.name),
+            len(self._table.slots_by_owner.get(member.writer, ())),
+            member.storage_report,
+        )
+
+    def _list_unreachable_frontends(self) -> list[Address]:
+        progress, specs, state = self._progress, self._membership.spec.slots_by_id, CaptureState.FRONTEND_UNREACHABLE
+        slots = [slot for slot, report in progress.reports.items() if report.state is state and slot in specs]
+        return sorted({specs[slot].frontend for slot in slots if progress.get_state(slot) is state})
+
+    def _build_readiness(self) -> ReadinessSummary | None:
+        present_tick, now = self._clock.get_confirmed_tick(), get_monotonic_time()
+        if present_tick is None or not self._router.is_complete or now - self._readiness_time < SUMMARY_INTERVAL_S / 2:
+            return None
+        self._readiness_time = now
+        summary = self._readiness.build_summary(present_tick)
+        return summary if self._membership.is_silence_conclusive() else mark_unknown(summary)

@@ -1,0 +1,192 @@
+"""Composes one term of a cell's controller. Only this module knows all of its reconcilers and services."""
+
+import asyncio
+from collections.abc import Callable
+
+from runctl.controller.capacity_monitor import CapacityMonitor
+from runctl.controller.cell.archive_planner import ArchivePlanner
+from runctl.controller.cell.follower_backlogs import FollowerBacklogs
+from runctl.controller.cell.hazards import CellDrainHazards
+from runctl.controller.cell.headroom import HeadroomRecorder
+from runctl.controller.cell.health import list_capacity_shortages
+from runctl.controller.cell.queries import SlotQueries
+from runctl.controller.cell.recovery import CellRecovery
+from runctl.controller.cell.summary import SummaryBuilder
+from runctl.controller.cell.witness import CellWitness
+from runctl.controller.clock_health import ClockHealth
+from runctl.controller.dump_readiness import DumpReadiness
+from runctl.controller.health import list_cluster_clock_conditions
+from runctl.controller.lag import LagEstimator
+from runctl.controller.observations import SlotObserver
+from runctl.controller.schedule_lag import ScheduleLagMonitor
+from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.redundancy import RedundancyChecker
+from runctl.controller.slot_health import SlotHealth
+from runctl.controller.slots.assignments import AssignmentPublisher
+from runctl.controller.slots.leases import LeaseReconciler
+from runctl.controller.slots.logs import LogReconciler
+from runctl.controller.slots.moves import MoveService
+from runctl.controller.slots.progress import ProgressTable
+from runctl.controller.slots.requests import RequestIndex
+from runctl.controller.slots.settlement import SettlementMonitor
+from runctl.controller.slots.table import SlotTable
+from runctl.controller.slots.writers import WriterMonitor
+from runctl.controller.storage.health import list_disk_conditions
+from runctl.controller.storage.repair import RepairReconciler
+from runctl.controller.storage.settings import build_storage_settings, send_data_link_peers
+from runctl.controller.term import ActiveTerm, Reconciler
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import DIRECTIVES, SPEC
+from runctl.frontend.clock import DetectorClock
+from runctl.model.outcomes import OutcomeTracker
+from runctl.model.schedule import Schedule
+from runctl.node.context import NodeContext
+from runctl.protocol.capacity import GetMargins, MarginList
+from runctl.protocol.cells import GetDrainHazards, GetMissingRedundancy, MeasureFollowerLags, Obstacles
+from runctl.protocol.leases import ReportProgress
+from runctl.protocol.maintenance import CheckDeclareLost
+from runctl.protocol.storage import GetStorageSettings
+
+
+class CellTerm(ActiveTerm):
+    def __init__(
+        self,
+        node: NodeContext,
+        store: TermStore,
+        membership: Membership,
+        clock: DetectorClock,
+        record_message: Callable[[], None],
+        witness: CellWitness,
+    ) -> None:
+        super().__init__(node, store, membership, clock, record_message)
+        assert membership.cell is not None
+        self.slots = slots = SlotTable(store.mirror, store.batches)
+        self._progress = progress = ProgressTable(slots, membership, self.work)
+        self._requests = requests = RequestIndex(Schedule(), membership.spec)
+        self.publisher.on_schedule = self._apply_schedule
+        store.mirror.get_view(SPEC).listeners.append(lambda *_: self._apply_schedule(requests.schedule))
+        outcomes, lag = OutcomeTracker(), LagEstimator(membership, progress, requests)
+        self._schedule_lag = ScheduleLagMonitor(store)
+        progress.listeners.append(lambda report: self._schedule_lag.observe_version(report.schedule_version))
+        observer = SlotObserver(membership, slots, progress, requests, clock, outcomes, lag)
+        self._recovery = CellRecovery(membership.cell, store, membership, slots, self.router, witness)
+        self._settlement = SettlementMonitor(store, membership, slots, progress, requests, clock)
+        self._headroom = HeadroomRecorder(store, membership, slots, progress, lag)
+        self.summaries = SummaryBuilder(
+            store,
+            membership,
+            slots,
+            progress,
+            clock,
+            lag,
+            outcomes,
+            self._settlement,
+            self._headroom,
+            DumpReadiness(membership, progress, requests, outcomes),
+            self._schedule_lag,
+            self.router,
+            self._list_conditions,
+            self._list_drain_blockers,
+        )
+        SlotQueries(membership, slots, progress, clock, lag).add_handlers(self.router)
+        self.router.add(ReportProgress, progress.handle_report)
+        self._condition_sources += [
+            SlotHealth(store, membership, progress, requests, clock, outcomes).list_conditions,
+            lambda: list_disk_conditions(membership, store.directives),
+            ClockHealth(membership, progress, requests, clock, observer.leading_slots).list_conditions,
+            lambda: list_cluster_clock_conditions(clock),
+            self._recovery.list_conditions,
+        ]
+
+    async def _prepare_reconcilers(self, group: asyncio.TaskGroup, activate: Callable[[], None]) -> list[Reconciler]:
+        group.create_task(self.work.run()).add_done_callback(self._progress.refuse_queued_reports)
+        await self._recovery.recover_if_rolled_back(activate)
+        history = await self._recovery.fetch_history_schedule()
+        self.publisher.follow_schedule()
+        self._condition_sources += [self._settlement.list_conditions, self._schedule_lag.list_conditions]
+        self._add_maintenance_handlers()
+        archive = ArchivePlanner(self.store, self.membership, self.slots, self._progress, self._clock, self.work)
+        archive.add_handlers(self.router)
+        return [
+            self._settlement,
+            self._schedule_lag,
+            self._headroom,
+            *self._create_slot_reconcilers(history),
+            self._create_repair_reconciler(archive),
+            self._create_capacity_monitor(),
+            self._recovery,
+        ]
+
+    def _apply_schedule(self, schedule: Schedule) -> None:
+        self._requests.set_inputs(schedule, self.membership.spec, self.membership.clock.time)
+        if schedule.windows:
+            # A new window may have requested those ticks in time.
+            start_tick = min(window.start_tick for window in schedule.windows)
+            self.slots.request_commit(self.slots.losses.list_late_slots(start_tick))
+
+    def _add_maintenance_handlers(self) -> None:
+        store, membership, slots, progress = self.store, self.membership, self.slots, self._progress
+        hazards = CellDrainHazards(store, membership, slots, progress)
+        redundancy = RedundancyChecker(store, membership, slots, progress, self._list_conditions)
+        self._drain_blocker_sources.append(hazards.list_drain_blockers)
+        self.router.add(GetDrainHazards, hazards.list_hazards)
+        self.router.add(
+            GetMissingRedundancy, lambda *_: Obstacles([*filter(None, [redundancy.find_missing_redundancy()])])
+        )
+        self.router.add(MeasureFollowerLags, FollowerBacklogs(membership, slots, progress).measure_lags)
+
+    def _create_slot_reconcilers(self, history_schedule: Schedule) -> list[Reconciler]:
+        table, progress, requests, membership = self.slots, self._progress, self._requests, self.membership
+        clock, specs = self._clock, self.store.mirror.get_view(SPEC)
+        assignments = AssignmentPublisher(table, progress, membership, self.work, lambda: self.store.directives)
+        leases = LeaseReconciler(
+            table,
+            progress,
+            WriterMonitor(table, progress, requests, membership, lambda address: address not in clock.unreachable),
+            membership,
+            self.work,
+            self.watchdog,
+            lambda: self.store.directives,
+            clock.get_confirmed_tick,
+            self.store.record_event,
+            can_commit=lambda: self.store.is_reachable and specs.get() is not None,
+        )
+        history = RequestIndex(history_schedule, self.membership.spec)
+        logs = LogReconciler(
+            table, progress, requests, history, membership, lambda: self.store.directives, clock.get_passed_tick
+        )
+        MoveService(self.router, table, membership, leases)
+        self.publisher.senders.append(assignments.mark_member)
+        specs.listeners.append(leases.queue_refresh)
+        self.store.mirror.get_view(DIRECTIVES).listeners.append(leases.queue_refresh)
+        self._condition_sources += [
+            lambda: list_capacity_shortages(membership, table, leases.unreserved_slots),
+            leases.list_conditions,
+            logs.list_conditions,
+        ]
+        return [leases, logs]
+
+    def _create_repair_reconciler(self, archive: ArchivePlanner) -> Reconciler:
+        store, membership, slots = self.store, self.membership, self.slots
+        repair = RepairReconciler(store, membership, slots, self.work, archive.list_archived_ranges)
+        self._condition_sources.append(repair.list_conditions)
+        self._drain_blocker_sources.append(repair.list_drain_blockers)
+        self.publisher.senders.append(lambda member: send_data_link_peers(membership.spec, member))
+        self.router.add(CheckDeclareLost, repair.lost_nodes.check_declaration)
+        self.router.add(GetStorageSettings, lambda _, request: build_storage_settings(membership.spec, slots, request))
+        return repair
+
+    def _create_capacity_monitor(self) -> Reconciler:
+        store, slots, progress = self.store, self.slots, self._progress
+        monitor = CapacityMonitor(
+            slots,
+            progress,
+            self.membership,
+            store.etcd,
+            store.batches,
+            lambda: store.control,
+            self._context.read_wall_clock,
+        )
+        self._condition_sources.append(lambda: monitor.conditions)
+        self.router.add(GetMargins, lambda *_: MarginList(monitor.margins))
+        return monitor

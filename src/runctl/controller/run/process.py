@@ -1,0 +1,45 @@
+"""The process of a run controller."""
+
+from collections.abc import Callable
+
+from runctl.controller.election import CAMPAIGN_DELAY_S, PeerHeartbeat
+from runctl.controller.process import Controller
+from runctl.controller.run.term import RunTerm
+from runctl.controller.run.witness import RunWitness
+from runctl.controller.store.rollback_detector import ObservedState
+from runctl.controller.term import ActiveTerm
+from runctl.controller.term_store import TermStore
+from runctl.etcd.store import Store
+from runctl.node.context import NodeContext
+from runctl.protocol.membership import NodeExit
+from runctl.transport.connection import Connection
+
+
+class RunController(Controller[RunWitness]):
+    def __init__(self, node: NodeContext, store: Store, state: ObservedState) -> None:
+        super().__init__(node, store, lambda mirror: RunWitness(mirror, state))
+        self.add(NodeExit, self._record_exit)
+
+    def _create_term(self, term: int, record_message: Callable[[], None]) -> ActiveTerm:
+        store = TermStore(self._mirror, term, self._node.node.name)
+        return RunTerm(self._node, store, self._membership, self._clock, record_message, self.rollback_detector)
+
+    async def _run_background_tasks(self) -> None:
+        await self.rollback_detector.follow_registry()
+
+    def _compute_campaign_delay(self, peers: list[PeerHeartbeat]) -> float:
+        # The controller that remembers the most should be the one to recover an older store.
+        if self.rollback_detector.has_missed_transitions(peer.heartbeat.marks for peer in peers):
+            return CAMPAIGN_DELAY_S
+        return super()._compute_campaign_delay(peers)
+
+    def _record_exit(self, connection: Connection, report: NodeExit) -> None:
+        """Agents know only the run controllers. Without this relay, a cell notices an exit when the daemon restarts."""
+        spec = self._membership.spec
+        node = spec.nodes_by_name.get(report.node)
+        if node is None or (cell := spec.find_node_cell(node)) is None:
+            self._membership.record_exit(connection, report)
+        elif self.active:
+            for controller in spec.list_controllers(cell):
+                if cell_connection := self._membership.members[controller.name].connection:
+                    cell_connection.send(report)

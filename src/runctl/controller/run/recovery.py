@@ -1,0 +1,170 @@
+"""Restores the run state of a store that is older than the cluster, and orders every cell to recover its slots.
+
+Invariant: no run or dump number is used twice. One transaction raises the counters and writes each cell's key in
+CELL_RECOVERIES. Every commit of a cell compares that key, so a cell that has noticed nothing can change nothing.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from runctl.controller.batching import merge_transactions
+from runctl.controller.run.witness import RunWitness
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import CELL_RECOVERIES, DIRECTIVES, RECOVERY, SPEC, Table
+from runctl.etcd.process_tables import REPLICAS, RESTART
+from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
+from runctl.etcd.store import LIST_TIMEOUT_S, STORE_RETRY_INTERVAL_S, Outcome, StoreUnavailableError, Transaction
+from runctl.model.control import ControlRecord
+from runctl.model.formatting import format_tick
+from runctl.model.health import Condition, Health
+from runctl.model.identifiers import NodeKind
+from runctl.model.run_state_cache import RecordT, merge_records
+from runctl.model.spec import select_spread_nodes
+from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport
+from runctl.runs.change import ControlChange
+from runctl.runs.restoration import compute_rebuild_tick, settle_record, skip_used_numbers
+from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
+from runctl.transport.errors import TransportError
+from runctl.transport.peers import PeerPool
+
+logger = logging.getLogger(__name__)
+
+QUERY_TIMEOUT_S = 1.0
+# All daemons remember about the same run state, so only this many of each kind are asked for it.
+MAX_CACHE_SOURCE_COUNT = 32
+
+
+@dataclass(eq=False)
+class RunStateRecovery:
+    _store: TermStore
+    _membership: Membership
+    _detector: RunWitness
+    _peers: PeerPool
+
+    def __post_init__(self) -> None:
+        self._requests = self._store.mirror.get_view(RECOVERY)
+        self._cell_orders = self._store.mirror.get_view(CELL_RECOVERIES)
+        self._evidence: str | None = None
+
+    async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
+        """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
+        self._evidence = await self._detector.confirm_regression() or self._requests.get()
+        if evidence := self._evidence:
+            logger.warning("recovering an older store: %s", evidence)
+            activate()
+            await self._collect_run_state_caches()
+            while not await self._restore_control(evidence):
+                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+            self._store.record_event("store_older", f"etcd is older than the cluster: {evidence}")
+        self._evidence = None
+        self._detector.has_seen_active_controller = True
+        self._requests.listeners.append(self._observe_request)
+
+    def list_conditions(self) -> Iterator[Condition]:
+        if self._evidence:
+            cause = f"etcd is older than the cluster ({self._evidence}), so it is being recovered from storage"
+            yield Condition(
+                key="store_recovery", health=Health.DEGRADED, cause=cause, remedy="none; this takes a few seconds"
+            )
+
+    def _observe_request(self, _key: str, _old: str | None, evidence: str | None) -> None:
+        """A cell has found that the store is older. The reconcilers have acted on it, so a new term must recover it."""
+        if evidence:
+            self._store.is_rolled_back = True
+
+    async def _collect_run_state_caches(self) -> None:
+        """This controller may have been down, or its disk may have gone back together with etcd's."""
+        agents = sorted(
+            self._membership.list_members(NodeKind.AGENT),
+            key=lambda agent: (agent.is_reachable, agent.marks.schedule_version),
+        )
+        readouts = select_spread_nodes(self._membership.spec.list_nodes(NodeKind.READOUT), "", MAX_CACHE_SOURCE_COUNT)
+        calls: list[Callable[[GetRunStateCache, float], Awaitable[RunStateCacheReport]]] = [
+            *(partial(self._membership.call_member, agent.node.name) for agent in agents[-MAX_CACHE_SOURCE_COUNT:]),
+            *(partial(self._peers.call, node.address) for node in readouts),
+        ]
+        caches = []
+
+        async def fetch_cache(call: Callable[[GetRunStateCache, float], Awaitable[RunStateCacheReport]]) -> None:
+            with contextlib.suppress(TransportError):
+                caches.append((await call(GetRunStateCache(), QUERY_TIMEOUT_S)).cache)
+
+        await asyncio.gather(*map(fetch_cache, calls))
+        self._detector.add_run_state_caches(caches)
+
+    async def _restore_control(self, evidence: str) -> bool:
+        """Write the newest known spec, control record and registry entries, so that an open run or dump goes on."""
+        mirror, seen = self._store.mirror, self._detector.state
+        stored = self._store.control
+        revisions = mirror.get_view(CONTROL).get_revision(), mirror.get_view(SPEC).get_revision()
+        change = ControlChange(stored, self._membership.spec, None, self._store.controller_name)
+        change.control = max(seen.control, stored, key=lambda control: control.schedule_version)
+        if change.control.schedule_version < seen.marks.schedule_version:
+            change.add_event(
+                "run_records_lost",
+                "no daemon remembers the transitions after "
+                f"{format_tick(change.control.last_tick, change.spec.utc_offset_s)}; their data is kept "
+                "and archived, but check the state of each partition with `runctl status`",
+            )
+        skip_used_numbers(change, seen.marks)
+        try:
+            puts = await self._settle_records(RUNS, merge_records(stored.runs, seen.runs.values()), change.control)
+            puts |= await self._settle_records(DUMPS, merge_records(stored.dumps, seen.dumps.values()), change.control)
+        except StoreUnavailableError as error:
+            logger.warning("cannot read the registry of the older store: %s", error)
+            return False
+        if not self._cell_orders.values:
+            # A node that the older store declares lost may have been readmitted since.
+            puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(self._store.directives, lost_nodes=()))
+        puts |= self._build_spec_puts()
+        puts |= {CELL_RECOVERIES.build_key(cell): CELL_RECOVERIES.encode(evidence) for cell in change.spec.cell_ids}
+        puts[REBUILD.prefix] = REBUILD.encode(compute_rebuild_tick(stored, mirror.get_view(REBUILD).get()))
+        # Declared processes are placed again, with epochs that derive from this term.
+        deletes = [RECOVERY.prefix, RESTART.prefix, *self._store.mirror.get_view(REPLICAS).values]
+        transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])
+        outcome = (await self._store.commit(transaction)).outcome
+        logger.info("the commit that restores the control record has outcome=%s", outcome.name)
+        return outcome is Outcome.APPLIED
+
+    def _build_spec_puts(self) -> dict[str, bytes]:
+        """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
+        spec = self._membership.spec
+        # A cluster with anything to recover has had a spec, even if only storage's epochs are left to show it. No
+        # lease is granted while the store has none.
+        seen_generation = max(1, self._detector.state.marks.spec_generation)
+        stored = self._store.mirror.get_view(SPEC).get()
+        if (stored.generation if stored else 0) >= seen_generation:
+            return {}
+        if spec.generation < seen_generation:
+            spec = replace(spec, generation=seen_generation + 1)
+        changes = ["recovered without its file; apply the file again"]
+        record = ConfigRecord(
+            generation=spec.generation, time=time.time(), operator=self._store.controller_name, changes=changes
+        )
+        return {SPEC.prefix: SPEC.encode(spec), CONFIGS.build_key(spec.generation): CONFIGS.encode(record)}
+
+    async def _settle_records(
+        self, table: Table[RecordT], records: dict[int, RecordT], control: ControlRecord
+    ) -> dict[str, bytes]:
+        """Return the puts for those of `records` that have left `control` but are not final in the registry."""
+        unsettled = {(type(record), record.number) for record in control.list_records()}
+        ended = {
+            table.build_key(record.number): record
+            for record in records.values()
+            if (type(record), record.number) not in unsettled
+        }
+        # A run whose stop nobody remembers must not claim ticks that may never have been captured.
+        end_tick = self._store.control.last_tick
+        return {
+            key: table.encode(settle_record(ended[key], end_tick))
+            for key, value, _ in (await self._store.etcd.get_keys(list(ended), LIST_TIMEOUT_S)).entries
+            if value is None or not table.decode(value).is_settled
+        }

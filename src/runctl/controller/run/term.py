@@ -1,0 +1,210 @@
+"""Composes one term of the run controller. Only this module knows all of its reconcilers and services."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable
+from operator import attrgetter
+
+from runctl.controller.alerts import AlertRecorder
+from runctl.controller.archive.reconciler import ArchiveReconciler
+from runctl.controller.health import list_cluster_clock_conditions
+from runctl.controller.history_retention import HistoryPruner
+from runctl.controller.outages import OutageRecorder
+from runctl.controller.periodic_records import PeriodicCommitter
+from runctl.controller.processes.absence_observer import AbsenceObserver
+from runctl.controller.processes.failures import FailureRecorder
+from runctl.controller.processes.followers import FollowerMonitor
+from runctl.controller.processes.replicas import ReplicaReconciler
+from runctl.controller.processes.rollout_records import RolloutRecorder
+from runctl.controller.processes.service import ProcessService
+from runctl.controller.processes.transition_reports import TransitionReports
+from runctl.controller.processes.transitions import TransitionReconciler
+from runctl.controller.processes.trigger_readiness import TriggerReadiness
+from runctl.controller.rejected_keys import RejectedKeyMonitor
+from runctl.controller.run.alarms import AlarmReconciler
+from runctl.controller.run.cell_readiness import CellReadiness
+from runctl.controller.run.cells import CellMonitor
+from runctl.controller.run.health import ServerHealth
+from runctl.controller.run.live_time import LiveTimeRecorder
+from runctl.controller.run.queries import HealthQueries, ServerQueries
+from runctl.controller.run.record_closer import RecordCloser
+from runctl.controller.run.recovery import RunStateRecovery
+from runctl.controller.run.runs import RunReconciler
+from runctl.controller.run.trends import TrendRecorder
+from runctl.controller.run.witness import RunWitness
+from runctl.controller.schedule_lag import ScheduleLagMonitor
+from runctl.controller.servers.agents import AgentTable
+from runctl.controller.servers.drain import DrainReconciler
+from runctl.controller.servers.hazards import DrainHazards
+from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.rolling_restart import RestartReconciler
+from runctl.controller.storage.health import list_disks
+from runctl.controller.store.health import StoreHealth
+from runctl.controller.store_latency import StoreLatencyMonitor
+from runctl.controller.term import ActiveTerm, Reconciler
+from runctl.controller.term_store import TermStore
+from runctl.frontend.clock import DetectorClock
+from runctl.model.alarms import ISOLATION_KEY
+from runctl.model.health import Condition, merge_conditions
+from runctl.model.spec import FIRST_CELL, parse_storage_node
+from runctl.node.context import NodeContext
+from runctl.protocol.capacity import GetMargins, MarginList
+from runctl.protocol.maintenance import CheckDeclareLost, DiskStatus, DiskStatusList, GetDisks, LossEstimate
+from runctl.protocol.membership import GetMarks, MarksReport
+from runctl.transport.connection import Connection
+from runctl.transport.peers import PeerPool
+
+
+class RunTerm(ActiveTerm):
+    def __init__(
+        self,
+        node: NodeContext,
+        store: TermStore,
+        membership: Membership,
+        clock: DetectorClock,
+        record_message: Callable[[], None],
+        witness: RunWitness,
+    ) -> None:
+        super().__init__(node, store, membership, clock, record_message)
+        self._network = node.network
+        self._witness = witness
+        self._peers = PeerPool(node.network)
+        self.cells = cells = CellMonitor(store, membership, self._peers)
+        self._transitions = TransitionReports()
+        self._schedule_lag = ScheduleLagMonitor(store)
+        self._hazards = DrainHazards(store, membership, cells)
+        self._followers = FollowerMonitor(store, membership, cells, clock)
+        self._recovery = RunStateRecovery(store, membership, witness, self._peers)
+        self._condition_sources += [lambda: list_cluster_clock_conditions(clock), self._recovery.list_conditions]
+        self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = [
+            lambda: list_disks(membership, store.directives)
+        ]
+        self._drain_blocker_sources.append(cells.list_drain_blockers)
+        self.publisher.senders.append(cells.send_directory)
+        health = HealthQueries(
+            store,
+            membership,
+            cells,
+            clock,
+            self._node,
+            self._schedule_lag,
+            self._followers.statuses,
+            self._list_conditions,
+        )
+        health.add_handlers(self.router)
+        ServerQueries(store, membership, cells, self._list_drain_blockers).add_handlers(self.router)
+        self.router.add(GetMarks, lambda *_: MarksReport(witness.state.marks))
+        self.router.add(GetDisks, self._list_disks)
+        self.router.add(GetMargins, self._list_margins)
+        self.router.add(CheckDeclareLost, self._check_declaration)
+
+    async def run_reconcilers(self, activate: Callable[[], None]) -> None:
+        with contextlib.closing(self._peers):
+            await super().run_reconcilers(activate)
+
+    async def _prepare_reconcilers(self, group: asyncio.TaskGroup, activate: Callable[[], None]) -> list[Reconciler]:
+        group.create_task(self.work.run())
+        group.create_task(self.cells.run())
+        await self._recovery.recover_if_rolled_back(activate)
+        store, membership, cells, clock = self.store, self.membership, self.cells, self._clock
+        closer = RecordCloser(store, cells)
+        alerts = AlertRecorder(store, membership, clock, self.router)
+        self.publisher.follow_schedule()
+        runs = RunReconciler(
+            store,
+            membership,
+            clock,
+            self.watchdog,
+            alerts,
+            self._transitions,
+            closer,
+            self._list_conditions,
+            self._witness.wait_until_saved,
+        )
+        drain = DrainReconciler(store, membership, self.router, self._node, self._hazards, self._list_drain_blockers)
+        self._condition_sources += [
+            runs.list_conditions,
+            self._schedule_lag.list_conditions,
+            ServerHealth(store, membership, self._list_drain_blockers).list_conditions,
+        ]
+        self._drain_blocker_sources.append(drain.list_drain_blockers)
+        return [
+            alerts,
+            runs,
+            closer,
+            drain,
+            self._schedule_lag,
+            *self._create_process_reconcilers(),
+            self._create_archive_reconciler(),
+            *self._create_store_monitors(),
+            AlarmReconciler(store, membership, cells, self.watchdog, self._list_conditions),
+            TrendRecorder(store, membership, cells, clock),
+            HistoryPruner(store),
+        ]
+
+    def _list_conditions(self) -> list[Condition]:
+        conditions = super()._list_conditions()
+        if any(condition.key == ISOLATION_KEY for condition in conditions):
+            return conditions
+        return merge_conditions([*self.cells.list_conditions(), *conditions])
+
+    async def _list_disks(self, *_: object) -> DiskStatusList:
+        await self.cells.wait_for_summaries()
+        return DiskStatusList([disk for source in self._disk_sources for disk in source()])
+
+    async def _list_margins(self, _: Connection, request: GetMargins) -> MarginList:
+        replies = await self.cells.client.call_all_cells(request)
+        return MarginList(sorted((margin for reply in replies for margin in reply.margins), key=attrgetter("margin")))
+
+    async def _check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
+        server, _disk = parse_storage_node(request.server)
+        return await self.cells.call_cell(self.membership.spec.cells_by_server.get(server, FIRST_CELL), request)
+
+    def _create_process_reconcilers(self) -> list[Reconciler]:
+        store, membership, cells = self.store, self.membership, self.cells
+        agents = AgentTable(store, membership, self.router)
+        rollouts = RolloutRecorder(store, membership, agents, self._followers.progress)
+        replicas = ReplicaReconciler(store, membership, self.watchdog, agents, rollouts)
+        transitions = TransitionReconciler(store, membership, self._transitions, agents)
+        restart = RestartReconciler(
+            store,
+            membership,
+            cells,
+            self._node,
+            self._network,
+            self._hazards,
+            self._list_drain_blockers,
+            agents,
+        )
+        absences = AbsenceObserver(store, membership, self._clock, self._transitions, agents)
+        failures = FailureRecorder(store, membership, agents, absences.observe_failure)
+        service = ProcessService(membership, self.router, agents, replicas)
+        self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, rollouts)]
+        self._drain_blocker_sources.append(replicas.list_drain_blockers)
+        self.publisher.senders += [agents.send_spec_version, replicas.send_desired_state, transitions.forget_agent]
+        rejected_keys = RejectedKeyMonitor(membership, agents, cells, self._clock, self._network)
+        self._condition_sources.append(rejected_keys.list_conditions)
+        recorders = self._create_periodic_recorders(agents)
+        return [rejected_keys, replicas, transitions, restart, failures, self._followers, *recorders]
+
+    def _create_periodic_recorders(self, agents: AgentTable) -> list[Reconciler]:
+        dumps = CellReadiness(self.cells)
+        triggers = TriggerReadiness(self.store, self.membership, agents, self._followers)
+        live_time = LiveTimeRecorder(self.membership, self._clock, [dumps.build_summary, triggers.build_summary])
+        outages = OutageRecorder(self.store, self.membership, self._clock)
+        return [live_time, PeriodicCommitter(self.store, [live_time, outages])]
+
+    def _create_archive_reconciler(self) -> ArchiveReconciler:
+        archive = ArchiveReconciler(
+            self.store, self.membership, self.cells, self._clock, self.router, self.watchdog, self.work
+        )
+        self._condition_sources.append(archive.health.list_conditions)
+        self._disk_sources.append(archive.health.list_disks)
+        self._drain_blocker_sources.append(archive.copies.list_drain_blockers)
+        return archive
+
+    def _create_store_monitors(self) -> list[Reconciler]:
+        health = StoreHealth(self.store, self.membership, self._network)
+        latency = StoreLatencyMonitor(self.store, self.membership, self._network)
+        self._condition_sources += [health.list_conditions, latency.list_conditions]
+        return [health.wait_reasons, latency]

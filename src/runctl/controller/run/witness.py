@@ -1,0 +1,80 @@
+"""What a run controller remembers of runs and dumps, so that it can write them into a store that has forgotten them."""
+
+import asyncio
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from runctl.controller.store.rollback_detector import MAX_RECORD_COUNT, ObservedState, RollbackDetector
+from runctl.etcd.keys import Table
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import STORE_RETRY_INTERVAL_S, StoreUnavailableError
+from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.run_state_cache import RecordT, RunStateCache, merge_records
+from runctl.node.signals import Signal
+from runctl.protocol.membership import HighWaterMarks
+from runctl.runs.tables import CONTROL, DUMPS, RUNS
+
+# The longest that a slow disk of the active controller delays a step of a transition.
+SAVE_TIMEOUT_S = 0.25
+
+
+class RunWitness(RollbackDetector):
+    def __init__(self, mirror: Mirror, state: ObservedState) -> None:
+        # A file of version 0.2.0 also has what is now remembered by the controllers of the cells.
+        super().__init__(mirror, replace(state, marks=replace(state.marks, slot_version=0), losses={}))
+        self._control_changed = Signal()
+
+    def has_missed_transitions(self, peer_marks: Iterable[HighWaterMarks]) -> bool:
+        version = self.state.control.schedule_version
+        return any(version < marks.schedule_version for marks in (self.state.marks, *peer_marks))
+
+    def add_run_state_caches(self, caches: Iterable[RunStateCache]) -> None:
+        """Of two forms of a record that differ only in their exclusions, the newer cache has the right one."""
+        own_cache = RunStateCache(self.state.control, self.state.runs, self.state.dumps)
+        for cache in sorted([*caches, own_cache], key=lambda cache: cache.control.schedule_version):
+            self._remember_records(cache.runs.values(), cache.dumps.values())
+            if cache.control.schedule_version > self.state.control.schedule_version:
+                self._observe_control(CONTROL.prefix, None, cache.control)
+
+    async def wait_until_saved(self) -> None:
+        version = self.state.control.schedule_version
+        await self._saved.wait_until(
+            lambda: self._saved_version is None or self._saved_version >= version, SAVE_TIMEOUT_S
+        )
+
+    async def follow_registry(self) -> None:
+        """Read the final form of recent runs and dumps, also of those that ended while this controller was down."""
+        while True:
+            await self._control_changed.wait()
+            try:
+                runs = await self._read_final_records(RUNS, self.state.runs, self.state.control.last_run_number)
+                dumps = await self._read_final_records(DUMPS, self.state.dumps, self.state.control.last_dump_number)
+                if runs or dumps:
+                    self._remember_records(runs, dumps)
+            except StoreUnavailableError:
+                self._control_changed.notify()
+            await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+
+    async def _read_final_records(
+        self, table: Table[RecordT], records: dict[int, RecordT], last_number: int
+    ) -> list[RecordT]:
+        numbers = range(max(0, last_number - MAX_RECORD_COUNT) + 1, last_number + 1)
+        keys = [table.build_key(number) for number in numbers if not (number in records and records[number].is_settled)]
+        entries = (await self._mirror.store.get_keys(keys)).entries if keys else []
+        return [record for _, value, _ in entries if value and (record := table.decode(value)).is_settled]
+
+    def _remember_records(self, runs: Iterable[RunRecord], dumps: Iterable[DumpRecord]) -> None:
+        self.state.runs = merge_records(self.state.runs, runs, MAX_RECORD_COUNT)
+        self.state.dumps = merge_records(self.state.dumps, dumps, MAX_RECORD_COUNT)
+        self._run_state_changed.notify()
+        self._changed.notify()
+
+    def _observe_control(self, _key: str, _old: ControlRecord | None, control: ControlRecord | None) -> None:
+        state = self.state
+        if control is None or control.schedule_version < state.control.schedule_version:
+            return
+        state.control = control
+        self._control_changed.notify()
+        self._remember_records(control.runs.values(), control.dumps.values())
+        super()._observe_control(_key, _old, control)

@@ -1,0 +1,127 @@
+"""Messages between the run controller and the controllers of the cells."""
+
+from msgspec import Struct
+
+from runctl.model.followers import Checkpoint
+from runctl.model.health import Condition
+from runctl.model.identifiers import Address, Incarnation
+from runctl.model.live_time import ReadinessSummary
+from runctl.model.losses import LossSummary
+from runctl.model.slot_ranges import SlotRanges
+from runctl.protocol.base import Message, Request
+from runctl.protocol.membership import StorageReport
+
+# How long a standby holds GetCellSummary.
+STANDBY_HOLD_S = 1.0
+
+
+class CellRoute(Struct, frozen=True):
+    slot_ranges: SlotRanges
+    controllers: list[Address]
+
+
+class CellDirectory(Message):
+    """Tells a process that does not follow the spec where to ask about each slot. The index is the cell."""
+
+    routes: list[CellRoute]
+
+
+class DaemonState(Struct, array_like=True, gc=False):
+    """A readout process or storage node, as the controller of its cell observes it."""
+
+    node: str
+    incarnation: Incarnation | None
+    pid: int | None
+    is_alive: bool
+    is_reachable: bool
+    silence_s: float
+    is_silence_conclusive: bool
+    is_in_backoff: bool
+    owned_slot_count: int
+    storage_report: StorageReport | None
+
+
+class Settlement(Struct, kw_only=True):
+    """How far one cell is with a run or dump that has ended."""
+
+    is_dump: bool
+    number: int
+    # Every requested tick is reported as saved, or is decided as a gap.
+    is_saved: bool
+    # etcd has an extent or a loss for every requested tick.
+    is_committed: bool
+
+
+class CellSummary(Message, kw_only=True):
+    """All that commands, status and alarms need to know of a cell. Each summary replaces the previous one."""
+
+    term: int
+    # From the arrival of the request until this was built.
+    held_s: float
+    # The revisions of the keys from which it was derived.
+    control_revision: int
+    spec_revision: int
+    directives_revision: int
+    conditions: list[Condition]
+    # These raise alarms but do not affect health.
+    loss_conditions: list[Condition]
+    members: list[DaemonState]
+    # If False, the cell's controller was recently cut off or stalled, and members that it does not hear may work.
+    is_silence_conclusive: bool
+    # Every slot has reported in this term.
+    has_all_reports: bool
+    # Some log still has the lease that stands for those that an older store forgot.
+    is_rebuilding: bool
+    settlements: list[Settlement]
+    losses: list[LossSummary]
+    # For each of the cell's draining servers: why it cannot be rebooted yet.
+    drain_blockers: dict[str, list[str]]
+    # Whether the cell's reconcilers run. Until then it checks or recovers the store, and decides nothing.
+    is_reconciling: bool
+    unreachable_frontends: list[Address]
+    bytes_per_s: float
+    # Both are None while the lag of any slot is unknown.
+    max_unsaved_age_s: float | None
+    min_ring_headroom_s: float | None
+    # These two cover the time since the previous summary, and are None if it had no evidence.
+    lowest_headroom_s: float | None
+    readiness: ReadinessSummary | None
+
+
+class GetCellSummary(Request[CellSummary]):
+    """The run controller keeps one in flight to every controller of a cell, so a change is pushed at once.
+
+    A standby holds the request until it becomes active, or refuses it after a while.
+    """
+
+    # If False, the reply waits for an urgent change or for the summary interval.
+    is_first: bool
+    # The newest version of the schedule that the sender knows of.
+    schedule_version: int
+
+
+class Obstacles(Message):
+    """Why a step of maintenance must wait. It need not if there are no `causes`."""
+
+    causes: list[str]
+
+
+class GetDrainHazards(Request[Obstacles]):
+    """What would fail in the receiver's cell without `server`, given that `other_servers` are drained too."""
+
+    server: str
+    other_servers: list[str]
+
+
+class GetMissingRedundancy(Request[Obstacles]):
+    pass
+
+
+class FollowerLags(Message):
+    # By replica name: the most seconds of saved data that any one of the cell's slots has after the checkpoint.
+    lags_s: dict[str, float]
+
+
+class MeasureFollowerLags(Request[FollowerLags]):
+    # By replica name.
+    checkpoints: dict[str, Checkpoint]
