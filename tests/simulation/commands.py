@@ -10,8 +10,8 @@ from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import RunSettings
 from runctl.model.directives import Directives
-from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_ticks
+from runctl.node.cell_client import CellClient, ControlPlaneClient
 from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.protocol.windows import DeliverWindows
@@ -39,9 +39,8 @@ class Operator:
         self._cluster = cluster
         self._store = RemoteStore(cluster.store, cluster.fabric, OPERATOR_HOST)
         self.peers = PeerPool(cluster.create_network(OPERATOR_HOST))
-        self.controller = ControllerClient(
-            self.peers, [node.address for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
-        )
+        run_controller = ControllerClient(self.peers, [node.address for node in cluster.spec.list_controllers()])
+        self.controller = ControlPlaneClient(run_controller.call, CellClient(self.peers, cluster.spec))
         self.started_run_numbers = []
 
     async def start_run(self, **settings):

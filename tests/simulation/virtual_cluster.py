@@ -10,7 +10,8 @@ from unittest.mock import patch
 from crc32c import crc32c
 from msgspec.structs import replace
 
-from runctl.controller.process import Controller
+from runctl.controller.daemon import create_controller
+from runctl.controller.store.rollback_detector import ObservedState
 from runctl.etcd.keys import SLOTS, SPEC
 from runctl.etcd.store import Transaction
 from runctl.model.chunks import Fragment, build_data_chunk
@@ -208,7 +209,7 @@ class VirtualCluster:
             read_wall_clock=lambda: self.spec.convert_tick_to_time(FIRST_TICK + to_ticks(self.loop.time())),
         )
         if node.kind is NodeKind.CONTROLLER:
-            daemon = Controller(context, RemoteStore(self.store, self.fabric, process.host))
+            daemon = create_controller(context, RemoteStore(self.store, self.fabric, process.host), ObservedState())
         elif node.kind is NodeKind.STORAGE:
             daemon = StorageDaemon(context, self.disks[node.name])
         else:
