@@ -15,6 +15,7 @@ RAW_RATE_FACTOR = 10
 FRONTEND_PORT = 7300
 CONTROLLER_COUNT = 3
 SERVERS_PER_SURFACE_RACK = 10
+PRODUCTION_DISK_COUNT = 12
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -29,6 +30,9 @@ class Profile:
     module_count: int = 1
     frontends_per_module: int = 1
     storage_nodes_per_rack: int = 2
+    # The real detector's hardware: a process per slot, many disks, a data network, servers of its own for the control
+    # plane, and each front-end cabled to one server per rack.
+    has_production_hardware: bool = False
     etcd_member_count: int = 3
     archiver_count: int
     # The payload of all reduced streams together.
@@ -86,6 +90,19 @@ PROFILES = {
             monitor_replica_count=240,
         ),
         Profile(
+            name="production",
+            rack_sizes=(12,) * 10,
+            surface_server_count=30,
+            slot_capacity=8,
+            slot_count=600,
+            module_count=4,
+            frontends_per_module=3,
+            has_production_hardware=True,
+            etcd_member_count=5,
+            archiver_count=30,
+            run_bytes_per_s=5e6,
+        ),
+        Profile(
             name="peer",
             rack_sizes=(4,) * 3,
             surface_server_count=0,
@@ -115,7 +132,8 @@ def build_profile(profile: str | Profile, overrides: Mapping[str, Any] | None = 
     burst = {"factor": 3, "duration_s": 0.5, "interval_s": 5}
     busy_rates = _build_rates(BUSY_RATE_FACTOR * typical_rate)
     modules = _build_modules(profile, busy_slots, typical_rate)
-    sites = {"underground": _build_underground_racks(profile), "surface": _build_surface_racks(profile)}
+    build_racks = _build_production_racks if profile.has_production_hardware else _build_underground_racks
+    sites = {"underground": build_racks(profile), "surface": _build_surface_racks(profile)}
     document = {
         "name": profile.name,
         "ring_depth_s": 10,
@@ -169,6 +187,38 @@ def _build_underground_racks(profile: Profile) -> list[Document]:
     return racks
 
 
+def _build_production_racks(profile: Profile) -> list[Document]:
+    racks = []
+    for rack_number, server_count in enumerate(profile.rack_sizes, start=1):
+        servers: list[Document] = [
+            {
+                "name": f"r{rack_number}-s{number}",
+                "host": f"10.1.{rack_number}.{number}",
+                "data_host": f"10.101.{rack_number}.{number}",
+                "slot_capacity": profile.slot_capacity,
+                "readout_process_count": profile.slot_capacity,
+                "roles": ["storage"],
+                "disks": [{"path": f"/mnt/nvme{index}/runctl"} for index in range(PRODUCTION_DISK_COUNT)],
+                "labels": {"fabric": f"f{number}"},
+            }
+            for number in range(1, server_count + 1)
+        ]
+        roles = ["etcd"] * (rack_number <= profile.etcd_member_count) + ["controller", "api"] * (
+            rack_number <= CONTROLLER_COUNT
+        )
+        if roles:
+            servers.append(
+                {
+                    "name": f"r{rack_number}-control",
+                    "host": f"10.1.{rack_number}.20",
+                    "slot_capacity": 0,
+                    "roles": roles,
+                }
+            )
+        racks.append({"name": f"r{rack_number}", "servers": servers})
+    return racks
+
+
 def _build_surface_racks(profile: Profile) -> list[Document]:
     servers = [
         {
@@ -193,7 +243,9 @@ def _build_modules(profile: Profile, busy_slots: set[int], typical_rate: int) ->
         slots = set(range(start, end))
         for class_slots, factor in ((slots - busy_slots, 1), (slots & busy_slots, BUSY_RATE_FACTOR)):
             if class_slots:
-                entry = {"address": f"10.2.0.{index + 1}:{FRONTEND_PORT}", "slots": format_slots(class_slots)}
+                entry: Document = {"address": f"10.2.0.{index + 1}:{FRONTEND_PORT}", "slots": format_slots(class_slots)}
+                if profile.has_production_hardware:
+                    entry["placement"] = {"labels": {"fabric": f"f{index + 1}"}}
                 module = modules[index // profile.frontends_per_module]
                 module["frontends"].append(entry | _build_rates(factor * typical_rate))
     return modules

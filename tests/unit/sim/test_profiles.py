@@ -3,11 +3,13 @@
 import statistics
 from collections import Counter
 from ipaddress import IPv4Address
+from pathlib import Path
 
 import pytest
 import yaml
 
 from runctl.api.errors import BadInputError
+from runctl.config.loader import load_config
 from runctl.model.identifiers import NodeKind
 from runctl.sim.addresses import PRIVATE_SUBNET, assign_addresses, choose_loopback_subnet
 from runctl.sim.documents import format_document, iterate_servers
@@ -80,3 +82,15 @@ def test_file_keeps_its_scalar_types_and_spellings_when_it_is_rewritten_for_appl
     words = ("no", "010", "1.10", "0.00001", "1e9", "7", "-0.5", "true")
     path.write_text(format_document(document).replace("[python3, -m, runctl.sdk.follower]", f"[{', '.join(words)}]"))
     assert validate_document(read_document(path))[0].processes[0].command == words
+
+
+def test_production_has_the_layout_of_the_example():
+    spec, _ = validate_document(build_profile("production"))
+    path = Path(__file__).parents[3] / "examples/lab.yaml"
+    example = load_config(path.read_text(), path.name)
+    assert {kind: len(spec.list_nodes(kind)) for kind in NodeKind} == {
+        kind: len(example.list_nodes(kind)) for kind in NodeKind
+    }
+    assert spec.cabled_servers == example.cabled_servers
+    assert spec.cells == example.cells
+    assert len(spec.cells) == 12

@@ -14,6 +14,7 @@ import psutil
 from runctl.api.errors import BadInputError
 from runctl.api.schemas.slots import SlotInfo
 from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.spec import NodeSpec
 from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes, compute_resume_time
@@ -100,22 +101,44 @@ def throttle_controllers(cluster: SimulatedCluster, cpu_percent: float) -> None:
     cluster.inject_fault(FaultKind.SLOW_CPU, *targets, cpu_percent=cpu_percent, duration_s=duration_s)
 
 
+def list_leader_nodes(cluster: SimulatedCluster) -> list[NodeSpec]:
+    """Return the etcd leader, the active run controller and each cell's active controller, as far as they exist."""
+    status, spec = cluster.client.get_status(), cluster.spec
+    groups = [spec.list_nodes(NodeKind.ETCD), spec.list_controllers(), *map(spec.list_controllers, spec.cell_ids)]
+    servers = [status.store_leader, status.active_controller, *status.cell_controllers]
+    return [
+        node for nodes, server in zip(groups, servers, strict=False) for node in nodes if node.server.name == server
+    ]
+
+
 def move_leaders(cluster: SimulatedCluster, servers: Collection[str]) -> None:
-    """Force elections until the etcd leader and the active controller are on `servers`."""
+    """Force elections until the etcd leader and all active controllers are on `servers`."""
     for _ in range(MAX_ELECTION_COUNT):
-        misplaced = [(kind, name) for kind, name in wait_for_leaders(cluster).items() if name not in servers]
+        misplaced = [node for node in _wait_for_leader_nodes(cluster) if node.server.name not in servers]
         if not misplaced:
             return
-        if misplaced[0][1]:
-            _force_election(cluster, *misplaced[0])
+        # Controllers cannot hold an election while etcd holds its own.
+        _force_elections(cluster, [node for node in misplaced if node.kind is misplaced[0].kind])
     raise SimulationError(f"{MAX_ELECTION_COUNT} elections did not move the leaders to {', '.join(sorted(servers))}")
 
 
-def _force_election(cluster: SimulatedCluster, kind: NodeKind, leader_server: str | None) -> None:
-    target = f"process/{kind}-{leader_server}"
-    cluster.inject_fault(FaultKind.PAUSE, target)
-    wait_until(lambda: get_leader_servers(cluster)[kind] not in (leader_server, None), f"{target} is replaced")
-    cluster.restore(target)
+def _wait_for_leader_nodes(cluster: SimulatedCluster, replaced_nodes: Collection[NodeSpec] = ()) -> list[NodeSpec]:
+    leaders: list[NodeSpec] = []
+
+    def refresh_leaders() -> bool:
+        leaders[:] = [node for node in list_leader_nodes(cluster) if node not in replaced_nodes]
+        return len(leaders) == 2 + len(cluster.spec.cells)
+
+    wait_until(refresh_leaders, "etcd and every group of controllers have a working leader")
+    return leaders
+
+
+def _force_elections(cluster: SimulatedCluster, leaders: list[NodeSpec]) -> None:
+    targets = [f"process/{node.name}" for node in leaders]
+    cluster.inject_fault(FaultKind.PAUSE, *targets)
+    _wait_for_leader_nodes(cluster, leaders)
+    for target in targets:
+        cluster.restore(target)
     cluster.wait_until_healthy()
 
 
@@ -224,20 +247,21 @@ def run_failover_trial(
         )
         processes = experiment.cluster.list_processes()
         pids = [process.pid for process in processes]
-        controllers = {process.server: process.pid for process in processes if process.kind == NodeKind.CONTROLLER}
+        controller_pids = [process.pid for process in processes if process.kind == NodeKind.CONTROLLER]
         with StatusPollers(experiment.client.settings) as pollers:
             experiment.start_run()
             limit_disk_rates(experiment, settings)
             slots, leaders = experiment.get_slots(), wait_for_leaders(experiment.cluster)
             if settings.controller_cpu_percent:
                 throttle_controllers(experiment.cluster, settings.controller_cpu_percent)
-            measure_controller_cores = start_cpu_meter([controllers[leaders[NodeKind.CONTROLLER]]])
+            cell_controllers = experiment.client.get_status().cell_controllers
+            controller_meters = [start_cpu_meter([pid]) for pid in controller_pids]
             # The dump starts when the alert arrives. The reply can take seconds longer, so the fault does not await it.
             with ThreadPoolExecutor(2) as executor:
                 alert = executor.submit(experiment.start_dump)
                 cluster_cores = executor.submit(measure_cluster_cores, pids, experiment.spec.dump.duration_s)
                 time.sleep(fault_delay_s)
-                controller_cores = measure_controller_cores()
+                controller_cores = max(measure_cores() for measure_cores in controller_meters)
                 fault_time = inject_failure(experiment.cluster, failure)
                 orphaned = {slot for slot, info in slots.items() if failure.is_owner_lost(info)}
                 readable_s = measure_readable_time(experiment, min(orphaned), fault_time)
@@ -273,5 +297,6 @@ def run_failover_trial(
             # On an overloaded machine, the injection itself can be late.
             "is_fault_late": fault_time >= experiment.clock.to_monotonic_time(dump.stop_tick),
             "lost_leaders": [kind for kind, server in leaders.items() if server in failure.servers],
+            "lost_cell_controllers": sum(server in failure.servers for server in cell_controllers),
             "dump_state": dump_state,
         }
