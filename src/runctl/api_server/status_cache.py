@@ -8,7 +8,6 @@ down, requests do not wait for it.
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine
 from typing import NamedTuple
 
 from msgspec.structs import asdict
@@ -24,6 +23,7 @@ from runctl.model.control import Alert, ControlRecord
 from runctl.model.health import Condition, Health, compute_health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import derive_timing
+from runctl.node.shared_fetch import SharedFetch
 from runctl.protocol.queries import HealthReport
 from runctl.runs.exclusions import list_active_exclusions
 from runctl.runs.tables import CONTROL
@@ -40,36 +40,11 @@ class StatusSnapshot(NamedTuple):
     outage: Condition | None
 
 
-class _SharedFetch:
-    """Runs `fetch` for any number of callers, one run at a time."""
-
-    def __init__(self, fetch: Callable[[], Coroutine[None, None, None]]) -> None:
-        self._fetch = fetch
-        self._lock = asyncio.Lock()
-        self._next_task: asyncio.Task[None] | None = None
-        self._started_task: asyncio.Task[None] | None = None
-
-    def join_fetch(self) -> asyncio.Task[None]:
-        """Return the task of the run in progress, or else of a new run."""
-        return self._started_task if self._started_task and not self._started_task.done() else self.request_fetch()
-
-    def request_fetch(self) -> asyncio.Task[None]:
-        """Return the task of a run that has not started yet."""
-        if self._next_task is None:
-            self._next_task = asyncio.create_task(self._run_fetch())
-        return self._next_task
-
-    async def _run_fetch(self) -> None:
-        async with self._lock:
-            self._started_task, self._next_task = self._next_task, None
-            await self._fetch()
-
-
 class StatusCache:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
-        self._control_fetch = _SharedFetch(self._fetch_control)
-        self._health_fetch = _SharedFetch(self._fetch_health)
+        self._control_fetch = SharedFetch(self._fetch_control)
+        self._health_fetch = SharedFetch(self._fetch_health)
         self._control: ControlRecord | None = None
         self._is_store_available = True
         self._health: HealthReport | None = None

@@ -13,8 +13,9 @@ import asyncio
 import heapq
 import itertools
 from collections import OrderedDict, deque
-from collections.abc import Callable, Coroutine, Hashable, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Hashable, Iterable, Iterator, Sequence
 from enum import IntEnum
+from functools import wraps
 from typing import Any, NamedTuple, TypeVar
 
 from runctl.model.health import Condition, Health
@@ -22,6 +23,7 @@ from runctl.model.timing import MIN_TIMER_DELAY_S
 from runctl.node.signals import Signal
 
 KeyT = TypeVar("KeyT", bound=Hashable)
+ResultT = TypeVar("ResultT")
 
 # Each iteration of the event loop runs items in order of priority for this long.
 PRIORITY_BUDGET_S = 0.004
@@ -38,10 +40,11 @@ class WorkPriority(IntEnum):
     LEASES = 1
     FENCES = 2
     SETTLEMENT = 3
-    PERIODIC_COMMITS = 4
-    NODESETS = 5
-    REPAIR = 6
-    ARCHIVE = 7
+    QUERIES = 4
+    PERIODIC_COMMITS = 5
+    NODESETS = 6
+    REPAIR = 7
+    ARCHIVE = 8
 
 
 class WorkItem(NamedTuple):
@@ -101,6 +104,21 @@ class WorkQueue:
         if remaining:
             self.add_item(handle_next_key, None, priority)
             await finished.wait()
+
+    async def map_keys(
+        self, function: Callable[[KeyT], ResultT], keys: Sequence[KeyT], priority: WorkPriority
+    ) -> list[ResultT]:
+        """Return the result of `function` for each of `keys`. Raise RuntimeError rather than leave one out."""
+        results: list[ResultT] = []
+
+        @wraps(function)
+        def collect_result(key: KeyT) -> None:
+            results.append(function(key))
+
+        await self.run_for_keys(collect_result, keys, priority)
+        if len(results) < len(keys):
+            raise RuntimeError(f"{len(keys) - len(results)} of {len(keys)} work items failed; see the controller's log")
+        return results
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         """Run a handler's I/O. The task is cancelled with `run`."""

@@ -80,8 +80,8 @@ class Timing(Struct, frozen=True, kw_only=True):
 
 
 def derive_scrub_read_interval(spec: ClusterSpec) -> float:
-    """Return the least time between two reads of a storage node's scrub. It is 0 up to 40 servers."""
-    return min(0.25, max(0, len(spec.servers) - 40) / 2000)
+    """Return the least time between two reads of a storage node's scrub."""
+    return spec.flush_interval_s / 2
 
 
 def derive_timing(spec: ClusterSpec) -> Timing:

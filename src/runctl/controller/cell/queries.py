@@ -1,21 +1,24 @@
-"""Answers to questions about slots and logs."""
+"""Queries about slots and logs. Each slot is one item of the work queue, so no client delays a failover."""
 
 import asyncio
 from dataclasses import dataclass
+from functools import partial
 
 from runctl.controller.lag import LagEstimator
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_unreachable_nodes
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
-from runctl.controller.throttling import QueryThrottle
+from runctl.controller.work_queue import WorkPriority
 from runctl.frontend.clock import DetectorClock
+from runctl.model.blocks import LogId, LogRange
 from runctl.model.extents import Extent
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.identifiers import FRONTEND_STREAMS, SlotId, Stream
+from runctl.model.identifiers import FRONTEND_STREAMS, SlotId
 from runctl.model.leases import WriterRole
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import Tick, clip_ranges
+from runctl.node.shared_fetch import share_replies
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import (
     GetLogLayouts,
@@ -26,7 +29,7 @@ from runctl.protocol.queries import (
     SlotStatusList,
 )
 from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
-from runctl.transport.connection import Connection, Router
+from runctl.transport.connection import Router
 
 # Less than the default timeout of ControllerClient.call.
 FIRST_REPORT_TIMEOUT_S = 1.5
@@ -48,13 +51,11 @@ class SlotQueries:
     def __post_init__(self) -> None:
         self._get_time = asyncio.get_running_loop().time
         self._start_time = self._get_time()
-        self._answer_slots = QueryThrottle(self._list_slots)
-        self._answer_layouts = QueryThrottle(self._list_log_layouts)
 
     def add_handlers(self, router: Router) -> None:
-        router.add(GetSlots, self._get_slots)
-        router.add(GetLogLayouts, self._get_log_layouts)
-        router.add(GetLogProgress, QueryThrottle(self._get_log_progress))
+        router.add(GetSlots, share_replies(self._list_slots))
+        router.add(GetLogLayouts, share_replies(self._list_log_layouts))
+        router.add(GetLogProgress, share_replies(self._list_log_progress))
 
     async def _wait_for_first_reports(self) -> None:
         """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""
@@ -62,17 +63,10 @@ class SlotQueries:
         while self._get_time() < deadline and self._membership.spec.slots_by_id.keys() - self._progress.reports.keys():
             await asyncio.sleep(FIRST_REPORT_POLL_INTERVAL_S)
 
-    async def _get_slots(self, connection: Connection, request: GetSlots) -> SlotStatusList:
+    async def _list_slots(self, request: GetSlots) -> SlotStatusList:
         await self._wait_for_first_reports()
-        return await self._answer_slots(connection, request)
-
-    async def _get_log_layouts(self, connection: Connection, request: GetLogLayouts) -> LogLayoutList:
-        await self._wait_for_first_reports()
-        return await self._answer_layouts(connection, request)
-
-    def _list_slots(self, request: GetSlots) -> SlotStatusList:
         specs = [spec for spec in self._membership.spec.slots if request.slot in (None, spec.slot)]
-        return SlotStatusList([self._describe_slot(spec) for spec in specs])
+        return SlotStatusList(await self._progress.work.map_keys(self._describe_slot, specs, WorkPriority.QUERIES))
 
     def _describe_slot(self, spec: SlotSpec) -> SlotStatus:
         slot = spec.slot
@@ -120,16 +114,18 @@ class SlotQueries:
             ring_headroom_s=ring_headroom_s,
         )
 
-    def _list_log_layouts(self, request: GetLogLayouts) -> LogLayoutList:
+    async def _list_log_layouts(self, request: GetLogLayouts) -> LogLayoutList:
         """Slots that have left the spec are included, because their data may still be stored."""
-        layouts = []
+        await self._wait_for_first_reports()
+        ranges = []
         known_slots = self._membership.spec.slots_by_id, self._table.records
         for slot in sorted(set().union(*known_slots)) if request.slots is None else request.slots:
             spec, record = self._membership.spec.slots_by_id.get(slot), self._table.records.get(slot)
             for stream in FRONTEND_STREAMS:
                 exists = (spec and stream in spec.streams) or (record and stream in record.logs)
                 if exists and request.stream in (None, stream):
-                    layouts.append(self._build_log_layout(slot, stream, request.start_tick, request.end_tick))
+                    ranges.append(LogRange(slot, stream, request.start_tick, request.end_tick))
+        layouts = await self._progress.work.map_keys(self._build_log_layout, ranges, WorkPriority.QUERIES)
         nodes = {replica.node for layout in layouts for extent in layout.extents for replica in extent.replicas}
         nodes.update(*(layout.fallback_nodes for layout in layouts))
         members = list(filter(None, map(self._membership.members.get, sorted(nodes))))
@@ -140,7 +136,8 @@ class SlotQueries:
         ]
         return LogLayoutList(layouts, addresses, down_nodes)
 
-    def _build_log_layout(self, slot: SlotId, stream: Stream, start_tick: Tick, end_tick: Tick) -> LogLayout:
+    def _build_log_layout(self, log_range: LogRange) -> LogLayout:
+        slot, stream, start_tick, end_tick = log_range
         *pending, (saved_tick, _) = self._progress.list_unsaved_ranges(slot, stream)
         if clip_ranges(pending, start_tick, end_tick):
             self._table.record_waiting_reader(slot, stream)
@@ -164,15 +161,17 @@ class SlotQueries:
         nodesets = [lease.nodeset for lease in self._table.get_record(slot).leases]
         return sorted(alive_nodes & {replica.node for replicas in (*copysets, *nodesets) for replica in replicas})
 
-    def _get_log_progress(self, request: GetLogProgress) -> LogProgressList:
-        logs = []
-        for slot in self._membership.spec.slots:
-            for stream in slot.streams:
-                *holes, (saved_tick, _) = self._progress.list_unsaved_ranges(slot.slot, stream)
-                # A request for skipped ticks is about to become a loss.
-                holes += self._table.get_log_state(slot.slot, stream).skipped
-                pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > request.start_tick]
-                may_be_saved = bool(pending) and not self._lag.has_heard_all_writers(slot.slot)
-                is_current = self._lag.is_known(slot.slot) and not may_be_saved
-                logs.append(LogProgress(slot.slot, stream, saved_tick, pending, is_current))
-        return LogProgressList(self._clock.get_confirmed_tick(), logs)
+    async def _list_log_progress(self, request: GetLogProgress) -> LogProgressList:
+        logs = [(slot.slot, stream) for slot in self._membership.spec.slots for stream in slot.streams]
+        describe_log = partial(self._describe_log_progress, request.start_tick)
+        progress = await self._progress.work.map_keys(describe_log, logs, WorkPriority.QUERIES)
+        return LogProgressList(self._clock.get_confirmed_tick(), progress)
+
+    def _describe_log_progress(self, start_tick: Tick, log: LogId) -> LogProgress:
+        slot, stream = log
+        *holes, (saved_tick, _) = self._progress.list_unsaved_ranges(slot, stream)
+        # A request for skipped ticks is about to become a loss.
+        holes += self._table.get_log_state(slot, stream).skipped
+        pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > start_tick]
+        may_be_saved = bool(pending) and not self._lag.has_heard_all_writers(slot)
+        return LogProgress(slot, stream, saved_tick, pending, is_current=self._lag.is_known(slot) and not may_be_saved)

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 from runctl.controller.processes.replicas import ReplicaReconciler
 from runctl.controller.servers.agents import AgentTable
 from runctl.controller.servers.membership import Membership
-from runctl.controller.throttling import QueryThrottle
+from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import describe_unknown_name
 from runctl.model.processes import list_replica_names
 from runctl.model.spec import ProcessSpec
+from runctl.node.shared_fetch import share_replies
 from runctl.protocol.processes import (
     GetProcesses,
     GetReplicas,
@@ -31,13 +32,14 @@ class ProcessService:
     _router: Router
     _agents: AgentTable
     _replicas: ReplicaReconciler
+    _work: WorkQueue
 
     def __post_init__(self) -> None:
         # Health is asked for far more often than processes change. The key is the spec's and the plan's generation.
         self._conditions: dict[tuple[int, int], list[Condition]] = {}
         self._agents.report_listeners.append(lambda _: self._conditions.clear())
         self._membership.change_listeners.append(lambda _: self._conditions.clear())
-        self._router.add(GetProcesses, QueryThrottle(self._get_processes))
+        self._router.add(GetProcesses, share_replies(self._get_processes))
         self._router.add(GetReplicas, self._get_replicas)
         self._router.add(RestartProcess, self._restart_process)
 
@@ -45,21 +47,27 @@ class ProcessService:
         nodes = self._membership.spec.nodes_by_name.values()
         return [self._agents.get_daemon_status(node) for node in nodes if node.kind is not NodeKind.AGENT]
 
-    def _list_statuses(self) -> list[ProcessStatus]:
-        declared_names = [name for process in self._membership.spec.processes for name in list_replica_names(process)]
-        names = dict.fromkeys([*declared_names, *self._agents.replicas])
-        return [*self._list_daemon_statuses(), *map(self._agents.get_replica_status, names)]
+    def _list_names(self) -> list[str]:
+        spec = self._membership.spec
+        daemon_names = [name for name, node in spec.nodes_by_name.items() if node.kind is not NodeKind.AGENT]
+        declared_names = [name for process in spec.processes for name in list_replica_names(process)]
+        return list(dict.fromkeys([*daemon_names, *declared_names, *self._agents.replicas]))
+
+    def _describe_process(self, name: str) -> ProcessStatus:
+        node = self._membership.spec.nodes_by_name.get(name)
+        return self._agents.get_daemon_status(node) if node else self._agents.get_replica_status(name)
 
     def _get_status(self, name: str) -> ProcessStatus:
-        if name in self._agents.replicas:
-            return self._agents.get_replica_status(name)
-        statuses = {status.name: status for status in self._list_statuses()}
-        if name not in statuses:
-            raise RefusedError(describe_unknown_name("process", name, statuses), "not_found")
-        return statuses[name]
+        if name not in self._agents.replicas and name not in (names := self._list_names()):
+            raise RefusedError(describe_unknown_name("process", name, names), "not_found")
+        return self._describe_process(name)
 
-    def _get_processes(self, request: GetProcesses) -> ProcessStatusList:
-        return ProcessStatusList(self._list_statuses() if request.name is None else [self._get_status(request.name)])
+    async def _get_processes(self, request: GetProcesses) -> ProcessStatusList:
+        if request.name is not None:
+            return ProcessStatusList([self._get_status(request.name)])
+        return ProcessStatusList(
+            await self._work.map_keys(self._describe_process, self._list_names(), WorkPriority.QUERIES)
+        )
 
     def _get_replicas(self, _: Connection, request: GetReplicas) -> ProcessStatusList:
         processes = (process for process in self._membership.spec.processes if process.name == request.process_name)

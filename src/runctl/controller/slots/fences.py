@@ -74,7 +74,12 @@ class FenceSender:
     def find_blocking_nodes(self, lost_nodes: Collection[str]) -> dict[SlotId, set[str]]:
         """Return, by slot, the nodes whose answers are overdue and without which its log cannot be decided."""
         blocking_nodes: defaultdict[SlotId, set[str]] = defaultdict(set)
+        overdue_time = self._clock.time - self._membership.timing.eviction_timeout_s
+        oldest_send_time = min(self._send_times.values(), default=math.inf)
         for slot, fence in self._fences.items():
+            # After a stop every slot has a fence, and each summary of the cell asks this.
+            if min([oldest_send_time, *fence.request_times.values()]) >= overdue_time:
+                continue
             if overdue := [node for node in fence.list_unanswered_nodes() if self._is_overdue(fence, node)]:
                 for lease in fence.leases:
                     for node in list_blocking_nodes(lease, fence.answers, overdue, lost_nodes):
