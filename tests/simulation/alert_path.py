@@ -22,7 +22,7 @@ from tests.simulation.store import RemoteStore
 def get_api_servers(cluster):
     """They start at the first call. Network faults and power losses cut them off, but nothing kills them."""
     patch("time.monotonic", cluster.loop.time).start()
-    return [SimulatedApiServer(cluster, node) for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
+    return [SimulatedApiServer(cluster, node) for node in cluster.spec.list_controllers()]
 
 
 def list_relay_nodes(cluster):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 
-from runctl.etcd.keys import TERM, TRIMS
+from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import Transaction
 from runctl.log.reader import LogReader, UnreadableRangeError
 from runctl.model.chunks import iterate_fragments
@@ -37,8 +37,8 @@ class SimulatedArchive:
         while True:
             await asyncio.sleep(self._cluster.spec.archive.file_duration_s)
             # As for real files, the controller's final ticks apply. Beyond them, its layouts have provisional epochs.
-            controller = self._cluster.daemons[self._cluster.read_table(TERM)[TERM.prefix].node]
-            records = dict(controller.active.slots.records) if controller.active else {}
+            terms = filter(None, map(self._cluster.get_active_term, self._cluster.spec.cell_ids))
+            records = {slot: record for term in terms for slot, record in term.slots.records.items()}
             with contextlib.suppress(TransportError, UnreadableRangeError):
                 layouts = await operator.controller.call(GetLogLayouts())
                 for layout in layouts.layouts:

@@ -5,7 +5,6 @@ import contextlib
 import logging
 
 from runctl.api.errors import OutcomeUnknownError
-from runctl.etcd.keys import TERM
 from runctl.model.control import RunSettings
 from runctl.model.identifiers import NodeKind
 from runctl.runs import transitions
@@ -51,7 +50,8 @@ def throttle_nodes(cluster, names, running_s):
 
 
 def starve_active_controller(cluster):
-    return limit_cpu(cluster, [cluster.read_table(TERM)[TERM.prefix].node], cluster.random.choice([0.002, 0.01, 0.02]))
+    name = cluster.random.choice(cluster.list_active_controllers())
+    return limit_cpu(cluster, [name], cluster.random.choice([0.002, 0.01, 0.02]))
 
 
 def limit_all_controllers(cluster, cpu_share, callback_cost_s=CALLBACK_COST_S):

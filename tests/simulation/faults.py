@@ -3,7 +3,6 @@
 import itertools
 import logging
 
-from runctl.etcd.keys import TERM
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from runctl.sim.bench.chaos.schedule import FRONTEND_CLOCK_OPTIONS
@@ -25,7 +24,7 @@ def list_slot_nodes(cluster, slot=1):
 def choose_node(cluster, *kinds):
     """Prefer the nodes that serve slot 1, so that successive faults hit the same log."""
     kind = cluster.random.choice(kinds or [NodeKind.READOUT, NodeKind.READOUT, NodeKind.STORAGE, NodeKind.CONTROLLER])
-    involved = [*list_slot_nodes(cluster), cluster.read_table(TERM)[TERM.prefix].node]
+    involved = [*list_slot_nodes(cluster), *cluster.list_active_controllers()]
     names = cluster.list_names(kind)
     name = cluster.random.choices(names, [6 if name in involved else 1 for name in names])[0]
     logger.info("the fault's target is %s", name)
@@ -50,6 +49,7 @@ def cut_links(cluster, hosts, other_hosts, is_one_way=False):
 
 
 def cut_power(cluster, names):
+    names = cluster.list_server_daemons(names)
     cut = cut_links(cluster, [get_host(cluster, name) for name in names], list_hosts(cluster))
     next(cut)
     for name in names:
@@ -70,6 +70,12 @@ def kill_nodes(cluster, names):
             cluster.report_exit(name)
     yield
     for name in names:
+        cluster.start_node(name)
+
+
+def restart_nodes(cluster, names):
+    for name in names:
+        cluster.kill_node(name)
         cluster.start_node(name)
 
 
@@ -166,7 +172,8 @@ def cut_frontend_links(cluster):
 
 def pause_controller_and_kill_owner(cluster):
     """The woken controller gives orders until it learns of its successor."""
-    return zip(pause_process(cluster, NodeKind.CONTROLLER), kill_owner(cluster), strict=True)
+    names = cluster.list_server_daemons([choose_node(cluster, NodeKind.CONTROLLER)])
+    return zip(pause_nodes(cluster, names), kill_owner(cluster), strict=True)
 
 
 def reset_connections(cluster):

@@ -13,6 +13,8 @@ from runctl.protocol.queries import GetHealth
 from runctl.transport.errors import TransportError
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
+from tests.simulation.faults import restart_nodes
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS
 
 
 class HealthSample(NamedTuple):
@@ -56,7 +58,5 @@ def read_alarms(cluster):
     return {alarm.condition.key: alarm for alarm in cluster.read_table(ALARMS).values()}
 
 
-async def restart_active_controller(cluster, operator):
-    name = f"controller-{(await operator.controller.call(GetHealth())).controller_server}"
-    cluster.kill_node(name)
-    cluster.start_node(name)
+def restart_active_controllers(cluster, cells=CONTROLLER_KINDS):
+    restart_nodes(cluster, [cluster.read_term(cell).node for cell in cells])

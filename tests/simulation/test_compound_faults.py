@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import pytest
 
-from runctl.etcd.keys import EVENTS, SLOTS, TERM
+from runctl.etcd.keys import EVENTS, SLOTS
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import derive_timing
 from tests.simulation import scenario
@@ -98,7 +98,7 @@ async def kill_owner_while_store_commits_are_slow(cluster, operator):
 
 async def kill_replica_while_store_reads_are_slow(cluster, operator):
     """The controller must not resign."""
-    get_keys, term = cluster.store.get_keys, cluster.read_table(TERM)
+    get_keys, terms = cluster.store.get_keys, cluster.read_terms()
 
     async def get_keys_slowly(*arguments):
         await asyncio.sleep(1.5)
@@ -110,7 +110,7 @@ async def kill_replica_while_store_reads_are_slow(cluster, operator):
         cluster.kill_node(node)
         await asyncio.sleep(12)
     cluster.start_node(node)
-    assert cluster.read_table(TERM) == term
+    assert cluster.read_terms() == terms
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -6,26 +6,16 @@ import pytest
 
 from runctl.controller.periodic_records import COMMIT_INTERVAL_S
 from runctl.controller.run.trends import SAMPLE_INTERVAL_S
-from runctl.etcd.keys import EVENTS, TERM
+from runctl.etcd.keys import EVENTS
 from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds
-from runctl.model.timing import CAPTURE_KINDS
 from runctl.runs.live_time_records import LIVE_TIME
 from tests.simulation.faults import cut_links, get_host, list_hosts, lose_store_quorum, pause_control_plane
 from tests.simulation.health_checks import read_alarms, run_health_script
 from tests.simulation.scenario import hold_fault
 from tests.simulation.store import STORE_HOST
-
-
-@pytest.fixture(autouse=True)
-def ignore_agents(monkeypatch):
-    """Simulated agents send no heartbeats, which would raise a notice for every rack."""
-    monkeypatch.setattr("runctl.controller.health.MONITORED_KINDS", CAPTURE_KINDS)
-
-
-def get_active_controller(cluster):
-    return cluster.read_table(TERM)[TERM.prefix].node
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS
 
 
 def isolate_control_plane(cluster):
@@ -39,7 +29,7 @@ def test_isolated_control_plane_raises_one_alarm_and_none_for_a_rack():
         await asyncio.sleep(2)
         for _ in isolate_control_plane(cluster):
             await asyncio.sleep(20)
-            conditions = cluster.daemons[get_active_controller(cluster)].active._list_conditions()
+            conditions = cluster.get_active_term(None)._list_conditions()
             assert [condition.key for condition in conditions] == ["controller_isolated"]
         await asyncio.sleep(15)
         assert list(read_alarms(cluster)) == ["controller_isolated"]
@@ -73,14 +63,15 @@ def test_step_of_the_detector_time_is_not_recorded_as_an_outage():
     run_health_script(play_script)
 
 
-def test_event_outlives_the_term_of_its_controller():
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_event_outlives_the_term_of_its_controller(cell):
     async def play_script(cluster, _operator):
-        name = get_active_controller(cluster)
+        name = cluster.read_term(cell).node
         for _ in cut_links(cluster, [get_host(cluster, name)], [STORE_HOST]):
             cluster.daemons[name].active.store.record_event("decision", "made just before the term ended")
             await asyncio.sleep(10)
         await asyncio.sleep(3)
-        assert get_active_controller(cluster) != name
+        assert cluster.read_term(cell).node != name
         assert [event.kind for event in cluster.read_table(EVENTS).values()].count("decision") == 1
 
     run_health_script(play_script)

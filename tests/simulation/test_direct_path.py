@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.api.errors import OutcomeUnknownError
-from runctl.etcd.keys import EVENTS, TERM
+from runctl.etcd.keys import EVENTS
 from runctl.model.control import DeferredAction, RunSettings
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_ticks
@@ -19,7 +19,7 @@ from tests.simulation.alert_path import get_api_servers
 from tests.simulation.health_checks import run_health_script
 from tests.simulation.scenario import run_script
 from tests.simulation.store import STORE_HOST
-from tests.simulation.virtual_cluster import PARTITION
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS, PARTITION
 
 # Longer than the ring.
 OUTAGE_S = 15.0
@@ -96,18 +96,19 @@ def test_start_that_no_writer_confirms_has_an_unknown_outcome():
     run_health_script(play_script)
 
 
-def test_marks_from_the_direct_path_reveal_a_rollback_but_not_a_late_mirror():
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_marks_from_the_direct_path_reveal_a_rollback_but_not_a_late_mirror(cell):
     async def play_script(cluster, operator):
         await operator.commit_change(lambda change: transitions.configure_partition(change, PARTITION))
         await asyncio.sleep(0.5)
-        term = cluster.read_table(TERM)[TERM.prefix]
-        active_host = faults.get_host(cluster, term.node)
+        terms = cluster.read_terms()
+        active_host = faults.get_host(cluster, cluster.read_term(cell).node)
         api_server = get_api_servers(cluster)[CONTROL_HOSTS.index(active_host) - 1]
         with cut_links(cluster, [active_host], [STORE_HOST]):
             assert await api_server.commit_change(control_faults.start_run)
             await asyncio.sleep(0.3)
         await asyncio.sleep(2)
-        assert cluster.read_table(TERM)[TERM.prefix] == term
+        assert cluster.read_terms() == terms
         await operator.stop_run()
         await asyncio.sleep(3)
         assert "store_older" not in [event.kind for event in cluster.read_table(EVENTS).values()]
@@ -127,7 +128,8 @@ def test_evicted_idle_writer_confirms_no_alert():
         dispatcher = get_api_servers(cluster)[0].dispatcher
         writer = cluster.read_slot_record(1).owner
         host = faults.get_host(cluster, writer.node)
-        cluster.kill_node("controller-c0")
+        for name in cluster.list_server_daemons(["controller-c0"]):
+            cluster.kill_node(name)
         with cut_links(cluster, [host], ["c1", "c2", *(other for other in READOUT_HOSTS if other != host)]):
             await asyncio.sleep(OUTAGE_S)
             leases = [lease for slot in range(3) for lease in cluster.read_slot_record(slot).list_valid_leases()]

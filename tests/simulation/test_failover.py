@@ -13,7 +13,7 @@ from runctl.runs.tables import DUMPS
 from tests.simulation import faults, scenario
 from tests.simulation.scenario import MAX_FAILOVER_AGE_S, run_script
 from tests.simulation.test_fencing_rules import cut_nodes, cut_power, is_listed
-from tests.simulation.test_rack_detection import get_active_controller, list_move_counts, list_rack_nodes
+from tests.simulation.test_rack_detection import list_move_counts, list_rack_nodes
 from tests.simulation.virtual_cluster import build_spec, scale_spec
 from tests.support.headroom import HeadroomExemption
 
@@ -81,7 +81,7 @@ def test_rack_loss_while_the_controller_is_starved(seed):
         await begin_dump(cluster, operator)
         with cut_power(cluster, list_owner_rack(cluster)):
             for _ in range(50):
-                with pause_nodes(cluster, [get_active_controller(cluster)]):
+                with pause_nodes(cluster, cluster.list_active_controllers()):
                     await asyncio.sleep(0.3)
                 await asyncio.sleep(0.001)
 

@@ -17,6 +17,7 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, floor_to_grid, to_ticks
 from runctl.protocol.storage import Fence, FenceEntry, ReadLog
 from runctl.protocol.windows import SetWindows
 from tests.simulation import faults, scenario
+from tests.simulation.faults import restart_nodes
 from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
 
 cut_power = contextmanager(faults.cut_power)
@@ -31,12 +32,6 @@ def cut_nodes(cluster, names, other_names):
 
 def cut_writers(cluster, kind):
     return cut_nodes(cluster, cluster.list_names(NodeKind.READOUT), cluster.list_names(kind))
-
-
-def restart_nodes(cluster, names):
-    for name in names:
-        cluster.kill_node(name)
-        cluster.start_node(name)
 
 
 def is_listed(cluster, lease):

@@ -15,9 +15,10 @@ from runctl.protocol.queries import GetHealth, GetLogLayouts, GetSlots
 from runctl.runs import dumps
 from runctl.runs.tables import CONTROL
 from tests.simulation import scenario
+from tests.simulation.faults import restart_nodes
 from tests.simulation.health_checks import (
     list_health_changes,
-    restart_active_controller,
+    restart_active_controllers,
     run_health_script,
     sample_health,
 )
@@ -85,10 +86,8 @@ def test_processes_that_restart_while_the_only_frontend_is_a_day_ahead_keep_the_
     async def play_script(cluster, operator):
         await asyncio.sleep(2)
         cluster.inject_frontend_fault("frontend-clock", offset_s=DAY_S, duration_s=4)
-        for names in zip(cluster.list_names(NodeKind.CONTROLLER), cluster.list_names(NodeKind.READOUT), strict=True):
-            for name in names:
-                cluster.kill_node(name)
-                cluster.start_node(name)
+        for names in zip(cluster.list_controllers(None), cluster.list_names(NodeKind.READOUT), strict=True):
+            restart_nodes(cluster, cluster.list_server_daemons(names))
             await asyncio.sleep(1)
         assert (await operator.controller.call(GetHealth())).present_tick <= cluster.get_present_tick()
         await asyncio.sleep(2)
@@ -209,7 +208,7 @@ def test_ticks_that_repeat_after_a_step_back_are_degraded_under_any_controller()
             assert (await operator.controller.call(GetHealth())).present_tick < period.start_tick
             assert "they have saved later ticks than the present" in read_alarm_causes(cluster)
             assert await fetch_health(operator) is Health.DEGRADED
-            await restart_active_controller(cluster, operator)
+            restart_active_controllers(cluster)
             await asyncio.sleep(5)
         cluster.end_frontend_fault(period)
         await asyncio.sleep(20)

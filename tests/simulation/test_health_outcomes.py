@@ -10,18 +10,19 @@ from msgspec.structs import replace
 from runctl.controller.publisher import DesiredStatePublisher
 from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
+from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.protocol.queries import GetHealth, GetSlots
 from tests.simulation.faults import lose_all_power, pause_control_plane
 from tests.simulation.health_checks import (
     list_health_changes,
     read_alarms,
-    restart_active_controller,
+    restart_active_controllers,
     run_health_script,
     sample_health,
 )
 from tests.simulation.scenario import hold_fault
-from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS, FRONTEND, GRID_TICKS
 
 
 async def cut_fibre(cluster, _operator):
@@ -48,16 +49,15 @@ async def withhold_dump_from_writers(_cluster, operator):
     await operator.send_alert()
 
 
-@pytest.mark.parametrize("is_controller_replaced", [False, True])
+@pytest.mark.parametrize("replaced_cells", [[], [None], [FIRST_CELL], CONTROLLER_KINDS], ids=str)
 @pytest.mark.parametrize("inject_fault", [cut_fibre, stop_frontend_clock, hang_all_disks, pause_all_writers])
-def test_every_report_is_degraded_from_3_s_after_a_stall(inject_fault, is_controller_replaced):
+def test_every_report_is_degraded_from_3_s_after_a_stall(inject_fault, replaced_cells):
     async def play_script(cluster, operator):
         await operator.start_run()
         assert list_health_changes(await sample_health(cluster, operator, 3)) == ["healthy"]
         await inject_fault(cluster, operator)
         assert list_health_changes(await sample_health(cluster, operator, 5), after_s=2.5) == ["degraded"]
-        if is_controller_replaced:
-            await restart_active_controller(cluster, operator)
+        restart_active_controllers(cluster, replaced_cells)
         assert list_health_changes(await sample_health(cluster, operator, 10)) == ["degraded"]
 
     run_health_script(play_script)
@@ -211,12 +211,13 @@ def test_look_back_and_late_alert_leave_health_alone(trigger_age_s):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_ordinary_failover_is_never_degraded(seed):
+@pytest.mark.parametrize("replaced_cells", [[None], [FIRST_CELL], CONTROLLER_KINDS], ids=str)
+def test_ordinary_failover_is_never_degraded(replaced_cells, seed):
     async def play_script(cluster, operator):
         await operator.start_run()
         await asyncio.sleep(3)
         cluster.kill_node((await operator.controller.call(GetSlots())).slots[1].process)
-        await restart_active_controller(cluster, operator)
+        restart_active_controllers(cluster, replaced_cells)
         assert "degraded" not in list_health_changes(await sample_health(cluster, operator, 8))
 
     run_health_script(play_script, seed)

@@ -8,14 +8,14 @@ from msgspec.structs import replace
 from runctl.etcd.keys import SLOTS
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
-from runctl.model.spec import ServerSpec
+from runctl.model.spec import FIRST_CELL, ServerSpec
 from runctl.storage.space import SpaceAccount
 from tests.simulation import faults
 from tests.simulation.scenario import run_script
 from tests.simulation.test_dump_balance import DISK_BYTES
 from tests.simulation.test_failover import get_writer, pause_control_plane
 from tests.simulation.test_fencing_rules import cut_nodes, cut_power
-from tests.simulation.test_rack_detection import get_active_controller, list_hosts, list_move_counts, list_rack_nodes
+from tests.simulation.test_rack_detection import list_hosts, list_move_counts, list_rack_nodes
 from tests.simulation.virtual_cluster import FRONTEND, scale_spec, use_two_replicas
 
 RACK_COUNT = 6
@@ -39,7 +39,7 @@ def list_roles(cluster):
 
 
 def read_conditions(cluster):
-    term = cluster.daemons[get_active_controller(cluster)].active
+    term = cluster.get_active_term(FIRST_CELL)
     return {condition.key: condition for condition in term._list_conditions()}
 
 

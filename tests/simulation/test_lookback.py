@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from runctl.etcd.archive_tables import CATALOGUE
-from runctl.etcd.keys import LOSSES, TERM, TRIMS, parse_log_key
+from runctl.etcd.keys import LOSSES, TRIMS, parse_log_key
 from runctl.etcd.store import Transaction
 from runctl.model.archive import ArchiveFile, FileState, build_file_ranges
 from runctl.model.blocks import LogRange
@@ -209,10 +209,8 @@ async def trim_and_move_before_a_late_alert(cluster, operator, first_dump):
     )
     cluster.store.apply_transaction(Transaction({}, {CATALOGUE.build_key(file.name): CATALOGUE.encode(file)}))
     for _ in range(2):
-        controller = cluster.read_table(TERM)[TERM.prefix].node
-        cluster.kill_node(controller)
-        await asyncio.sleep(12)
-        cluster.start_node(controller)
+        for _ in faults.kill_nodes(cluster, cluster.list_active_controllers()):
+            await asyncio.sleep(12)
         await operator.controller.call(MoveSlots([SLOT], None, "operator"))
     assert cluster.read_table(TRIMS)[TRIMS.build_key(SLOT, Stream.RAW)] == first_dump.stop_tick
     assert (await read_layout(operator)).extents == []

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from runctl.etcd.keys import EVENTS
 from runctl.etcd.shift_tables import ALARMS
 from runctl.etcd.store import Transaction
-from tests.simulation.health_checks import read_alarms, restart_active_controller, run_health_script, sample_health
+from tests.simulation.health_checks import read_alarms, restart_active_controllers, run_health_script, sample_health
 from tests.simulation.scenario import settle_runs
 
 
@@ -25,7 +25,7 @@ def test_loss_has_an_event_and_an_alarm_that_stays_until_acknowledged(kind, even
         cluster.inject_frontend_fault("frontend-link-down", slots=[1], duration_s=0.5)
         await asyncio.sleep(0.6)
         await settle_runs(cluster, operator)
-        await restart_active_controller(cluster, operator)
+        restart_active_controllers(cluster)
         assert (await sample_health(cluster, operator, 16))[-1].health == "healthy"
 
         [event] = [event for event in cluster.read_table(EVENTS).values() if event.kind == event_kind]

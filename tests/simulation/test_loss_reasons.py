@@ -20,7 +20,7 @@ from runctl.storage.copier import RangeCopier
 from runctl.transport.errors import RefusedError, UnreachableError
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
-from tests.simulation.health_checks import restart_active_controller
+from tests.simulation.health_checks import restart_active_controllers
 from tests.simulation.scenario import settle_runs, wait_until_capturing
 from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
 from tests.simulation.test_store_rollback import roll_back_store
@@ -138,7 +138,7 @@ def test_reason_of_an_uncommitted_loss_outlives_both_writers_and_then_the_contro
                 for name in cluster.list_names(NodeKind.READOUT):
                     change_node(name)
             await asyncio.sleep(2)
-            await restart_active_controller(cluster, operator)
+            restart_active_controllers(cluster)
             assert not cluster.read_table(LOSSES)
         await settle_runs(cluster, operator)
         assert [gap.reason for gap in cluster.read_table(LOSSES).values()] == [GapReason.FRONTEND_DOWN]

@@ -1,20 +1,22 @@
 """Orders of events that random faults seldom produce. `test_mutations.py` uses some of them too."""
 
 import asyncio
+from functools import partial
 from unittest.mock import patch
 
 import pytest
 
-from runctl.etcd.keys import EVENTS, TERM
+from runctl.etcd.keys import EVENTS
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
-from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.identifiers import Stream
+from runctl.model.spec import FIRST_CELL
 from runctl.protocol.membership import Heartbeat, HighWaterMarks
 from runctl.protocol.queries import MoveSlots
 from runctl.runs.tables import CONTROL, DUMPS
 from tests.simulation import faults
 from tests.simulation.scenario import hold_fault, run_script
 from tests.simulation.store import STORE_HOST
-from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS, FRONTEND, GRID_TICKS, build_payload
 
 COMMIT_DELAY_S = 0.6
 
@@ -38,7 +40,7 @@ async def deliver_alert_to_agents_only(cluster, operator):
 
 async def race_grant_and_log_commit(cluster, operator, grant_delay_s, log_delay_s):
     """Without the slot table's care, both would be built from the same revision of slot 1's record."""
-    commit, table = cluster.store.commit, cluster.daemons[cluster.read_table(TERM)[TERM.prefix].node].active.slots
+    commit, table = cluster.store.commit, cluster.get_active_term(FIRST_CELL).slots
 
     async def commit_slowly(*arguments):
         await asyncio.sleep(COMMIT_DELAY_S)
@@ -83,20 +85,21 @@ async def start_run_while_stop_is_unanswered(cluster, operator):
     await stop
 
 
-async def lose_reply_to_term_commit(cluster, operator):
+async def lose_reply_to_term_commit(cell, cluster, operator):
     """The winner's mirror then lags its peers' marks, which is no evidence of an older store."""
     apply_transaction, winner = cluster.store.apply_transaction, cluster.loop.create_future()
+    term = cluster.read_term(cell)
 
     def apply_and_cut_replies(transaction):
         result = apply_transaction(transaction)
-        if TERM.prefix in transaction.puts and not winner.done():
-            winner.set_result(cluster.read_table(TERM)[TERM.prefix].node)
+        if cluster.read_term(cell) != term and not winner.done():
+            winner.set_result(cluster.read_term(cell).node)
             cluster.fabric.cut_counts[STORE_HOST, faults.get_host(cluster, winner.result())] = 1
         return result
 
     await asyncio.sleep(1)
     with patch.object(cluster.store, "apply_transaction", apply_and_cut_replies):
-        cluster.kill_node(cluster.read_table(TERM)[TERM.prefix].node)
+        cluster.kill_node(cluster.read_term(cell).node)
         rollback_detector = cluster.daemons[await winner].rollback_detector
     for _ in range(3):
         await operator.send_alert()
@@ -171,10 +174,10 @@ def test_log_with_damaged_end_saves_within_2_s_of_its_owners_power_loss():
 async def deliver_heartbeat_of_ended_process(cluster, operator):
     """The process ran so briefly that no controller heard of it before its successor."""
     name = faults.list_slot_nodes(cluster)[1]
-    addresses = [node.address for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)]
+    addresses = [node.address for node in cluster.spec.list_controllers(FIRST_CELL)]
     cluster.create_network(faults.get_host(cluster, name)).send_datagram(addresses, Heartbeat(name, 12345, 1))
     await asyncio.sleep(2)
-    for controller in cluster.list_names(NodeKind.CONTROLLER):
+    for controller in cluster.list_controllers(FIRST_CELL):
         assert (
             cluster.daemons[controller]._membership.members[name].incarnation == cluster.daemons[name].service.boot_id
         )
@@ -188,7 +191,7 @@ async def deliver_heartbeat_of_ended_process(cluster, operator):
         grant_during_log_commit,
         commit_log_during_grant,
         start_run_while_stop_is_unanswered,
-        lose_reply_to_term_commit,
+        *(partial(lose_reply_to_term_commit, cell) for cell in CONTROLLER_KINDS),
         deliver_heartbeat_of_ended_process,
         cut_owner_from_frontend_before_late_alert,
         take_over_idle_log_with_damaged_end,

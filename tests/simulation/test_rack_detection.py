@@ -5,14 +5,15 @@ import itertools
 
 import pytest
 
-from runctl.etcd.keys import SLOTS, TERM
+from runctl.etcd.keys import SLOTS
 from runctl.model.identifiers import NodeKind
+from runctl.model.spec import FIRST_CELL
 from runctl.model.timing import STALL_TOLERANCE_S, derive_timing
 from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator
 from tests.simulation.faults import pause_nodes
 from tests.simulation.health_checks import run_health_script
-from tests.simulation.virtual_cluster import FRONTEND
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS, FRONTEND
 
 RACKS = ("rack0", "rack1", "rack2")
 
@@ -25,12 +26,9 @@ def list_hosts(cluster, names):
     return [faults.get_host(cluster, name) for name in names]
 
 
-def get_active_controller(cluster):
-    return cluster.read_table(TERM)[TERM.prefix].node
-
-
 def choose_standby_rack(cluster):
-    return next(rack for rack in RACKS if rack != cluster.nodes[get_active_controller(cluster)].server.rack)
+    active_racks = {cluster.nodes[name].server.rack for name in cluster.list_active_controllers()}
+    return next(rack for rack in RACKS if rack not in active_racks)
 
 
 def list_move_counts(cluster):
@@ -49,12 +47,12 @@ def isolate_nodes(cluster, names):
 @pytest.mark.parametrize("stall_nodes", [pause_nodes, isolate_nodes])
 def test_stall_of_a_whole_rack_moves_nothing(stall_nodes, seed):
     async def play_script(cluster, operator):
-        move_counts, term = list_move_counts(cluster), cluster.read_table(TERM)
+        move_counts, terms = list_move_counts(cluster), cluster.read_terms()
         for rack in 3 * RACKS:
             for _ in stall_nodes(cluster, list_rack_nodes(cluster, rack)):
                 await asyncio.sleep(STALL_TOLERANCE_S)
             await asyncio.sleep(cluster.random.uniform(1.0, 1.1))
-        assert (list_move_counts(cluster), cluster.read_table(TERM)) == (move_counts, term)
+        assert (list_move_counts(cluster), cluster.read_terms()) == (move_counts, terms)
 
     scenario.run_script(play_script, seed)
 
@@ -100,7 +98,7 @@ def test_rack_that_receives_nothing_loses_its_slots(seed):
         assert not list_owners(cluster) & set(names)
         cluster.fabric.cut_counts.subtract(links)
         await asyncio.sleep(5)
-        assert cluster.daemons[get_active_controller(cluster)].active.membership.alive_nodes.keys() >= set(names)
+        assert cluster.get_active_term(FIRST_CELL).membership.alive_nodes.keys() >= set(names)
 
     scenario.run_script(play_script, seed, max_age_s=1.5)
 
@@ -108,7 +106,7 @@ def test_rack_that_receives_nothing_loses_its_slots(seed):
 def test_stalled_server_does_not_expire_with_another_rack():
     async def play_script(cluster, operator):
         timing, names = derive_timing(cluster.spec), list_rack_nodes(cluster, choose_standby_rack(cluster))
-        members = cluster.daemons[get_active_controller(cluster)].active.membership.members
+        members = cluster.get_active_term(FIRST_CELL).membership.members
         stalled_name = next(name for name in cluster.list_names(NodeKind.READOUT) if name not in names)
         for _ in faults.cut_power(cluster, names):
             await asyncio.sleep(timing.failure_timeout_s + timing.heartbeat_interval_s - STALL_TOLERANCE_S)
@@ -164,7 +162,7 @@ def test_short_isolation_of_all_controllers_moves_nothing(is_frontend_down, has_
 @pytest.mark.parametrize("has_stalling_node", [False, True])
 def test_controller_that_reaches_a_minority_replaces_failed_owners(has_stalling_node):
     async def play_script(cluster, operator):
-        active_rack = cluster.nodes[get_active_controller(cluster)].server.rack
+        active_rack = cluster.nodes[cluster.read_term(FIRST_CELL).node].server.rack
         names = [name for rack in RACKS if rack != active_rack for name in list_rack_nodes(cluster, rack)]
         assert list_owners(cluster) & set(names)
         for _ in faults.cut_power(cluster, names):
@@ -178,16 +176,17 @@ def test_controller_that_reaches_a_minority_replaces_failed_owners(has_stalling_
     scenario.run_script(play_script, max_age_s=4 + scenario.MAX_FAILOVER_AGE_S)
 
 
-def test_controllers_that_reach_only_etcd_stop_replacing_each_other_and_recover_at_once():
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_controllers_that_reach_only_etcd_stop_replacing_each_other_and_recover_at_once(cell):
     async def play_script(cluster, operator):
         hosts = list_hosts(cluster, cluster.list_names(NodeKind.CONTROLLER))
         for _ in faults.cut_links(cluster, hosts, list_hosts(cluster, cluster.nodes)):
             await asyncio.sleep(75)
-            term = cluster.read_table(TERM)[TERM.prefix].term
+            term = cluster.read_term(cell).term
             await asyncio.sleep(20)
-            assert cluster.read_table(TERM)[TERM.prefix].term <= term + 2
-            cluster.kill_node(name := get_active_controller(cluster))
+            assert cluster.read_term(cell).term <= term + 2
+            cluster.kill_node(name := cluster.read_term(cell).node)
         await asyncio.sleep(4)
-        assert get_active_controller(cluster) != name
+        assert cluster.read_term(cell).node != name
 
     run_health_script(play_script)

@@ -4,8 +4,9 @@ import asyncio
 
 from msgspec.structs import replace
 
-from runctl.etcd.keys import SPEC, TERM
+from runctl.etcd.keys import SPEC
 from runctl.etcd.store import Transaction
+from runctl.model.spec import FIRST_CELL
 from runctl.protocol.queries import GetLogLayouts
 from tests.simulation.scenario import run_script, settle_runs
 
@@ -19,7 +20,7 @@ async def remove_slot_and_replace_controller(cluster, operator):
     cluster.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
     await asyncio.sleep(5)
     expected_layouts = (await operator.controller.call(GetLogLayouts(slots=[2]))).layouts
-    cluster.kill_node(cluster.read_table(TERM)[TERM.prefix].node)
+    cluster.kill_node(cluster.read_term(FIRST_CELL).node)
     await asyncio.sleep(5)
     assert (await operator.controller.call(GetLogLayouts(slots=[2]))).layouts == expected_layouts
 

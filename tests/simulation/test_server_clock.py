@@ -4,20 +4,14 @@ import asyncio
 
 import pytest
 
-from runctl.etcd.keys import LOSSES, TERM
-from runctl.model.identifiers import NodeKind
+from runctl.etcd.keys import LOSSES
 from runctl.model.ticks import to_seconds
 from runctl.protocol.queries import GetHealth
 from tests.simulation.health_checks import list_health_changes, read_alarms, run_health_script, sample_health
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS
 from tests.simulation.virtual_loop import CURRENT_PROCESS
 
 CORRECTION_S = 12
-
-
-@pytest.fixture(autouse=True)
-def ignore_agents(monkeypatch):
-    """Simulated agents send no heartbeats, which would raise a notice for every rack."""
-    monkeypatch.setattr("runctl.controller.health.MONITORED_KINDS", (NodeKind.STORAGE, NodeKind.READOUT))
 
 
 def change_clock_rate(cluster, names, rate_error, is_oscillator_wrong=False):
@@ -37,11 +31,12 @@ def change_clock_rate(cluster, names, rate_error, is_oscillator_wrong=False):
             process.read_clock_slew = compute_gain
 
 
-async def check_only_server_is_named(cluster, operator, duration_s):
-    name = cluster.read_table(TERM)[TERM.prefix].node
+async def check_only_server_is_named(cluster, operator, names, duration_s):
+    """`names` are the daemons with a wrong clock. Each active controller reports the clock of its own server."""
+    servers = {cluster.nodes[name].server.name for name in cluster.list_active_controllers() if name in names}
     await operator.start_run()
     assert list_health_changes(await sample_health(cluster, operator, duration_s)) == ["healthy"]
-    assert list(read_alarms(cluster)) == [f"server_clock/{cluster.nodes[name].server.name}"]
+    assert read_alarms(cluster).keys() == {f"server_clock/{server}" for server in servers}
     present_tick = (await operator.controller.call(GetHealth())).present_tick
     assert abs(to_seconds(present_tick - cluster.get_present_tick())) < 0.25
     assert not cluster.read_table(LOSSES)
@@ -49,10 +44,12 @@ async def check_only_server_is_named(cluster, operator, duration_s):
 
 @pytest.mark.parametrize("is_oscillator_wrong", [False, True])
 @pytest.mark.parametrize("rate_error", [1 / 12, -1 / 12, 0.02])
-def test_active_controllers_clock_is_named_and_no_frontend_is(rate_error, is_oscillator_wrong):
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_active_controllers_clock_is_named_and_no_frontend_is(cell, rate_error, is_oscillator_wrong):
     async def play_script(cluster, operator):
-        change_clock_rate(cluster, [cluster.read_table(TERM)[TERM.prefix].node], rate_error, is_oscillator_wrong)
-        await check_only_server_is_named(cluster, operator, 25)
+        names = cluster.list_server_daemons([cluster.read_term(cell).node])
+        change_clock_rate(cluster, names, rate_error, is_oscillator_wrong)
+        await check_only_server_is_named(cluster, operator, names, 25)
 
     run_health_script(play_script)
 
@@ -63,7 +60,7 @@ def test_correction_on_all_servers_at_once_blames_no_frontend(rate_error):
 
     async def play_script(cluster, operator):
         change_clock_rate(cluster, cluster.nodes, rate_error)
-        await check_only_server_is_named(cluster, operator, 15)
+        await check_only_server_is_named(cluster, operator, cluster.nodes, 15)
 
     run_health_script(play_script)
 

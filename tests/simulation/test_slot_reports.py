@@ -7,7 +7,8 @@ from unittest.mock import patch
 import pytest
 
 from runctl.model.identifiers import NodeKind
-from runctl.protocol.queries import GetHealth, GetSlots
+from runctl.model.spec import FIRST_CELL
+from runctl.protocol.queries import GetSlots
 from runctl.transport.errors import TransportError
 from tests.simulation import scenario
 
@@ -39,9 +40,8 @@ async def kill_controller_and_owner(cluster, operator):
     # The takeover must outlast the client's search for the new controller.
     cluster.disk_latencies_s.update(dict.fromkeys(cluster.disks, 0.1))
     await asyncio.sleep(1)
-    server = (await operator.controller.call(GetHealth())).controller_server
     earlier = {slot.slot: slot for slot in (await operator.controller.call(GetSlots())).slots}
-    names = f"controller-{server}", earlier[1].process
+    names = cluster.read_term(FIRST_CELL).node, earlier[1].process
     for name in names:
         cluster.kill_node(name)
     for slot in await poll_slots(cluster, operator, 2):

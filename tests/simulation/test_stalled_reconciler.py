@@ -5,8 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from runctl.etcd.keys import SPEC, TERM
+from runctl.etcd.keys import SPEC
 from runctl.etcd.store import Transaction
+from runctl.model.spec import FIRST_CELL
 from runctl.model.timing import derive_timing
 from tests.simulation.scenario import run_script
 
@@ -29,12 +30,12 @@ def test_server_that_is_removed_as_it_expires_loses_its_slots(heartbeats_before_
 
 def test_stalled_reconciler_ends_its_term():
     async def play_script(cluster, operator):
-        term, owner = cluster.read_table(TERM)[TERM.prefix], cluster.read_slot_record(1).owner
+        term, owner = cluster.read_term(FIRST_CELL), cluster.read_slot_record(1).owner
         batches = cluster.daemons[term.node].active.store.batches
         batches.submit = lambda *_, **__: cluster.loop.create_future()
         cluster.kill_node(owner.node)
         await asyncio.sleep(45)
-        assert cluster.read_table(TERM)[TERM.prefix].term > term.term
+        assert cluster.read_term(FIRST_CELL).term > term.term
         assert cluster.read_slot_record(1).owner not in (owner, None)
 
     run_script(play_script)

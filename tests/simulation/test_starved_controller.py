@@ -4,16 +4,12 @@ import asyncio
 
 import pytest
 
-from runctl.etcd.keys import TERM
 from runctl.model.identifiers import NodeKind
 from tests.simulation import control_faults
 from tests.simulation.health_checks import run_health_script
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS
 
 TAKEOVER_LIMIT_S = 3.0
-
-
-def read_term(cluster):
-    return cluster.read_table(TERM)[TERM.prefix]
 
 
 def stop_periodically(cluster, names):
@@ -28,23 +24,26 @@ def slow_down_callbacks(cluster, names):
 @pytest.mark.parametrize("seed", [1, 2])
 @pytest.mark.parametrize("starve_nodes", [stop_periodically, slow_down_callbacks])
 @pytest.mark.parametrize("starved_count", [1, 2])
-def test_healthy_controller_takes_over(starve_nodes, starved_count, seed):
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_healthy_controller_takes_over(cell, starve_nodes, starved_count, seed):
     async def play_script(cluster, operator):
         await operator.start_run()
-        names = sorted(cluster.list_names(NodeKind.CONTROLLER), key=lambda name: name != read_term(cluster).node)
+        names = sorted(cluster.list_controllers(cell), key=lambda name: name != cluster.read_term(cell).node)
         for _ in starve_nodes(cluster, names[:starved_count]):
             # A standby has less to do, so it may notice its limit only when it has become active.
             await asyncio.sleep(TAKEOVER_LIMIT_S * (1 if starve_nodes is stop_periodically else starved_count))
-            term = read_term(cluster)
+            term = cluster.read_term(cell)
             assert term.node in names[starved_count:] and cluster.daemons[term.node].active
             await asyncio.sleep(40)
-            assert read_term(cluster) == term
+            assert cluster.read_term(cell) == term
 
     run_health_script(play_script, seed)
 
 
 def saturate_active_controller(cluster):
-    return control_faults.limit_cpu(cluster, [read_term(cluster).node], 1.0, control_faults.SATURATING_CALLBACK_COST_S)
+    return control_faults.limit_cpu(
+        cluster, cluster.list_active_controllers(), 1.0, control_faults.SATURATING_CALLBACK_COST_S
+    )
 
 
 def starve_every_controller(cluster):
@@ -55,10 +54,10 @@ def starve_every_controller(cluster):
 def test_term_stays_when_no_other_controller_would_be_faster(fault):
     async def play_script(cluster, operator):
         await operator.start_run()
-        term = read_term(cluster)
+        terms = cluster.read_terms()
         for _ in fault(cluster):
             await asyncio.sleep(20)
         await asyncio.sleep(5)
-        assert read_term(cluster) == term
+        assert cluster.read_terms() == terms
 
     run_health_script(play_script)

@@ -7,10 +7,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.process import Controller
+from runctl.controller.daemon import create_controller
 from runctl.controller.slots.fences import FenceSender
 from runctl.controller.store.rollback_detector import ObservedState
-from runctl.etcd.keys import EXTENTS, LOSSES, RECOVERY, SLOTS, TERM
+from runctl.etcd.keys import CELL_RECOVERIES, EXTENTS, LOSSES, RECOVERY, SLOTS
 from runctl.etcd.store import MAX_OPERATION_COUNT, Snapshot, Transaction
 from runctl.model.control import RunState
 from runctl.model.gaps import Gap, GapReason
@@ -58,11 +58,7 @@ async def play_rollback(cluster, oracle, faults, _is_tolerated):
         await scenario.settle_runs(cluster, operator)
     await asyncio.sleep(0.5)
 
-    epochs, start_ticks, term = (
-        read_epochs(cluster),
-        read_start_ticks(cluster),
-        cluster.read_table(TERM)[TERM.prefix].term,
-    )
+    epochs, start_ticks, terms = read_epochs(cluster), read_start_ticks(cluster), cluster.read_terms()
     roll_back_store(cluster, oracle, snapshot)
     controllers = cluster.list_names(NodeKind.CONTROLLER)
     if not are_controllers_restarted:
@@ -84,7 +80,7 @@ async def play_rollback(cluster, oracle, faults, _is_tolerated):
     assert await oracle.check_stored_logs(operator) == 0
     await scenario.wait_until_repaired(cluster, oracle)
     assert operator.started_run_numbers == sorted(operator.started_run_numbers)
-    assert cluster.read_table(TERM)[TERM.prefix].term > term
+    assert all(new.term > old.term for old, new in zip(terms, cluster.read_terms(), strict=True))
     assert start_ticks.items() <= read_start_ticks(cluster).items(), f"{start_ticks} became {read_start_ticks(cluster)}"
 
 
@@ -111,8 +107,8 @@ async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
         await asyncio.sleep(0.1 if cluster.daemons[name].active else 2.0)
         files[name] = content
 
-    def create_controller(context, store):
-        return Controller(context, store, msgspec.json.decode(files[context.node.name], type=ObservedState))
+    def restore_controller(context, store, _state):
+        return create_controller(context, store, msgspec.json.decode(files[context.node.name], type=ObservedState))
 
     await cluster.boot()
     await scenario.wait_until_capturing(cluster, operator)
@@ -130,7 +126,7 @@ async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
         for name in cluster.nodes:
             cluster.kill_node(name)
     roll_back_store(cluster, oracle, snapshot)
-    with patch("tests.simulation.virtual_cluster.Controller", create_controller):
+    with patch("tests.simulation.virtual_cluster.create_controller", restore_controller):
         for name in cluster.nodes:
             cluster.start_node(name)
         await scenario.wait_until_capturing(cluster, operator)
@@ -193,7 +189,7 @@ async def play_rollback_after_many_losses(cluster, oracle, _faults, _is_tolerate
 
     roll_back_store(cluster, oracle, snapshot)
     async with asyncio.timeout(30):
-        while not cluster.read_table(RUNS) or cluster.read_table(RECOVERY):
+        while not cluster.read_table(RUNS) or cluster.read_table(RECOVERY) or cluster.read_table(CELL_RECOVERIES):
             await asyncio.sleep(0.5)
     assert cluster.read_table(LOSSES) == expected_losses
     await scenario.wait_until_capturing(cluster, operator)

@@ -5,11 +5,14 @@ import gc
 import weakref
 from collections import defaultdict
 
-from runctl.etcd.keys import TERM
+import pytest
+
 from tests.simulation.scenario import run_script
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS
 
 
-def test_end_of_a_term_frees_the_earlier_terms():
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_end_of_a_term_frees_the_earlier_terms(cell):
     """Timers and replies can still refer to the term that has just ended, so only the next collection frees that."""
 
     async def play_script(cluster, _operator):
@@ -19,16 +22,17 @@ def test_end_of_a_term_frees_the_earlier_terms():
             tasks[:] = [asyncio.current_task() if task.done() else task for task in tasks]
             gc.collect()
 
-        slot_tables = defaultdict(list)
+        # The slot table and every reconciler refer to the BatchCommitter of their term.
+        committers = defaultdict(list)
         for _ in range(6):
-            node = cluster.read_table(TERM)[TERM.prefix].node
+            node = cluster.read_term(cell).node
             cluster.daemons[node].on_term_end = collect_garbage
-            slot_tables[node].append(weakref.ref(cluster.daemons[node].active.slots))
+            committers[node].append(weakref.ref(cluster.daemons[node].active.store.batches))
             cluster.processes[node].is_paused = True
             await asyncio.sleep(2)
             cluster.processes[node].resume()
             await asyncio.sleep(6)
-        survivors = [reference() for references in slot_tables.values() for reference in references[:-1]]
+        survivors = [reference() for references in committers.values() for reference in references[:-1]]
         assert len(survivors) >= 3 and not any(survivors)
 
     run_script(play_script)

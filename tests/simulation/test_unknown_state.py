@@ -7,7 +7,7 @@ from collections import defaultdict
 import pytest
 
 from runctl.controller.slots.fences import FenceSender
-from runctl.etcd.keys import EVENTS, LOSSES, TERM
+from runctl.etcd.keys import EVENTS, LOSSES
 from runctl.etcd.shift_tables import SAMPLES
 from runctl.model.identifiers import NodeKind
 from runctl.protocol.maintenance import GetDisks
@@ -22,12 +22,6 @@ from tests.simulation.scenario import hold_fault
 
 # Most of such a run is saved but not committed.
 RUN_AGE_S = 35
-
-
-@pytest.fixture(autouse=True)
-def ignore_agents(monkeypatch):
-    """Simulated agents send no heartbeats, which would raise a notice for every rack."""
-    monkeypatch.setattr("runctl.controller.health.MONITORED_KINDS", (NodeKind.STORAGE, NodeKind.READOUT))
 
 
 class ReplyRecorder:
@@ -184,7 +178,7 @@ def test_hole_that_only_a_late_fence_can_fill_is_unknown_and_not_pending(monkeyp
 def test_slot_that_has_never_reported_to_a_controller_has_no_headroom():
     async def play_script(cluster, operator):
         await operator.start_run()
-        for name in [*cluster.list_names(NodeKind.READOUT), cluster.read_table(TERM)[TERM.prefix].node]:
+        for name in [*cluster.list_names(NodeKind.READOUT), *cluster.list_active_controllers()]:
             cluster.kill_node(name)
         await asyncio.sleep(6)
         assert (await operator.controller.call(GetHealth())).min_ring_headroom_s is None

@@ -12,11 +12,11 @@ from msgspec.structs import replace
 
 from runctl.controller.daemon import create_controller
 from runctl.controller.store.rollback_detector import ObservedState
-from runctl.etcd.keys import SLOTS, SPEC
+from runctl.etcd.keys import CELL_TERMS, SLOTS, SPEC, TERM
 from runctl.etcd.store import Transaction
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, Stream
-from runctl.model.spec import ClusterSpec, DumpSpec, PartitionSpec, ServerSpec, SlotSpec, list_server_nodes
+from runctl.model.spec import FIRST_CELL, ClusterSpec, DumpSpec, PartitionSpec, ServerSpec, SlotSpec, list_server_nodes
 from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.model.timing import CAPTURE_KINDS
 from runctl.node.context import NodeContext
@@ -39,6 +39,8 @@ GRID_TICKS = to_ticks(0.05)
 FIRST_TICK = to_ticks(1_800_000_000)
 # What a work item takes from its queue's time budget, even if it takes no virtual time.
 MIN_WORK_ITEM_COST_S = 0.0002
+# The `cell` argument that selects each kind of controller. None selects the run controllers.
+CONTROLLER_KINDS = [None, FIRST_CELL]
 
 
 def build_spec(replica_count, ring_depth_s, pretrigger_fraction=0.5):
@@ -129,6 +131,29 @@ class VirtualCluster:
     def read_table(self, table):
         entries = sorted(self.store.entries.items())
         return {key: table.decode(entry.value) for key, entry in entries if key.startswith(table.prefix)}
+
+    def read_term(self, cell):
+        """Return the term record of `cell`, or that of the run controllers if `cell` is None."""
+        key = TERM.build_key() if cell is None else CELL_TERMS.build_key(cell)
+        return TERM.decode(self.store.entries[key].value)
+
+    def read_terms(self):
+        return [self.read_term(cell) for cell in (None, *self.spec.cell_ids)]
+
+    def list_active_controllers(self):
+        return [term.node for term in self.read_terms()]
+
+    def list_controllers(self, cell):
+        return [node.name for node in self.spec.list_controllers(cell)]
+
+    def get_active_term(self, cell):
+        """Return the ActiveTerm of the controller that the store names, or None if that controller is not active."""
+        return self.daemons[self.read_term(cell).node].active
+
+    def list_server_daemons(self, names):
+        """Return all daemons on the servers of `names`. A server has a run controller and one for each cell."""
+        servers = {self.nodes[name].server.name for name in names}
+        return [name for name, node in self.nodes.items() if node.server.name in servers]
 
     def read_slot_record(self, slot):
         return SLOTS.decode(self.store.entries[SLOTS.build_key(slot)].value)

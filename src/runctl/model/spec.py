@@ -335,8 +335,9 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
 
     def select_cell(self, cell: CellId) -> "ClusterSpec":
         """Return the cluster as the controller of `cell` sees it: only that cell's slots, writers and storage nodes."""
+        # Placement reads the etcd role, to keep a slot's two writers off servers whose loss also ends the quorum.
         servers = [
-            replace(server, roles=tuple(role for role in server.roles if role in CELL_KINDS))
+            replace(server, roles=tuple(role for role in server.roles if role in (*CELL_KINDS, NodeKind.ETCD)))
             for server in self.servers
             if self.cells_by_server.get(server.name) == cell
         ]

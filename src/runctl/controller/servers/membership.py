@@ -149,8 +149,10 @@ class Membership:
 
     def is_majority_reachable(self) -> bool:
         """If this is false, it may be this controller that is cut off."""
-        kinds = (NodeKind.AGENT, NodeKind.CONTROLLER) if self.cell is None else CAPTURE_KINDS
-        members = [member for kind in kinds for member in self.list_members(kind)]
+        # The cells' controllers share the run controllers' servers, and would outnumber the agents of a small cluster.
+        kinds = (NodeKind.AGENT,) if self.cell is None else CELL_KINDS
+        daemons = (member for kind in kinds for member in self.list_members(kind))
+        members = [*self.peers, *(member for member in daemons if member.node.server.name in self._data_server_racks)]
         return 2 * sum(map(self.is_suspected, members)) < len(members)
 
     def is_silence_conclusive(self) -> bool:
