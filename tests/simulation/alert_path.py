@@ -10,7 +10,7 @@ from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.window_delivery import WindowDelivery
 from runctl.etcd.keys import STATE_PREFIX
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import Outcome, StoreUnavailableError
+from runctl.etcd.store import Outcome, StoreUnavailableError, build_prefix_range
 from runctl.model.identifiers import NodeKind
 from runctl.runs.change import ControlChange
 from runctl.runs.tables import CONTROL
@@ -37,7 +37,9 @@ def start_service(cluster, coroutine):
 class SimulatedApiServer:
     def __init__(self, cluster, node):
         self._cluster = cluster
-        self._mirror = Mirror(RemoteStore(cluster.store, cluster.fabric, node.address.host), STATE_PREFIX)
+        self._mirror = Mirror(
+            RemoteStore(cluster.store, cluster.fabric, node.address.host), build_prefix_range(STATE_PREFIX)
+        )
         context = SimpleNamespace(
             spec=cluster.spec,
             mirror=self._mirror,

@@ -28,14 +28,17 @@ class RemoteStore:
     async def get_range(self, start_key, end_key, *, timeout_s=DEFAULT_TIMEOUT_S, **options):
         return await self._call(lambda: self._store.get_range(start_key, end_key, **options), timeout_s)
 
+    async def get_ranges(self, key_ranges, timeout_s=DEFAULT_TIMEOUT_S):
+        return await self._call(lambda: self._store.get_ranges(key_ranges), timeout_s)
+
     async def commit(self, transaction, timeout_s=DEFAULT_TIMEOUT_S):
         try:
             return await self._call(lambda: self._store.commit(transaction), timeout_s)
         except StoreUnavailableError:
             return TransactionResult(Outcome.UNKNOWN, 0)
 
-    async def watch_prefix(self, prefix, after_revision):
-        async for batch in self._store.watch_prefix(prefix, after_revision):
+    async def watch_range(self, key_range, after_revision):
+        async for batch in self._store.watch_range(key_range, after_revision):
             await self._travel(STORE_HOST, self._host)
             yield batch
 

@@ -19,22 +19,22 @@ class StalledMember:
 
     def __init__(self, monkeypatch, has_successor):
         self.is_stalled = False
-        watch_prefix, get_range = RemoteStore.watch_prefix, RemoteStore.get_range
+        watch_range, get_ranges = RemoteStore.watch_range, RemoteStore.get_ranges
 
         async def watch_until_stalled(*arguments):
             is_affected = not self.is_stalled
-            async for batch in watch_prefix(*arguments):
+            async for batch in watch_range(*arguments):
                 while is_affected and self.is_stalled:
                     await asyncio.sleep(0.1)
                 yield batch
 
-        async def get_range_unless_stalled(*arguments, **options):
+        async def get_ranges_unless_stalled(*arguments, **options):
             while self.is_stalled and not has_successor:
                 await asyncio.sleep(0.1)
-            return await get_range(*arguments, **options)
+            return await get_ranges(*arguments, **options)
 
-        monkeypatch.setattr(RemoteStore, "watch_prefix", watch_until_stalled)
-        monkeypatch.setattr(RemoteStore, "get_range", get_range_unless_stalled)
+        monkeypatch.setattr(RemoteStore, "watch_range", watch_until_stalled)
+        monkeypatch.setattr(RemoteStore, "get_ranges", get_ranges_unless_stalled)
 
 
 async def include_slots_during_stall(cluster, operator, member):

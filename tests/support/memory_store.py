@@ -42,6 +42,12 @@ class MemoryStore:
 
         return await self._read(list_entries, timeout_s)
 
+    async def get_ranges(self, key_ranges, timeout_s=DEFAULT_TIMEOUT_S):
+        def list_entries():
+            return [self.entries[key] for part in key_ranges for key in sorted(filter(part.contains_key, self.entries))]
+
+        return await self._read(list_entries, timeout_s)
+
     async def commit(self, transaction, timeout_s=DEFAULT_TIMEOUT_S):
         if not await self._deliver_request(timeout_s):
             return TransactionResult(Outcome.UNKNOWN, 0)
@@ -52,7 +58,7 @@ class MemoryStore:
         await asyncio.sleep(self.get_delay_s())
         return result
 
-    async def watch_prefix(self, prefix, after_revision):
+    async def watch_range(self, key_range, after_revision):
         rollback_count = self._rollback_count
         while True:
             if rollback_count != self._rollback_count or after_revision < self._compacted_revision:
@@ -62,7 +68,7 @@ class MemoryStore:
                 await self._changed.wait()
                 continue
             changes, after_revision = self._history[index]
-            if entries := [entry for entry in changes if entry.key.startswith(prefix)]:
+            if entries := [entry for entry in changes if key_range.contains_key(entry.key)]:
                 await asyncio.sleep(self.get_delay_s())
                 yield Snapshot(entries, after_revision)
 

@@ -10,7 +10,7 @@ from fastapi import Depends, Request
 from runctl.etcd.event_outbox import EventOutbox
 from runctl.etcd.keys import SPEC, STATE_PREFIX, Table, ValueT
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import DEFAULT_TIMEOUT_S, Store
+from runctl.etcd.store import DEFAULT_TIMEOUT_S, Store, build_prefix_range
 from runctl.frontend.clock import DetectorClock
 from runctl.model.events import Event
 from runctl.model.spec import ClusterSpec
@@ -27,7 +27,7 @@ class ApiContext:
         self.node_context = node_context
         self.store = store
         # `mirror.get_view(TABLE)` works for any table under STATE_PREFIX. It is empty while `mirror.revision` is 0.
-        self.mirror = Mirror(store, STATE_PREFIX)
+        self.mirror = Mirror(store, build_prefix_range(STATE_PREFIX))
         self.peers = PeerPool(node_context.network)
         self._run_controller = ControllerClient(self.peers, [])
         self.controller = ControlPlaneClient(self._run_controller.call, CellClient(self.peers, node_context.spec))

@@ -13,9 +13,9 @@ from runctl.controller.starvation import StarvationDetector
 from runctl.controller.store.rollback_detector import RollbackDetector
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import get_term_entry
-from runctl.etcd.keys import DIRECTIVES, LIVE_PREFIX, SPEC, TERM, TermRecord, find_key_slot
+from runctl.etcd.keys import DIRECTIVES, SHARED_KEYS, SPEC, TERM, TermRecord, find_key_slot
 from runctl.etcd.migration import migrate_store
-from runctl.etcd.mirror import Mirror
+from runctl.etcd.mirror import KeySelection, Mirror
 from runctl.etcd.store import ABSENT_REVISION, Store, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.directives import Directives
@@ -51,8 +51,8 @@ class Controller(Router, ABC, Generic[DetectorT]):
     def __init__(self, node: NodeContext, store: Store, create_detector: Callable[[Mirror], DetectorT]) -> None:
         super().__init__()
         self._node = node
-        self._mirror = Mirror(store, LIVE_PREFIX, on_rollback=self._abandon_term)
-        self._mirror.set_key_filter(lambda key: find_key_slot(key) is None)
+        self._mirror = Mirror(store, SHARED_KEYS, on_rollback=self._abandon_term)
+        self._mirror.select_keys(KeySelection(lambda key: find_key_slot(key) is None))
         self._terms, self._term_key = get_term_entry(self._mirror, node.node.controlled_cell)
         self._membership = Membership(node.spec, node.node.controlled_cell)
         self._clock = DetectorClock(node)
@@ -274,7 +274,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
             )
             if term := self._find_won_term():
                 # Assignments are complete lists, so they must include everything that earlier terms committed.
-                await self._mirror.catch_up(self._get_term_revision())
+                await self._catch_up_with_term()
                 if await self._catch_up_with_marks() and term == self._find_won_term():
                     return term
                 continue
@@ -285,6 +285,9 @@ class Controller(Router, ABC, Generic[DetectorT]):
             term = max(self.rollback_detector.state.marks.term, self._served_term) + 1
             value = TERM.encode(TermRecord(term, self._node.node.name, self._node.incarnation))
             await self._mirror.commit(Transaction({self._term_key: self._get_term_revision()}, {self._term_key: value}))
+
+    async def _catch_up_with_term(self) -> None:
+        await self._mirror.catch_up(self._get_term_revision())
 
     async def _catch_up_with_marks(self) -> bool:
         """Return False if the mirror may merely lag the marks. A term's commit can apply long before its reply."""

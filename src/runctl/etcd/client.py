@@ -33,12 +33,12 @@ from runctl.etcd.rpc import (
 from runctl.etcd.store import (
     DEFAULT_TIMEOUT_S,
     Entry,
+    KeyRange,
     Outcome,
     Snapshot,
     StoreUnavailableError,
     Transaction,
     TransactionResult,
-    compute_prefix_end,
     validate_transaction,
 )
 from runctl.model.formats import check_format_version
@@ -98,6 +98,19 @@ class EtcdStore:
     ) -> Snapshot:
         """`timeout_s` applies to each page."""
         revision = (await self.get_keys([], timeout_s)).revision
+        return await self._read_range(KeyRange(start_key, end_key), revision, timeout_s, limit, descending)
+
+    async def get_ranges(self, key_ranges: Sequence[KeyRange], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
+        revision = (await self.get_keys([], timeout_s)).revision
+        entries = []
+        for key_range in key_ranges:
+            entries += (await self._read_range(key_range, revision, timeout_s)).entries
+        return Snapshot(entries, revision)
+
+    async def _read_range(
+        self, key_range: KeyRange, revision: int, timeout_s: float, limit: int = 0, descending: bool = False
+    ) -> Snapshot:
+        start_key, end_key = key_range
         # etcd loads the whole range for each descending page, so an unlimited listing is reversed here instead.
         is_reversed = descending and not limit
         request: MessageFields = {"key": start_key.encode(), "range_end": end_key.encode()}
@@ -127,10 +140,10 @@ class EtcdStore:
         finally:
             self._idle_receipts.append(receipt)
 
-    async def watch_prefix(self, prefix: str, after_revision: int) -> AsyncIterator[Snapshot]:
+    async def watch_range(self, key_range: KeyRange, after_revision: int) -> AsyncIterator[Snapshot]:
         monitor = self.monitor
         discontinuity_count = monitor.discontinuity_count
-        request: MessageFields = {"key": prefix.encode(), "range_end": compute_prefix_end(prefix).encode()}
+        request: MessageFields = {"key": key_range.start_key.encode(), "range_end": key_range.end_key.encode()}
         while True:
             await monitor.changed.wait_until(lambda: monitor.route)
             if monitor.discontinuity_count != discontinuity_count:

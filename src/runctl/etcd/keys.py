@@ -1,6 +1,6 @@
 """The key schema: typed tables of JSON values.
 
-Controllers mirror the keys under LIVE_PREFIX, except those of slots that are not theirs.
+Controllers hold the keys under LIVE_PREFIX in memory, except those of slots that are not theirs.
 Keys under HISTORY_PREFIX are read on demand.
 """
 
@@ -10,13 +10,14 @@ from typing import Generic, TypeVar
 import msgspec
 
 from runctl.etcd.extent_pages import ExtentPage, decode_page, encode_page
-from runctl.etcd.store import compute_prefix_end
+from runctl.etcd.store import KeyRange, compute_prefix_end
 from runctl.model.archive import ArchiveLoss
 from runctl.model.directives import Directives
 from runctl.model.events import Event
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Incarnation, SlotId, Stream
 from runctl.model.leases import SlotRecord
+from runctl.model.slot_ranges import SlotRanges
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick
 
@@ -85,6 +86,22 @@ ARCHIVE_LOSSES = Table(LIVE_PREFIX + "archive_losses/", ArchiveLoss)
 TRIMS = Table(LIVE_PREFIX + "trims/", Tick)
 # Keyed by microseconds since the Unix epoch and a random suffix.
 EVENTS = Table(HISTORY_PREFIX + "events/", Event)
+
+
+# The live keys in key order are the run controller's own, then EXTENTS and SLOTS, then those that all watch.
+# Nearly all writes go to EXTENTS and SLOTS, which nobody watches.
+RUN_CONTROLLER_KEYS = KeyRange(LIVE_PREFIX, EXTENTS.prefix)
+SHARED_KEYS = KeyRange(SLOTS.prefix_end, compute_prefix_end(LIVE_PREFIX))
+
+
+def list_slot_key_ranges(excluded_slots: SlotRanges) -> list[KeyRange]:
+    """Return the ranges of EXTENTS and SLOTS that hold all slots but the sorted `excluded_slots`."""
+    key_ranges = []
+    for table in (EXTENTS, SLOTS):
+        start_keys = [table.prefix, *(table.build_key(last + 1) for _, last in excluded_slots)]
+        end_keys = [*(table.build_key(first) for first, _ in excluded_slots), table.prefix_end]
+        key_ranges += list(map(KeyRange, start_keys, end_keys))
+    return key_ranges
 
 
 def build_event_key(event: Event) -> str:

@@ -75,6 +75,9 @@ async def migrate_store(mirror: Mirror, spec: ClusterSpec) -> None:
                 if (await mirror.commit(transaction)).outcome is not Outcome.APPLIED:
                     break
         await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+        # Other controllers migrate too, and no watch brings the records that they have written.
+        mirror.request_listing()
+        await mirror.changed.wait_until(lambda: mirror.is_complete)
 
 
 def plan_migration(entries: list[Entry], spec: ClusterSpec) -> list[Transaction]:

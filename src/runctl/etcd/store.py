@@ -24,6 +24,16 @@ class StoreUnavailableError(Exception):
     """No member answered a read before the deadline, or a watch ended and its reader must list again."""
 
 
+class KeyRange(NamedTuple):
+    """Half-open."""
+
+    start_key: str
+    end_key: str
+
+    def contains_key(self, key: str) -> bool:
+        return self.start_key <= key < self.end_key
+
+
 class Entry(NamedTuple):
     key: str
     # None if the key is absent or, in a watch, was deleted.
@@ -79,10 +89,13 @@ class Store(Protocol):
     ) -> Snapshot:
         """Read the keys in [start_key, end_key) in key order. A `limit` of 0 means all."""
 
+    async def get_ranges(self, key_ranges: Sequence[KeyRange], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
+        """Read the keys of all `key_ranges` at one revision."""
+
     async def commit(self, transaction: Transaction, timeout_s: float = DEFAULT_TIMEOUT_S) -> TransactionResult:
         """Apply `transaction` at most once. An unreachable store gives UNKNOWN, not an exception."""
 
-    def watch_prefix(self, prefix: str, after_revision: int) -> AsyncIterator[Snapshot]:
+    def watch_range(self, key_range: KeyRange, after_revision: int) -> AsyncIterator[Snapshot]:
         """Yield the changes after `after_revision` in order. A transaction is never split over two batches."""
 
     def get_leader_server(self) -> str | None:
@@ -120,3 +133,7 @@ def validate_transaction(transaction: Transaction) -> None:
 def compute_prefix_end(prefix: str) -> str:
     """Return the `end_key` of the range that holds every key starting with `prefix`."""
     return prefix[:-1] + chr(ord(prefix[-1]) + 1)
+
+
+def build_prefix_range(prefix: str) -> KeyRange:
+    return KeyRange(prefix, compute_prefix_end(prefix))

@@ -16,6 +16,7 @@ from runctl.etcd.store import (
     Entry,
     Outcome,
     Transaction,
+    build_prefix_range,
     compute_prefix_end,
 )
 from tests.support.etcd_cluster import WAIT_TIMEOUT_S, EtcdCluster, put_value, read_value
@@ -97,7 +98,7 @@ def test_watch_yields_whole_transactions_after_the_revision(run_scenario):
         revision = await put_value(store, prefix + "old", b"1")
         puts = {f"{prefix}{index}": secrets.token_bytes(1000) for index in range(3000)}
         result = await store.commit(Transaction({prefix + "old": revision}, puts, [prefix + "old"]), WAIT_TIMEOUT_S)
-        async with aclosing(store.watch_prefix(prefix, revision)) as batches:
+        async with aclosing(store.watch_range(build_prefix_range(prefix), revision)) as batches:
             batch = await anext(batches)
             assert batch.revision == result.revision
             assert {entry.key: entry.value for entry in batch.entries} == puts | {prefix + "old": None}
@@ -109,7 +110,7 @@ def test_watch_yields_whole_transactions_after_the_revision(run_scenario):
 def test_largest_values_can_be_read_and_mirrored(run_scenario):
     @run_scenario
     async def check_reads(store, prefix):
-        table, mirror = Table(prefix, str), Mirror(store, prefix)
+        table, mirror = Table(prefix, str), Mirror(store, build_prefix_range(prefix))
         mirror_task = asyncio.create_task(mirror.run())
         assert await mirror.changed.wait_until(lambda: mirror.revision, WAIT_TIMEOUT_S)
         value_sizes = (MAX_TRANSACTION_BYTES - 200, 1)

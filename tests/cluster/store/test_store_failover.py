@@ -12,7 +12,7 @@ from runctl.etcd.addresses import get_client_url, get_peer_url
 from runctl.etcd.client import RESEND_INTERVAL_S
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.rpc import Response, RpcError
-from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
+from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction, build_prefix_range
 from runctl.model.formats import UnsupportedFormatError
 from runctl.node.credentials import API_IDENTITY_FILE, CA_BUNDLE_FILE, ETCD_IDENTITY_FILE, generate_credentials
 from tests.support.etcd_cluster import WAIT_TIMEOUT_S, poll_until, put_value, read_value, run_with_store
@@ -53,8 +53,8 @@ def test_counter_and_watch_stay_exact_while_leaders_are_frozen_and_killed(etcd):
         async def watch_counter():
             while True:
                 try:
-                    async for batch in store.watch_prefix(
-                        "/counter", watched[-1].revision if watched else first_revision
+                    async for batch in store.watch_range(
+                        build_prefix_range("/counter"), watched[-1].revision if watched else first_revision
                     ):
                         watched.extend(batch.entries)
                 except StoreUnavailableError:
@@ -177,7 +177,7 @@ def test_watch_from_a_compacted_revision_ends(start_etcd):
     async def check_watch(store):
         revisions = [await put_value(store, "/key", b"%d" % index) for index in range(3)]
         await store.call("KV/Compact", {"revision": revisions[-1]}, Response, WAIT_TIMEOUT_S)
-        async with aclosing(store.watch_prefix("/", revisions[0])) as batches:
+        async with aclosing(store.watch_range(build_prefix_range("/"), revisions[0])) as batches:
             with pytest.raises(StoreUnavailableError, match="compacted"):
                 await anext(batches)
 
@@ -187,7 +187,9 @@ def test_watch_ends_when_the_whole_store_is_replaced(start_etcd):
 
     @run_with_store(etcd)
     async def check_watch(store):
-        async with aclosing(store.watch_prefix("/key", await put_value(store, "/key", b"1"))) as batches:
+        async with aclosing(
+            store.watch_range(build_prefix_range("/key"), await put_value(store, "/key", b"1"))
+        ) as batches:
             await put_value(store, "/key", b"2")
             await anext(batches)
             etcd.kill_members("s1")

@@ -15,6 +15,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, LIVE_PREFIX, SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS
+from runctl.etcd.store import build_prefix_range
 from runctl.model import consequences
 from runctl.model.health import Condition, Health
 from tests.support.waiting import wait_until
@@ -62,7 +63,7 @@ class MonotonicClock:
 @contextlib.contextmanager
 def run_alarm_reconciler(api):
     async def run_term():
-        mirror = Mirror(api.store, LIVE_PREFIX)
+        mirror = Mirror(api.store, build_prefix_range(LIVE_PREFIX))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(mirror.run())
             await mirror.wait_for_revision(1)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from runctl.api_server import status_cache
-from runctl.etcd.store import Transaction
+from runctl.etcd.store import Transaction, build_prefix_range
 from runctl.model.control import ControlRecord, PartitionRecord, PartitionState
 from runctl.model.health import Condition, Health
 from runctl.model.schedule import Exclusion
@@ -62,8 +62,8 @@ def test_root_cause_precedes_only_the_reasons_that_it_can_explain(api, key, expe
 
 
 def test_run_state_is_current_although_the_watch_lags_and_clients_poll(api):
-    watch_prefix = api.store.watch_prefix
-    api.store.watch_prefix = lambda _prefix, revision: watch_prefix("/no-such-prefix", revision)
+    watch_range = api.store.watch_range
+    api.store.watch_range = lambda _prefix, revision: watch_range(build_prefix_range("/no-such-prefix"), revision)
     api.store.get_delay_s = lambda: 0.002
     client = api.create_client(endpoints=[api.start_server("second")])
     with ThreadPoolExecutor(4) as executor:

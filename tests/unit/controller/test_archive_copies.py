@@ -21,7 +21,7 @@ from runctl.controller.work_queue import WorkQueue
 from runctl.etcd.keys import ARCHIVE_LOSSES, DIRECTIVES, LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import ALARMS
-from runctl.etcd.store import Transaction
+from runctl.etcd.store import Transaction, build_prefix_range
 from runctl.model.alarms import Alarm
 from runctl.model.archive import ArchiveFile, FileRange, FileState, OffsiteCopy
 from runctl.model.directives import Directives
@@ -59,7 +59,10 @@ class Surface:
 
     def __init__(self):
         servers = [ServerSpec(name=name, site="s", rack="r", host=name, roles=(NodeKind.ARCHIVER,)) for name in "abc"]
-        spec, mirror = ClusterSpec(name="test", servers=tuple(servers)), Mirror(MemoryStore(), LIVE_PREFIX)
+        spec, mirror = (
+            ClusterSpec(name="test", servers=tuple(servers)),
+            Mirror(MemoryStore(), build_prefix_range(LIVE_PREFIX)),
+        )
         self.store = store = TermStore(mirror, 1, "controller")
         self.membership = membership = Membership(spec)
         self.router = Router()

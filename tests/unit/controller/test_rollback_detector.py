@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from runctl.controller.store.rollback_detector import ObservedState, RollbackDetector
 from runctl.etcd.keys import LIVE_PREFIX, SLOTS, SPEC
 from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import build_prefix_range
 from runctl.model.control import ControlRecord, Exclusion, RunRecord, RunSettings, RunState
 from runctl.model.identifiers import Address, Stream
 from runctl.model.leases import SlotRecord, build_recovered_record
@@ -41,7 +42,7 @@ def test_stale_cache_does_not_remove_an_exclusion(exclusion_counts):
 
 def test_history_requests_nothing_from_a_slot_that_was_excluded_or_added_later():
     slots = tuple(SlotSpec(slot=slot, module="m1", frontend=Address("frontend", 1)) for slot in range(3))
-    spec, mirror = ClusterSpec(name="test", slots=slots), Mirror(None, LIVE_PREFIX)
+    spec, mirror = ClusterSpec(name="test", slots=slots), Mirror(None, build_prefix_range(LIVE_PREFIX))
     mirror.get_view(SPEC).values[SPEC.prefix] = spec
     mirror.get_view(SLOTS).values[SLOTS.build_key(0)] = build_recovered_record(SlotRecord(0), spec)
     run = replace(build_cache(1).runs[1], stop_tick=100, slot_groups=build_slot_groups(slots[:2]))

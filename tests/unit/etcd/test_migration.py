@@ -8,7 +8,7 @@ from runctl.etcd.backup import decode_backup
 from runctl.etcd.format import FORMAT
 from runctl.etcd.keys import LIVE_PREFIX, LOSSES, SLOTS, SPEC, TRIMS
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import Transaction
+from runctl.etcd.store import Transaction, build_prefix_range
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
@@ -40,7 +40,7 @@ def migrate_values(applied_count=0, lost_reply_count=0, controller_count=1):
     store.lost_reply_count = lost_reply_count
 
     async def run_controller():
-        mirror = Mirror(store, LIVE_PREFIX)
+        mirror = Mirror(store, build_prefix_range(LIVE_PREFIX))
         task = asyncio.create_task(mirror.run())
         await mirror.wait_for_revision(1)
         await migration.migrate_store(mirror, CLUSTER_SPEC)

@@ -17,7 +17,7 @@ from runctl.controller.storage.replication import NodeAnswer, StorageSnapshot
 from runctl.etcd.extent_pages import MAX_PAGE_EXTENT_COUNT
 from runctl.etcd.keys import LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import MAX_OPERATION_COUNT, Outcome
+from runctl.etcd.store import MAX_OPERATION_COUNT, Outcome, build_prefix_range
 from runctl.log.commit import MAX_CHANGE_COUNT, LogFacts, decide_slot, limit_extent_changes
 from runctl.log.reader import find_first_record
 from runctl.model.blocks import LogRange, build_gap_block, mark_overruns
@@ -201,7 +201,7 @@ def test_more_changes_than_one_transaction_holds_are_committed_and_trimmed():
             assert await table.commit_change(decision.record, decision.extents, decision.losses) is Outcome.APPLIED
 
     async def run_scenario():
-        mirror = Mirror(MemoryStore(), LIVE_PREFIX)
+        mirror = Mirror(MemoryStore(), build_prefix_range(LIVE_PREFIX))
         batches = BatchCommitter(mirror.commit)
         table, committer = SlotTable(mirror, batches), asyncio.create_task(batches.run())
         await table.commit_change(HANDOVER)

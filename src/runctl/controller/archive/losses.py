@@ -17,6 +17,7 @@ from runctl.controller.span_history import KEYS_PER_TRANSACTION
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.etcd.keys import ARCHIVE_LOSSES
+from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.archive import (
     ArchiveFile,
@@ -40,9 +41,10 @@ class ArchiveLossRecorder:
     _pool: ArchiverPool
     _copies: CopyReconciler
     _work: WorkQueue
+    _mirror: Mirror
 
     def __post_init__(self) -> None:
-        self._view = self._store.mirror.get_view(ARCHIVE_LOSSES)
+        self._view = self._mirror.get_view(ARCHIVE_LOSSES)
 
     async def reconcile_losses(self) -> None:
         """Commit one transaction of changes. Call it after `reconcile_copies`."""
@@ -94,6 +96,8 @@ class ArchiveLossRecorder:
         compares = {ARCHIVE_LOSSES.build_key(name): self._view.get_revision(name) for name in changes}
         puts = {ARCHIVE_LOSSES.build_key(name): ARCHIVE_LOSSES.encode(loss) for name, loss in changes.items() if loss}
         result = await self._store.commit(Transaction(compares, puts, [key for key in compares if key not in puts]))
+        if result.outcome is Outcome.APPLIED:
+            await self._mirror.catch_up(result.revision)
         lost_names = [name for name, loss in changes.items() if loss and loss.reason.is_loss]
         if lost_names and result.outcome is Outcome.APPLIED:
             self._store.record_event("storage_lost", f"the archived data in {format_names(lost_names)} is lost")

@@ -29,6 +29,7 @@ from runctl.controller.term_store import TermStore
 from runctl.controller.watchdog import Watchdog
 from runctl.controller.work_queue import WorkQueue
 from runctl.etcd.keys import DIRECTIVES, TRIMS
+from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.blocks import LogId
@@ -70,6 +71,8 @@ class ArchiveReconciler:
     _router: Router
     _watchdog: Watchdog
     _work: WorkQueue
+    # It holds ARCHIVE_LOSSES.
+    _loss_mirror: Mirror
 
     def __post_init__(self) -> None:
         store, membership, cells = self._store, self._membership, self._cells
@@ -79,7 +82,9 @@ class ArchiveReconciler:
         self.copies = CopyReconciler(store, membership, self._catalogue, self._pool)
         self._assigner = TaskAssigner(self._pool, store.term)
         self.health = ArchiveHealth(store, membership, cells, self._pool, self.copies)
-        self._losses = ArchiveLossRecorder(store, self._catalogue, self._pool, self.copies, self._work)
+        self._losses = ArchiveLossRecorder(
+            store, self._catalogue, self._pool, self.copies, self._work, self._loss_mirror
+        )
         lookup = FileLookup(self._catalogue, self._history, self._pool, self._losses, self._work)
         lookup.add_handlers(self._router)
         ReleaseService(store, membership, cells, self._clock, lookup, self._losses).add_handlers(self._router)

@@ -6,20 +6,20 @@ from collections.abc import Callable
 
 from runctl.controller.cell.term import CellTerm
 from runctl.controller.cell.witness import CellWitness
-from runctl.controller.election import PeerHeartbeat
 from runctl.controller.process import Controller
 from runctl.controller.store.rollback_detector import ObservedState
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import TermStore
-from runctl.etcd.keys import EXTENTS, find_key_slot
+from runctl.etcd.keys import find_key_slot, list_slot_key_ranges
+from runctl.etcd.mirror import KeySelection
 from runctl.etcd.store import Store
 from runctl.model.identifiers import CellId
-from runctl.model.slot_ranges import SlotRanges
+from runctl.model.slot_ranges import SlotRanges, compress_slots
 from runctl.model.spec import FIRST_CELL, ClusterSpec
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.protocol.cells import STANDBY_HOLD_S, CellSummary, GetCellSummary
-from runctl.protocol.membership import NOT_ACTIVE, NodeExit, StorageReport
+from runctl.protocol.membership import NOT_ACTIVE, HighWaterMarks, NodeExit, StorageReport
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
@@ -32,8 +32,6 @@ class CellController(Controller[CellWitness]):
         self._cell = cell
         self._mirrored_slots: SlotRanges | None = None
         super().__init__(node, store, lambda mirror: CellWitness(mirror, state))
-        # A standby decodes the large tables as they change, so that taking over does not have to.
-        self._mirror.get_view(EXTENTS)
         self.add(StorageReport, self._membership.record_storage_report)
         router = Router()
         router.add(NodeExit, self._membership.record_exit)
@@ -47,9 +45,22 @@ class CellController(Controller[CellWitness]):
     async def _run_background_tasks(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._link.run())
+            group.create_task(self._announce_commits())
             # The spec that this process started with can be older than the store's, and name other slots.
             await self._mirror.wait_for_revision(1)
             self._mirror_own_slots()
+
+    async def _announce_commits(self) -> None:
+        """If this controller fails just after a grant, and etcd forgets that grant, a standby must know of it."""
+        state, announced_version = self.rollback_detector.state, 0
+
+        def has_version_risen() -> bool:
+            return self.active is not None and state.marks.slot_version > announced_version
+
+        while True:
+            await self._mirror.changed.wait_until(has_version_risen)
+            announced_version = state.marks.slot_version
+            self._send_heartbeat()
 
     def _apply_spec(self, _key: str, _old: ClusterSpec | None, spec: ClusterSpec | None) -> None:
         super()._apply_spec(_key, _old, spec)
@@ -66,20 +77,31 @@ class CellController(Controller[CellWitness]):
                 slot = find_key_slot(key)
                 return slot is None or cells_by_slot.get(slot, FIRST_CELL) == self._cell
 
-            self._mirror.set_key_filter(is_mirrored)
+            other_slots = compress_slots(slot for slot, cell in cells_by_slot.items() if cell != self._cell)
+            self._mirror.select_keys(KeySelection(is_mirrored, list_slot_key_ranges(other_slots)))
+
+    async def _catch_up_with_term(self) -> None:
+        """No watch has brought the earlier terms' commits. None can follow, because each compares its term."""
+        self._mirror.request_listing()
+        await self._mirror.changed.wait_until(lambda: self._mirror.is_complete)
 
     def _send_heartbeat(self) -> None:
         super()._send_heartbeat()
+        if self._reconcilers is None or self._reconcilers.done():
+            # A standby sees no commits. If it takes over an older store, only the active one's marks reveal that.
+            versions = [peer.heartbeat.marks.slot_version for peer in self._list_peer_reports()]
+            self.rollback_detector.add_marks(HighWaterMarks(slot_version=version) for version in versions)
         self._link.raise_marks(self.rollback_detector.get_shared_marks())
 
-    def _compute_campaign_delay(self, peers: list[PeerHeartbeat]) -> float:
+    async def _confirm_campaign(self) -> bool:
         """Each cell tries the servers in another order, which spreads the active controllers over them."""
         names = deque(member.node.name for member in self._membership.peers)
         names.rotate(-self._cell)
         record = self._terms.values.get(self._term_key)
-        candidates = {peer.heartbeat.node for peer in peers} - {record.node if record else None}
-        rank = len(candidates.intersection(list(names)[: names.index(self._node.node.name)]))
-        return super()._compute_campaign_delay(peers) + rank * CAMPAIGN_STAGGER_S
+        candidates = {peer.heartbeat.node for peer in self._list_peer_reports()} - {record.node if record else None}
+        if rank := len(candidates.intersection(list(names)[: names.index(self._node.node.name)])):
+            await asyncio.sleep(rank * CAMPAIGN_STAGGER_S)
+        return self._should_campaign() and await super()._confirm_campaign()
 
     async def _get_summary(self, _: Connection, request: GetCellSummary) -> CellSummary:
         await self._checked.wait_until(lambda: self.active, STANDBY_HOLD_S)

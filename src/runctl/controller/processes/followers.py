@@ -11,6 +11,7 @@ from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
+from runctl.etcd.mirror import TableView
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import Transaction
@@ -30,12 +31,20 @@ CHECKPOINT_RECOVERY_S = 3.0
 
 
 class FollowerMonitor:
-    def __init__(self, store: TermStore, membership: Membership, cells: CellMonitor, clock: DetectorClock) -> None:
+    def __init__(
+        self,
+        store: TermStore,
+        membership: Membership,
+        cells: CellMonitor,
+        clock: DetectorClock,
+        checkpoints: TableView[Checkpoint],
+    ) -> None:
         self._store = store
         self._mirror = store.mirror
         self._membership = membership
         self._cells = cells
         self._clock = clock
+        self.checkpoints = checkpoints
         # The start of this term, or the last time at which etcd was unreachable.
         self._outage_time = membership.clock.time
         # By replica name: its latest heartbeat tick, and when this controller first saw that.
@@ -78,7 +87,7 @@ class FollowerMonitor:
         is_current, lag_limit_s = self.are_checkpoints_current(), derive_lag_limit_s(self._membership.spec)
         scan_tick = self._clock.get_present_tick() or MIN_TICK
         checkpoints = {}
-        for key, checkpoint in sorted(self._mirror.get_view(CHECKPOINTS).values.items()):
+        for key, checkpoint in sorted(self.checkpoints.values.items()):
             process, index = parse_replica_key(CHECKPOINTS, key)
             if index < replica_counts.get(process, 0):
                 checkpoints[format_replica_name(process, index)] = checkpoint
@@ -178,7 +187,7 @@ class FollowerMonitor:
             spec_compare = {SPEC.build_key(): specs.get_revision()}
             deletions = [
                 Transaction({key: revision, **spec_compare}, {}, [key])
-                for view in (self._mirror.get_view(CHECKPOINTS), self._mirror.get_view(REPLICA_ALARMS))
+                for view in (self.checkpoints, self._mirror.get_view(REPLICA_ALARMS))
                 for key, revision in view.revisions.items()
                 if view.table.split_key(key)[0] not in names
             ]

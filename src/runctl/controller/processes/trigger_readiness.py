@@ -30,7 +30,7 @@ class TriggerReadiness:
 
     def build_summary(self, present_tick: Tick) -> ReadinessSummary:
         checkpoints: dict[str, dict[int, Checkpoint]] = {}
-        for key, checkpoint in self._store.mirror.get_view(CHECKPOINTS).values.items():
+        for key, checkpoint in self._followers.checkpoints.values.items():
             name, index = parse_replica_key(CHECKPOINTS, key)
             checkpoints.setdefault(name, {})[index] = checkpoint
         required = [process for process in self._membership.spec.processes if process.required]

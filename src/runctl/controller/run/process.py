@@ -1,5 +1,6 @@
 """The process of a run controller."""
 
+import asyncio
 from collections.abc import Callable
 
 from runctl.controller.election import CAMPAIGN_DELAY_S, PeerHeartbeat
@@ -9,6 +10,8 @@ from runctl.controller.run.witness import RunWitness
 from runctl.controller.store.rollback_detector import ObservedState
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import RUN_CONTROLLER_KEYS
+from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Store
 from runctl.node.context import NodeContext
 from runctl.protocol.membership import NodeExit
@@ -18,14 +21,25 @@ from runctl.transport.connection import Connection
 class RunController(Controller[RunWitness]):
     def __init__(self, node: NodeContext, store: Store, state: ObservedState) -> None:
         super().__init__(node, store, lambda mirror: RunWitness(mirror, state))
+        # The checkpoints and the archive's losses, which no cell needs.
+        self._own_mirror = Mirror(store, RUN_CONTROLLER_KEYS)
         self.add(NodeExit, self._record_exit)
 
     def _create_term(self, term: int, record_message: Callable[[], None]) -> ActiveTerm:
         store = TermStore(self._mirror, term, self._node.node.name)
-        return RunTerm(self._node, store, self._membership, self._clock, record_message, self.rollback_detector)
+        return RunTerm(
+            self._node, store, self._membership, self._clock, record_message, self.rollback_detector, self._own_mirror
+        )
 
     async def _run_background_tasks(self) -> None:
-        await self.rollback_detector.follow_registry()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._own_mirror.run())
+            await self.rollback_detector.follow_registry()
+
+    async def _catch_up_with_term(self) -> None:
+        self._own_mirror.request_listing()
+        await super()._catch_up_with_term()
+        await self._own_mirror.changed.wait_until(lambda: self._own_mirror.is_complete)
 
     def _compute_campaign_delay(self, peers: list[PeerHeartbeat]) -> float:
         # The controller that remembers the most should be the one to recover an older store.

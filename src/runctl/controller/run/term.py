@@ -43,6 +43,8 @@ from runctl.controller.store.health import StoreHealth
 from runctl.controller.store_latency import StoreLatencyMonitor
 from runctl.controller.term import ActiveTerm, Reconciler
 from runctl.controller.term_store import TermStore
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.frontend.clock import DetectorClock
 from runctl.model.alarms import ISOLATION_KEY
 from runctl.model.health import Condition, merge_conditions
@@ -64,16 +66,18 @@ class RunTerm(ActiveTerm):
         clock: DetectorClock,
         record_message: Callable[[], None],
         witness: RunWitness,
+        own_mirror: Mirror,
     ) -> None:
         super().__init__(node, store, membership, clock, record_message)
         self._network = node.network
         self._witness = witness
+        self._own_mirror = own_mirror
         self._peers = PeerPool(node.network)
         self.cells = cells = CellMonitor(store, membership, self._peers)
         self._transitions = TransitionReports()
         self._schedule_lag = ScheduleLagMonitor(store)
         self._hazards = DrainHazards(store, membership, cells)
-        self._followers = FollowerMonitor(store, membership, cells, clock)
+        self._followers = FollowerMonitor(store, membership, cells, clock, own_mirror.get_view(CHECKPOINTS))
         self._recovery = RunStateRecovery(store, membership, witness, self._peers)
         self._condition_sources += [lambda: list_cluster_clock_conditions(clock), self._recovery.list_conditions]
         self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = [
@@ -196,7 +200,14 @@ class RunTerm(ActiveTerm):
 
     def _create_archive_reconciler(self) -> ArchiveReconciler:
         archive = ArchiveReconciler(
-            self.store, self.membership, self.cells, self._clock, self.router, self.watchdog, self.work
+            self.store,
+            self.membership,
+            self.cells,
+            self._clock,
+            self.router,
+            self.watchdog,
+            self.work,
+            self._own_mirror,
         )
         self._condition_sources.append(archive.health.list_conditions)
         self._disk_sources.append(archive.health.list_disks)

@@ -44,8 +44,6 @@ class SlotTable:
         self.slots_by_owner: dict[Writer | None, set[SlotId]] = {}
         self.extents = ExtentIndex(mirror.get_view(EXTENTS), lambda slot: self._uncommitted_ranges[slot].clear())
         self.losses = LossIndex(mirror.get_view(LOSSES), lambda slot: self._uncommitted_ranges[slot].clear())
-        # A final tick without its extents would show saved ticks as `not_requested`.
-        self._view.refused_revisions, self.extents.view.refused_revisions = {}, {}
         # Each is called with the old and the new record when a slot's valid leases change.
         self.lease_listeners: list[Callable[[SlotRecord, SlotRecord], None]] = []
         # The same, for any change.
@@ -118,12 +116,11 @@ class SlotTable:
             listener(slots)
 
     def is_busy(self, slot: SlotId) -> bool:
-        """After a refusal, the watch must first bring the slot's newer keys."""
+        """After a commit that is not known to have applied, the slot's keys must first be listed again."""
         commit = self._last_commits.get(slot)
         if commit is None or (commit.done() and not commit.cancelled() and commit.result() is Outcome.APPLIED):
             return False
-        refused_revision = (self._view.refused_revisions or {}).get(SLOTS.build_key(slot), 0)
-        return not commit.done() or self._mirror.revision < refused_revision
+        return not commit.done() or not self._mirror.is_complete
 
     def reserve_slots(self, slots: set[SlotId]) -> None:
         """The leases of `slots` must change, so their queued commits go first, and their logs start no further ones."""
