@@ -11,7 +11,7 @@ from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import RunSettings
 from runctl.model.directives import Directives
 from runctl.model.ticks import to_ticks
-from runctl.node.cell_client import CellClient, ControlPlaneClient
+from runctl.node.cell_client import CellClient, ControlPlaneClient, build_cell_directory
 from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.protocol.windows import DeliverWindows
@@ -35,21 +35,25 @@ def update_directives(cluster, **fields):
 
 
 class Operator:
-    def __init__(self, cluster):
-        self._cluster = cluster
+    def __init__(self, cluster, partition=PARTITION):
+        self._cluster, self._partition = cluster, partition
         self._store = RemoteStore(cluster.store, cluster.fabric, OPERATOR_HOST)
         self.peers = PeerPool(cluster.create_network(OPERATOR_HOST))
         run_controller = ControllerClient(self.peers, [node.address for node in cluster.spec.list_controllers()])
-        self.controller = ControlPlaneClient(run_controller.call, CellClient(self.peers, cluster.spec))
+        cells = CellClient(self.peers, cluster.spec)
+        cluster.spec_listeners.append(lambda: cells.set_directory(build_cell_directory(cluster.spec)))
+        self.controller = ControlPlaneClient(run_controller.call, cells)
         self.started_run_numbers = []
 
     async def start_run(self, **settings):
-        await self.commit_change(lambda change: transitions.configure_partition(change, PARTITION))
+        await self.commit_change(lambda change: transitions.configure_partition(change, self._partition))
         await asyncio.sleep(0.05)
-        await self.commit_change(lambda change: transitions.start_run(change, PARTITION, RunSettings(**settings), []))
+        await self.commit_change(
+            lambda change: transitions.start_run(change, self._partition, RunSettings(**settings), [])
+        )
 
     async def stop_run(self):
-        await self.commit_change(lambda change: transitions.stop_run(change, PARTITION, None))
+        await self.commit_change(lambda change: transitions.stop_run(change, self._partition, None))
 
     async def send_alert(self, trigger_age_s=0.0, is_drill=False):
         await self.record_alert(self.build_alert(trigger_age_s, is_drill))
@@ -105,7 +109,7 @@ class Operator:
                 await random.choice(commands)()
 
     def _apply_step(self, step, change):
-        step(change, PARTITION, None, *([[]] if step is transitions.start_next_run else []))
+        step(change, self._partition, None, *([[]] if step is transitions.start_next_run else []))
 
     async def _send_earlier_alert(self):
         """Send an alert with a trigger in the past, usually just after a dump or drill has begun."""

@@ -23,7 +23,7 @@ class HealthSample(NamedTuple):
     conditions: list
 
 
-def run_health_script(play_script, seed=1):
+def run_health_script(play_script, seed=1, **options):
     """Await `play_script(cluster, operator)` on an idle, healthy cluster with a 10 s ring. No oracle checks it."""
 
     async def play_scenario(cluster, *_):
@@ -36,7 +36,7 @@ def run_health_script(play_script, seed=1):
     replacement = patch.multiple(
         scenario, play_and_check_properties=play_scenario, Oracle=lambda _: SimpleNamespace(counts={})
     )
-    result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start)
+    result = scenario.run_seed(seed, is_tolerated=True, mutate=replacement.start, **options)
     assert not result.failure, result.failure
 
 

@@ -1,7 +1,7 @@
 """Checks the promises: at every save and every transaction, and against the stored logs at the end."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import defaultdict
 from itertools import pairwise, product
 
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SLOTS, TRIMS, parse_log_key
@@ -58,7 +58,7 @@ class Oracle:
         self.is_store_rolled_back = False
         # For each table and log, every key that was ever written.
         self._log_keys = defaultdict(set)
-        self.counts = Counter()
+        self.counts = cluster.counts
         self.peak_age_s = 0.0
         self.recorder = EvidenceRecorder(cluster)
         record_sync, apply_transaction = LogWriter.record_sync, cluster.store.apply_transaction

@@ -13,7 +13,6 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_ticks
 from runctl.protocol.windows import DeliverWindows
 from runctl.runs import exclusions, transitions
-from runctl.runs.tables import CONTROL
 from tests.simulation import control_faults, faults
 from tests.simulation.alert_path import get_api_servers
 from tests.simulation.health_checks import run_health_script
@@ -26,10 +25,6 @@ OUTAGE_S = 15.0
 CONTROL_HOSTS = ["c0", "c1", "c2"]
 READOUT_HOSTS = ["r0", "r1", "r2"]
 cut_links = contextmanager(faults.cut_links)
-
-
-def read_control(cluster):
-    return cluster.read_table(CONTROL)[CONTROL.prefix]
 
 
 def pause_controllers(cluster):
@@ -77,7 +72,7 @@ def test_queued_run_is_captured_although_its_controller_fails_as_it_commits():
         await asyncio.sleep(2)
         assert await get_api_servers(cluster)[0].commit_change(queue_raw_run)
         # This is shorter than any network delay, so the controller never receives etcd's reply.
-        while read_control(cluster).last_run_number < 3:
+        while cluster.read_control().last_run_number < 3:
             await asyncio.sleep(0.00009)
         for _ in faults.kill_nodes(cluster, cluster.list_names(NodeKind.CONTROLLER)):
             await asyncio.sleep(OUTAGE_S)
@@ -91,7 +86,7 @@ def test_start_that_no_writer_confirms_has_an_unknown_outcome():
         await asyncio.sleep(0.5)
         with cut_links(cluster, CONTROL_HOSTS, READOUT_HOSTS), pytest.raises(OutcomeUnknownError, match="slots 0-2"):
             await get_api_servers(cluster)[0].commit_change(control_faults.start_run)
-        assert read_control(cluster).last_run_number == 1
+        assert cluster.read_control().last_run_number == 1
 
     run_health_script(play_script)
 
@@ -118,7 +113,7 @@ def test_marks_from_the_direct_path_reveal_a_rollback_but_not_a_late_mirror(cell
             assert await api_server.commit_change(control_faults.start_run)
             cluster.store.restore_snapshot(snapshot)
         await asyncio.sleep(8)
-        assert read_control(cluster).get_current_run(PARTITION).number == 2
+        assert cluster.read_control().get_current_run(PARTITION).number == 2
 
     run_health_script(play_script)
 
@@ -158,7 +153,7 @@ def test_alert_that_one_agent_holds_defers_a_stop():
                 cluster.fabric.extra_delays_s["r0", "c1"] = 0.1
                 await second_server.dispatcher.record_held_alerts()
                 await second_server.commit_change(control_faults.stop_run)
-                assert read_control(cluster).runs[1].deferred_action is DeferredAction.STOP
+                assert cluster.read_control().runs[1].deferred_action is DeferredAction.STOP
 
     run_health_script(play_script)
 
@@ -176,7 +171,7 @@ def test_exclusion_that_commits_before_an_earlier_alert_is_recorded_loses_nothin
                 await first_server.dispatcher.dispatch_alert(replace(alert, stop_tick=alert.stop_tick + to_ticks(3)))
                 await asyncio.sleep(0.5)
                 await second_server.commit_change(exclude_slot)
-                assert [exclusion.applies_to_dumps for exclusion in read_control(cluster).exclusions][-1]
+                assert [exclusion.applies_to_dumps for exclusion in cluster.read_control().exclusions][-1]
                 await asyncio.sleep(OUTAGE_S)
 
     run_script(play_script, max_age_s=0.5)

@@ -36,7 +36,7 @@ def build_api_context(cluster, placement):
     """With a `placement` that only the cluster's servers match, this API server is not cabled to any front-end."""
     network = cluster.create_network(API_HOST)
     node_context = SimpleNamespace(
-        node=SimpleNamespace(name=API_HOST, server=SimpleNamespace(name=API_HOST)),
+        node=SimpleNamespace(name=API_HOST, server=SimpleNamespace(name=API_HOST), controlled_cell=None),
         spec=replace(cluster.spec, slots=tuple(replace(slot, placement=placement) for slot in cluster.spec.slots)),
         network=network,
         frontend_network=network,

@@ -47,7 +47,7 @@ def compile_mutant(function, original, replacement):
 MUTATIONS = {
     "health_ignores_outcomes": (
         [(OutcomeTracker.assess_slots, "if slot in slots}", "if False}")],
-        [faults.lose_owner_and_replicas, faults.lose_store_quorum],
+        test_races.pause_both_writers_without_a_quorum,
         "P5: health was",
     ),
     "run_starts_in_a_degraded_partition": (

@@ -9,6 +9,7 @@ import pytest
 from runctl.etcd.keys import EVENTS
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.identifiers import Stream
+from runctl.model.leases import WriterRole
 from runctl.model.spec import FIRST_CELL
 from runctl.protocol.membership import Heartbeat, HighWaterMarks
 from runctl.protocol.queries import MoveSlots
@@ -36,6 +37,15 @@ async def deliver_alert_to_agents_only(cluster, operator):
     await asyncio.sleep(3)
     recorded = [dump.alerts for dump in cluster.read_table(DUMPS).values()]
     assert recorded == [(alert,)], f"P6: alert {alert.id} is in no dump"
+
+
+async def pause_both_writers_without_a_quorum(cluster, operator):
+    """Slot 1 saves nothing for longer than health may hide, and keeps its owner because no lease can change."""
+    await asyncio.sleep(3)
+    writers = faults.list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
+    for _ in faults.cut_links(cluster, [STORE_HOST], faults.list_hosts(cluster)):
+        for _ in faults.pause_nodes(cluster, writers):
+            await asyncio.sleep(4)
 
 
 async def race_grant_and_log_commit(cluster, operator, grant_delay_s, log_delay_s):
@@ -188,6 +198,7 @@ async def deliver_heartbeat_of_ended_process(cluster, operator):
     [
         lose_power_when_retired_lease_is_dropped,
         deliver_alert_to_agents_only,
+        pause_both_writers_without_a_quorum,
         grant_during_log_commit,
         commit_log_during_grant,
         start_run_while_stop_is_unanswered,

@@ -26,6 +26,11 @@ def list_hosts(cluster, names):
     return [faults.get_host(cluster, name) for name in names]
 
 
+def get_members(cluster):
+    """Return each daemon as the active controller that receives its heartbeats sees it."""
+    return cluster.get_active_term(None).membership.members | cluster.get_active_term(FIRST_CELL).membership.members
+
+
 def choose_standby_rack(cluster):
     active_racks = {cluster.nodes[name].server.rack for name in cluster.list_active_controllers()}
     return next(rack for rack in RACKS if rack not in active_racks)
@@ -98,7 +103,7 @@ def test_rack_that_receives_nothing_loses_its_slots(seed):
         assert not list_owners(cluster) & set(names)
         cluster.fabric.cut_counts.subtract(links)
         await asyncio.sleep(5)
-        assert cluster.get_active_term(FIRST_CELL).membership.alive_nodes.keys() >= set(names)
+        assert all(get_members(cluster)[name].is_alive for name in names)
 
     scenario.run_script(play_script, seed, max_age_s=1.5)
 
@@ -106,7 +111,7 @@ def test_rack_that_receives_nothing_loses_its_slots(seed):
 def test_stalled_server_does_not_expire_with_another_rack():
     async def play_script(cluster, operator):
         timing, names = derive_timing(cluster.spec), list_rack_nodes(cluster, choose_standby_rack(cluster))
-        members = cluster.get_active_term(FIRST_CELL).membership.members
+        members = get_members(cluster)
         stalled_name = next(name for name in cluster.list_names(NodeKind.READOUT) if name not in names)
         for _ in faults.cut_power(cluster, names):
             await asyncio.sleep(timing.failure_timeout_s + timing.heartbeat_interval_s - STALL_TOLERANCE_S)

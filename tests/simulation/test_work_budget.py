@@ -20,6 +20,13 @@ MESSAGE_BUDGETS = {
     "stop": {"ScheduleUpdate": 6, "Assignment": 6, "Fence": 32, "ReportProgress": 105},
     "dump": {"ScheduleUpdate": 6, "Assignment": 6, "Fence": 32, "ReportProgress": 183},
 }
+# Each of the ten agents gets each schedule once. The cell sends eight summaries per second, and two for a settlement.
+RUN_CONTROLLER_BUDGETS = {
+    "idle": {"run/ScheduleUpdate": 0, "run/CellSummary": 32},
+    "start": {"run/ScheduleUpdate": 10, "run/CellSummary": 32},
+    "stop": {"run/ScheduleUpdate": 20, "run/CellSummary": 66},
+    "dump": {"run/ScheduleUpdate": 20, "run/CellSummary": 114},
+}
 
 
 def test_each_event_stays_within_its_budget():
@@ -28,6 +35,6 @@ def test_each_event_stays_within_its_budget():
     for event, budgets in SLOT_BUDGETS.items():
         for kind, budget in zip(("decisions", "slot_keys", "extent_keys"), budgets, strict=True):
             assert counts[event, kind] <= budget * SLOT_COUNT, (event, kind)
-    for event, budgets in MESSAGE_BUDGETS.items():
+    for event, budgets in (*MESSAGE_BUDGETS.items(), *RUN_CONTROLLER_BUDGETS.items()):
         for kind, budget in budgets.items():
             assert counts[event, kind] <= budget, (event, kind)

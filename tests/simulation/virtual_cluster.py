@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import struct
+from collections import Counter
 from functools import partial
 from pathlib import Path
 from unittest.mock import patch
@@ -14,14 +15,17 @@ from runctl.controller.daemon import create_controller
 from runctl.controller.store.rollback_detector import ObservedState
 from runctl.etcd.keys import CELL_TERMS, SLOTS, SPEC, TERM
 from runctl.etcd.store import Transaction
+from runctl.model.cells import CellSpec
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, Stream
+from runctl.model.slot_ranges import compress_slots
 from runctl.model.spec import FIRST_CELL, ClusterSpec, DumpSpec, PartitionSpec, ServerSpec, SlotSpec, list_server_nodes
 from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.model.timing import CAPTURE_KINDS
 from runctl.node.context import NodeContext
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.readout.daemon import Readout
+from runctl.runs.tables import CONTROL
 from runctl.sim.faults import build_fault
 from runctl.sim.frontend.faults import build_fault_period, build_faulty_reply, compute_faulty_tick
 from runctl.storage.daemon import StorageDaemon
@@ -77,6 +81,28 @@ def scale_spec(spec, slot_count, slot_capacity):
     return replace(spec, servers=tuple(servers), slots=tuple(slots))
 
 
+def replicate_cell(spec, cell_count):
+    """Return `spec` with `cell_count` cells. Each further one is a module with a copy of the first cell's hardware."""
+    data_servers = [server for server in spec.servers if server.name in spec.cells_by_server]
+    servers, slots, cells = list(spec.servers), list(spec.slots), list(spec.cells)
+    for cell in range(1, cell_count):
+        cell_servers = [replace(old, name=f"{old.name}x{cell}", host=f"{old.host}x{cell}") for old in data_servers]
+        frontend, offset = Address(FRONTEND.host, FRONTEND.port + cell), cell * len(spec.slots)
+        cell_slots = [
+            replace(old, slot=old.slot + offset, module=f"module{cell}", frontend=frontend) for old in spec.slots
+        ]
+        server_names = tuple(sorted(server.name for server in cell_servers))
+        cells.append(CellSpec(compress_slots({slot.slot for slot in cell_slots}), server_names))
+        servers += cell_servers
+        slots += cell_slots
+    partitions = (PartitionSpec(PARTITION, tuple(sorted({slot.module for slot in slots}))),)
+    return replace(spec, servers=tuple(servers), slots=tuple(slots), partitions=partitions, assigned_cells=tuple(cells))
+
+
+def use_two_cells(spec):
+    return replicate_cell(use_two_replicas(spec), 2)
+
+
 def build_payload(slot, stream, tick):
     return struct.pack("<IIQ", slot, stream.code, tick) + b"data"
 
@@ -88,23 +114,34 @@ class VirtualCluster:
         self.fabric = Fabric(random)
         self.store = MemoryStore()
         self.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
-        self.nodes = {name: node for name, node in spec.nodes_by_name.items() if node.kind in CAPTURE_KINDS}
-        self.disk_latencies_s = dict.fromkeys(self.list_names(NodeKind.STORAGE), 0.004)
-        self.disks = {
-            name: MemoryDisk(get_latency=lambda name=name: random.random() * self.disk_latencies_s[name])
-            for name in self.disk_latencies_s
-        }
+        self.nodes, self.disks, self.disk_latencies_s, self.frontend_fault_periods = {}, {}, {}, {}
+        self._add_hardware()
+        # Each is called when `extend_cluster` has replaced `spec`.
+        self.spec_listeners = []
         # Nodes whose disk a fault has wiped, rolled back or corrupted. There are fewer than `replica_count`.
         self.damaged_nodes = []
         self.processes, self.daemons = {}, {}
         # By host: each agent's process, and the agent.
         self._agents = {}
         self.errors = []
+        # The forked process of a scenario returns these.
+        self.counts = Counter()
         # The virtual time for which each item of a controller's work queue blocks that controller.
         self.work_item_cost_s = 0.0
         self._work_time = 0.0
-        self.frontend_fault_periods = {slot.frontend: [] for slot in spec.slots}
         self._pids = itertools.count(1)
+
+    def _add_hardware(self):
+        self.nodes |= {name: node for name, node in self.spec.nodes_by_name.items() if node.kind in CAPTURE_KINDS}
+        for name in self.list_names(NodeKind.STORAGE):
+            if name not in self.disks:
+                self.disk_latencies_s[name] = 0.004
+                self.disks[name] = MemoryDisk(get_latency=partial(self._draw_disk_latency, name))
+        for slot in self.spec.slots:
+            self.frontend_fault_periods.setdefault(slot.frontend, [])
+
+    def _draw_disk_latency(self, name):
+        return self.random.random() * self.disk_latencies_s[name]
 
     def list_names(self, kind):
         return [name for name, node in self.nodes.items() if node.kind is kind]
@@ -131,6 +168,9 @@ class VirtualCluster:
     def read_table(self, table):
         entries = sorted(self.store.entries.items())
         return {key: table.decode(entry.value) for key, entry in entries if key.startswith(table.prefix)}
+
+    def read_control(self):
+        return CONTROL.decode(self.store.entries[CONTROL.prefix].value)
 
     def read_term(self, cell):
         """Return the term record of `cell`, or that of the run controllers if `cell` is None."""
@@ -173,12 +213,24 @@ class VirtualCluster:
     async def boot(self):
         # An agent syncs its alerts in a thread.
         patch("asyncio.to_thread", lambda *_: asyncio.sleep(0.004)).start()
+        await self._start_hardware()
+
+    async def extend_cluster(self, spec):
+        """Start the front-ends and daemons that `spec` adds."""
+        self.spec = spec
+        self._add_hardware()
+        for listener in self.spec_listeners:
+            listener()
+        await self._start_hardware()
+
+    async def _start_hardware(self):
         for address, periods in self.frontend_fault_periods.items():
             router = Router()
             router.add(ReadRings, partial(self._serve_request, periods))
             await self.create_network(address.host).listen(address, router)
         for name in self.nodes:
-            self.start_node(name)
+            if name not in self.processes:
+                self.start_node(name)
 
     def start_node(self, name):
         if name in self.processes and not self.processes[name].is_killed:

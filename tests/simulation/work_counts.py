@@ -1,4 +1,6 @@
-"""Counts the active controller's work for each kind of event: messages, log decisions and etcd keys.
+"""Counts the active controllers' work for each kind of event: messages, log decisions and etcd keys.
+
+The run controller's messages have the prefix `run/`.
 
 `python -m tests.simulation.work_counts SLOT_COUNT` prints the counts, and the CPU time of the controllers' callbacks.
 """
@@ -35,8 +37,10 @@ class WorkCounter:
             return decide_slot(*arguments)
 
         def count_message(connection, kind, call_id, message):
-            if message is not None and (is_controller(connection.process) or is_controller(connection.peer.process)):
-                counts[self.event, type(message).__name__] += 1
+            processes = connection.process, connection.peer.process
+            if message is not None and any(map(is_controller, processes)):
+                is_run_controller = any(process.name in cluster.list_controllers(None) for process in processes)
+                counts[self.event, ("run/" if is_run_controller else "") + type(message).__name__] += 1
             transmit(connection, kind, call_id, message)
 
         def count_keys(transaction):

@@ -84,7 +84,7 @@ class DumpReadiness:
             if member.is_serving_storage and member.storage_report
             if member.storage_report.min_priority <= Priority.DUMP
         }
-        if len(racks) < self._membership.spec.replica_count:
+        if self._membership.spec.slots and len(racks) < self._membership.spec.replica_count:
             yield Finding(LiveState.SLOTS_UNAVAILABLE, "storage")
 
 

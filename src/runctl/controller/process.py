@@ -258,9 +258,10 @@ class Controller(Router, ABC, Generic[DetectorT]):
 
     def _can_detect_rollback(self) -> bool:
         """After a cold start, some server whose disk was not restored along with etcd's must have registered."""
-        if self.rollback_detector.has_seen_active_controller:
-            return True
         membership = self._membership
+        # A cell remains when all its servers have left the configuration.
+        if self.rollback_detector.has_seen_active_controller or not membership.spec.servers:
+            return True
         servers = {member.node.server.name for member in membership.members.values() if member.pid is not None}
         return len(servers) > min(
             len(membership.cluster_spec.list_nodes(NodeKind.ETCD)), len(membership.spec.servers) // 2

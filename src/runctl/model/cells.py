@@ -13,6 +13,7 @@ from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from itertools import chain, repeat
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
@@ -169,9 +170,19 @@ def _deal_hardware(spec: "ClusterSpec", hardware: _Group, groups: list[_Group]) 
     def rank_group(slots: list[SlotId], group: _Group) -> tuple[bool, int]:
         return bool(_list_readers(spec, slots, group.servers)), group.slot_capacity - group.slot_count
 
+    # Front-ends that only added servers can read must stay in one cell with those servers.
+    old_servers = [server for group in groups for server in group.servers]
+    unreadable_frontends = [slots for slots in hardware.frontends if not _list_readers(spec, slots, old_servers)]
+    remaining_servers = hardware.servers
+    for fabric in _list_fabrics(spec, _Group(unreadable_frontends, hardware.servers)):
+        group = min(groups, key=attrgetter("slot_count"))
+        group.frontends += fabric.frontends
+        group.servers += fabric.servers
+        remaining_servers = [server for server in remaining_servers if server not in fabric.servers]
     for slots in hardware.frontends:
-        max(groups, key=partial(rank_group, slots)).frontends.append(slots)
-    _deal_servers(spec, hardware.servers, groups)
+        if slots not in unreadable_frontends:
+            max(groups, key=partial(rank_group, slots)).frontends.append(slots)
+    _deal_servers(spec, remaining_servers, groups)
 
 
 def _deal_servers(spec: "ClusterSpec", servers: Iterable["ServerSpec"], groups: list[_Group]) -> None:

@@ -60,7 +60,10 @@ def merge_conditions(conditions: Iterable[Condition]) -> list[Condition]:
     merged: dict[str, Condition] = {}
     for condition in conditions:
         first = merged.setdefault(condition.key, condition)
-        modules = None if first.modules is None or condition.modules is None else {*first.modules, *condition.modules}
+        # A cell that is degraded must not stop the partitions of one that is only at risk.
+        modules = max(first, condition, key=attrgetter("health.level")).modules
+        if first.health is condition.health:
+            modules = _join_modules(first.modules, condition.modules)
         if condition.exceeds_condition(first):
             first = replace(
                 first,
@@ -70,8 +73,12 @@ def merge_conditions(conditions: Iterable[Condition]) -> list[Condition]:
                 subjects=tuple(dict.fromkeys([*first.subjects, *condition.subjects])),
             )
         if first is not condition:
-            merged[condition.key] = replace(first, modules=None if modules is None else tuple(sorted(modules)))
+            merged[condition.key] = replace(first, modules=modules)
     return list(merged.values())
+
+
+def _join_modules(first: tuple[str, ...] | None, second: tuple[str, ...] | None) -> tuple[str, ...] | None:
+    return None if first is None or second is None else tuple(sorted({*first, *second}))
 
 
 def format_names(names: Sequence[str], limit: int = 6) -> str:

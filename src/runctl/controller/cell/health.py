@@ -32,7 +32,7 @@ def _list_shortages(
     storage_racks = {
         member.node.server.rack for member in membership.list_members(NodeKind.STORAGE) if member.is_serving_storage
     }
-    if len(storage_racks) <= spec.replica_count:
+    if spec.slots and len(storage_racks) <= spec.replica_count:
         yield (
             NodeKind.STORAGE,
             f"storage works in only {format_count(len(storage_racks), 'rack')}, "

@@ -13,8 +13,8 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import find_key_slot, list_slot_key_ranges
 from runctl.etcd.mirror import KeySelection
 from runctl.etcd.store import Store
-from runctl.model.identifiers import CellId
-from runctl.model.slot_ranges import SlotRanges, compress_slots
+from runctl.model.identifiers import CellId, SlotId
+from runctl.model.slot_ranges import compress_slots
 from runctl.model.spec import FIRST_CELL, ClusterSpec
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
@@ -30,7 +30,7 @@ CAMPAIGN_STAGGER_S = 0.1
 class CellController(Controller[CellWitness]):
     def __init__(self, node: NodeContext, store: Store, state: ObservedState, cell: CellId) -> None:
         self._cell = cell
-        self._mirrored_slots: SlotRanges | None = None
+        self._cells_by_slot: dict[SlotId, CellId] | None = None
         super().__init__(node, store, lambda mirror: CellWitness(mirror, state))
         self.add(StorageReport, self._membership.record_storage_report)
         router = Router()
@@ -68,10 +68,10 @@ class CellController(Controller[CellWitness]):
             self._mirror_own_slots()
 
     def _mirror_own_slots(self) -> None:
-        cells = self._membership.cluster_spec.cells
-        slot_ranges = cells[self._cell].slot_ranges if self._cell < len(cells) else ()
-        if slot_ranges != self._mirrored_slots:
-            self._mirrored_slots, cells_by_slot = slot_ranges, self._membership.cluster_spec.cells_by_slot
+        """Another cell's new slot changes the filter too, because the first cell has every slot that no cell lists."""
+        cells_by_slot = self._membership.cluster_spec.cells_by_slot
+        if cells_by_slot != self._cells_by_slot:
+            self._cells_by_slot = cells_by_slot
 
             def is_mirrored(key: str) -> bool:
                 slot = find_key_slot(key)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
-from runctl.etcd.keys import CELL_RECOVERIES, CELL_TERMS, DIRECTIVES, SPEC
+from runctl.etcd.keys import CELL_RECOVERIES, CELL_TERMS, DIRECTIVES, SPEC, TermRecord
 from runctl.frontend.clock import get_monotonic_time
 from runctl.model.alarms import CELL_UNAVAILABLE_KEY
 from runctl.model.control import ControlRecord
@@ -51,6 +51,8 @@ class CellMonitor:
         self._mirror = store.mirror
         self._membership = membership
         self._received: dict[CellId, ReceivedSummary] = {}
+        # By the key of each cell's term: the latest that the store or a summary has shown.
+        self._latest_terms = {key: record.term for key, record in self._mirror.get_view(CELL_TERMS).values.items()}
         self._start_time = get_monotonic_time()
         self._changed = Broadcast()
         # The control revision of the latest change of exclusions, which status must reflect as soon as it is made.
@@ -59,6 +61,7 @@ class CellMonitor:
         # Each is called with every new summary.
         self.listeners: list[Callable[[CellId, CellSummary], None]] = []
         self._mirror.get_view(CONTROL).listeners.append(self._observe_control)
+        self._mirror.get_view(CELL_TERMS).listeners.append(self._observe_term)
         self._mirror.get_view(SPEC).listeners.append(
             lambda *_: self.client.set_directory(build_cell_directory(membership.spec))
         )
@@ -183,6 +186,10 @@ class CellMonitor:
         if (old and old.exclusions) != (new and new.exclusions):
             self._exclusions_revision = self._mirror.get_view(CONTROL).get_revision()
 
+    def _observe_term(self, key: str, _old: TermRecord | None, record: TermRecord | None) -> None:
+        """The new term is lower than an earlier one if etcd and all of the cell's processes have forgotten that."""
+        self._latest_terms[key] = record.term if record else 0
+
     async def _poll_controller(self, member: Member, cell: CellId) -> None:
         is_first = True
         while self._membership.members.get(member.node.name) is member:
@@ -198,9 +205,13 @@ class CellMonitor:
 
     def _accept_summary(self, cell: CellId, entry: ReceivedSummary) -> None:
         # A controller that is cut off from etcd goes on answering until it learns of its successor.
-        if cell in self._received and entry.summary.term < self._received[cell].summary.term:
+        term_key = CELL_TERMS.build_key(cell)
+        if entry.summary.term < self._latest_terms.get(term_key, 0):
             return
-        self._received[cell] = entry
+        # One that has not seen its order to recover can commit nothing, however healthy its slots look to it.
+        if entry.summary.is_reconciling and self._mirror.get_view(CELL_RECOVERIES).get(cell):
+            return
+        self._received[cell], self._latest_terms[term_key] = entry, entry.summary.term
         for state in entry.summary.members:
             if member := self._membership.members.get(state.node):
                 self._membership.record_cell_state(member, state)
