@@ -11,7 +11,13 @@ from runctl.sim.profiles import build_profile
 from tests.support.progress import LONGER_THAN_RING_S
 
 # The trial alternates between a start and a resume before its outages.
-TARGETS = ("pause/controller,etcd", "pause/controller,etcd", "slow-cpu/{active_controller}", "slow-cpu/controller")
+TARGETS = (
+    "pause/controller,etcd",
+    "pause/controller,etcd",
+    "slow-cpu/{run_controller}",
+    "slow-cpu/{cell_controller}",
+    "slow-cpu/controller",
+)
 
 
 class ControlOutageScheduler(Scheduler):
@@ -22,8 +28,8 @@ class ControlOutageScheduler(Scheduler):
     def draw_action(self, current, leader_nodes, _declared_names):
         if current.stops_control or current.unavailable_nodes:
             return None
-        [controller] = [name for name in leader_nodes if name.startswith(NodeKind.CONTROLLER)]
-        target = self._targets.pop(0).format(active_controller=controller)
+        [run_controller, cell_controller] = [name for name in leader_nodes if name.startswith(NodeKind.CONTROLLER)]
+        target = self._targets.pop(0).format(run_controller=run_controller, cell_controller=cell_controller)
         return Action(CompoundFault.CONTROL_OUTAGE, target, Impact(stops_control=True), LONGER_THAN_RING_S)
 
 

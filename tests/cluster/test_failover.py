@@ -5,6 +5,9 @@ import signal
 
 from runctl.model.ticks import to_ticks
 from runctl.sim.faults import select_servers
+from tests.support.controllers import (
+    colocate_active_controllers,
+)
 from tests.support.progress import (
     get_present_tick,
     read_acknowledged_ticks,
@@ -64,9 +67,10 @@ def test_owner_that_wakes_after_15_s_is_rejected_by_storage(cluster):
 
 
 def test_active_controller_and_etcd_leader_lost_together_lose_nothing(cluster):
+    colocate_active_controllers(cluster)
     initial_slots = start_capturing(cluster)
     status = cluster.client.get_status()
-    servers = {status.active_controller, status.store_leader}
+    servers = {status.active_controller, *status.cell_controllers, status.store_leader}
     orphans = list_owned_slots(initial_slots, servers)
     assert orphans
 
@@ -75,7 +79,7 @@ def test_active_controller_and_etcd_leader_lost_together_lose_nothing(cluster):
 
     def are_leaders_replaced():
         status = cluster.client.get_status()
-        return {status.active_controller, status.store_leader}.isdisjoint({None, *servers})
+        return {status.active_controller, *status.cell_controllers, status.store_leader}.isdisjoint({None, *servers})
 
     wait_until(are_leaders_replaced)
     check_promises(cluster, initial_slots, movable_slots=orphans)

@@ -11,6 +11,10 @@ import pytest
 from runctl.model.identifiers import NodeKind
 from runctl.sim.faults import select_servers
 from runctl.sim.frontend.clock import open_clock
+from tests.support.controllers import (
+    colocate_active_controllers,
+    format_targets,
+)
 from tests.support.progress import start_capturing, wait_for_capture
 from tests.support.promises import check_promises, list_owned_slots
 from tests.support.waiting import wait_until
@@ -85,16 +89,16 @@ def is_cluster_reusable(cluster):
     return are_servers_ready(cluster) and len(cluster.client.list_runs()) < MAX_CASES_PER_CLUSTER
 
 
-def choose_target(cluster, case, slots):
-    """Return the busiest or the leading holder of the role, and the servers whose readout the target includes."""
+def choose_targets(cluster, case, slots):
+    """Return the busiest or the leading holder of the role, and the servers whose readout the targets include."""
     status = cluster.client.get_status()
     if case.role == "frontend":
-        return "module/m1", []
+        return ["module/m1"], []
     if case.role == "rack":
         target = f"rack/{cluster.spec.servers_by_name[status.active_controller].rack}"
-        return target, select_servers(cluster.spec, target)
+        return [target], select_servers(cluster.spec, target)
     if case.role == "declared":
-        return next(f"process/{entry.name}" for entry in cluster.list_processes() if entry.kind == "declared"), []
+        return [next(f"process/{entry.name}" for entry in cluster.list_processes() if entry.kind == "declared")], []
     busiest_slot = max(slots, key=lambda slot: cluster.spec.slots_by_id[slot.slot].dump_bytes_per_s)
     server = {
         "readout": busiest_slot.server,
@@ -106,9 +110,9 @@ def choose_target(cluster, case, slots):
         "archiver": cluster.spec.list_nodes(NodeKind.ARCHIVER)[0].server.name,
     }[case.role]
     if case.kind in ("kill", "pause") or case.kind.endswith("-disk"):
-        (node,) = (node for node in cluster.spec.list_nodes(NodeKind(case.role)) if node.server.name == server)
-        return f"process/{node.name}", [server] if case.role == "readout" else []
-    return f"server/{server}", [server]
+        nodes = [node for node in cluster.spec.list_nodes(NodeKind(case.role)) if node.server.name == server]
+        return format_targets(nodes), [server] if case.role == "readout" else []
+    return [f"server/{server}"], [server]
 
 
 @pytest.mark.parametrize("phase", ["run", "dump"])
@@ -119,29 +123,31 @@ def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase)
         start_capturing(cluster)
         cluster.client.stop_run()
         wait_until(cluster.client.list_files, timeout_s=60)
+    if case.role in ("controller", "rack"):
+        colocate_active_controllers(cluster)
     initial_slots = start_capturing(cluster)
-    target, servers = choose_target(cluster, case, initial_slots)
+    targets, servers = choose_targets(cluster, case, initial_slots)
     if case.kind == "rollback-disk":
-        cluster.inject_fault("snapshot-disk", target)
+        cluster.inject_fault("snapshot-disk", *targets)
         cluster.client.next_run()
         wait_for_capture(cluster)
     dump = cluster.client.send_alert() if phase == "dump" else None
 
-    fault_time = cluster.inject_fault(case.kind, target, **case.options)
+    fault_time = cluster.inject_fault(case.kind, *targets, **case.options)
     assert dump is None or fault_time < open_clock(cluster.frontends_directory).to_monotonic_time(dump.stop_tick)
     if case.kind == "corrupt-disk":
         # A restart makes the daemon read its files again.
-        cluster.inject_fault("kill", target)
+        cluster.inject_fault("kill", *targets)
     # Capture must resume while the fault lasts. Only a front-end has no substitute.
-    unreadable_slots = {slot.slot for slot in initial_slots if target == f"module/{slot.module}"}
+    unreadable_slots = {slot.slot for slot in initial_slots if f"module/{slot.module}" in targets}
     readable_slots = cluster.spec.slots_by_id.keys() - unreadable_slots
     wait_for_capture(cluster, FAULT_DURATION_S, readable_slots)
 
     # For a clock, this is the step backward.
-    cluster.restore(target)
+    cluster.restore(*targets)
     if (case.kind, case.role) == ("failing-disk", "storage"):
         # The disk stays out of service until the operator restarts the node.
-        cluster.inject_fault("kill", target)
+        cluster.inject_fault("kill", *targets)
     wait_for_capture(cluster, 0)
     cluster.wait_until_healthy()
     wait_until(lambda: {server.state for server in cluster.client.list_servers()} <= {"ready", "probation"})

@@ -7,6 +7,10 @@ import pytest
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.sim.faults import list_process_targets, select_servers
+from tests.support.controllers import (
+    format_targets,
+    wait_for_active_controllers,
+)
 from tests.support.headroom import HeadroomExemption
 from tests.support.progress import LONGER_THAN_RING_S, start_capturing, wait_for_capture
 from tests.support.promises import check_promises, count_moves, list_moved_slots, list_owned_slots, wait_for_moves
@@ -48,9 +52,9 @@ def test_slots_stay_on_a_server_that_captures_but_cannot_reach_the_controllers(d
 def test_slots_stay_on_a_rack_through_short_outages_and_leave_it_once_in_long_ones(dumping_cluster):
     cluster = dumping_cluster
     initial_slots = cluster.client.list_slots()
-    status = cluster.client.get_status()
-    # A rack with a standby controller.
-    target = "rack/r2" if status.active_controller == "r3-s1" else "rack/r3"
+    # A rack whose controllers are all standbys.
+    rack = max({"r1", "r2", "r3"} - {node.server.rack for node in wait_for_active_controllers(cluster)})
+    status, target = cluster.client.get_status(), f"rack/{rack}"
     orphans = list_owned_slots(initial_slots, select_servers(cluster.spec, target))
     for _ in range(5):
         cluster.inject_fault("network-partition", target)
@@ -66,7 +70,8 @@ def test_slots_stay_on_a_rack_through_short_outages_and_leave_it_once_in_long_on
         wait_for_capture(cluster, 1)
     check_promises(cluster)
     assert count_moves(cluster, initial_slots) == dict.fromkeys(orphans, 1)
-    assert cluster.client.get_status().term == status.term
+    final_status = cluster.client.get_status()
+    assert (final_status.term, final_status.cell_controllers) == (status.term, status.cell_controllers)
 
 
 def test_storage_syncs_of_7_s_for_40_s_move_no_slot_and_keep_the_end_of_the_run(cluster):
@@ -82,32 +87,34 @@ def test_storage_syncs_of_7_s_for_40_s_move_no_slot_and_keep_the_end_of_the_run(
 
 def test_frozen_controller_that_wakes_changes_nothing(dumping_cluster):
     cluster = dumping_cluster
-    frozen_server = cluster.client.get_status().active_controller
+    frozen_nodes = wait_for_active_controllers(cluster)
     target_slot = cluster.client.list_slots()[0]
-    cluster.inject_fault("pause", f"process/controller-{frozen_server}")
+    cluster.inject_fault("pause", *format_targets(frozen_nodes))
     # The report of this exit waits in the frozen controller's socket, and prompts it to give orders when it wakes.
     cluster.inject_fault("kill", f"process/{target_slot.process}")
     wait_for_capture(cluster, 2)
     status, slots = cluster.client.get_status(), cluster.client.list_slots()
-    assert status.active_controller not in (None, frozen_server)
+    for server, node in zip([status.active_controller, *status.cell_controllers], frozen_nodes, strict=True):
+        assert server not in (None, node.server.name)
 
-    cluster.restore(f"process/controller-{frozen_server}")
+    cluster.restore(*format_targets(frozen_nodes))
     wait_for_capture(cluster, 2)
     check_promises(cluster, slots)
-    assert cluster.client.get_status().term == status.term
+    final_status = cluster.client.get_status()
+    assert (final_status.term, final_status.cell_controllers) == (status.term, status.cell_controllers)
 
 
 def test_controller_that_cannot_reach_etcd_does_not_block_healing(dumping_cluster):
     cluster = dumping_cluster
     initial_slots = cluster.client.list_slots()
-    isolated_server = cluster.client.get_status().active_controller
-    cluster.inject_fault("network-partition", f"server/{isolated_server}", peers=["role/etcd"])
+    isolated_servers = {node.server.name for node in wait_for_active_controllers(cluster)}
+    cluster.inject_fault("network-partition", *(f"server/{name}" for name in isolated_servers), peers=["role/etcd"])
     fault_time = cluster.inject_fault("power-loss", "server/r4-s3")
     wait_for_capture(cluster, 1)
     orphans = list_owned_slots(initial_slots, ["r4-s3"])
     wait_for_moves(cluster, initial_slots, orphans, fault_time)
     check_promises(cluster, initial_slots, movable_slots=orphans)
-    assert cluster.client.get_status().active_controller != isolated_server
+    assert isolated_servers.isdisjoint(node.server.name for node in wait_for_active_controllers(cluster))
 
 
 def test_runs_and_healing_go_on_while_the_surface_link_is_cut(dumping_cluster):

@@ -10,6 +10,9 @@ from runctl.sim.documents import format_document, iterate_frontends, iterate_ser
 from runctl.sim.faults import list_process_targets
 from runctl.sim.profiles import build_profile
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.controllers import (
+    colocate_active_controllers,
+)
 from tests.support.progress import LONGER_THAN_RING_S, start_capturing, start_dumping, wait_for_capture
 from tests.support.promises import check_promises, list_owned_slots, wait_for_moves
 from tests.support.storage_cluster import get_condition_keys
@@ -106,8 +109,8 @@ def test_disks_are_added_and_removed_without_restarting_the_others(cluster):
 
 
 def test_cut_data_network_under_a_working_control_network_loses_nothing(cluster):
+    rack = colocate_active_controllers(cluster).rack
     slots = start_dumping(cluster)
-    rack = cluster.spec.servers_by_name[cluster.client.get_status().active_controller].rack
     servers = {server.name for server in cluster.spec.servers if server.rack == rack}
     cluster.inject_fault("network-partition", f"rack/{rack}", peers=["network/data"])
     wait_for_capture(cluster, LONGER_THAN_RING_S)

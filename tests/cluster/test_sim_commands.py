@@ -49,7 +49,7 @@ def test_cluster_from_a_file_runs_until_sim_down_which_spares_other_files(direct
 
     processes = run_cli_json(None, "sim", "processes", "--directory", directory)
     expected_counts = {"agent": 14, "readout": 12, "storage": 8, "archiver": 2, "declared": 3, "frontend": 2}
-    expected_counts |= {"controller": 3, "api": 3, "etcd": 3}
+    expected_counts |= {"controller": 6, "api": 3, "etcd": 3}
     assert Counter(process["kind"] for process in processes if process["kind"] != "helper") == expected_counts
     supervised_kinds = {process["kind"] for process in run_cli_json(cluster, "get", "processes")}
     assert supervised_kinds == {"readout", "storage", "archiver", "declared"}

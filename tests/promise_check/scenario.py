@@ -48,8 +48,8 @@ class Scenario:
         self.workload = Workload(recorder, record["seed"], self._followed_slots)
 
     def fail_controller_rack(self):
-        """An alert, a stop and the loss of the active controller's rack coincide. A second alert extends the dump."""
-        rack = self._find_rack(self._client.get_json("/status")["active_controller"])
+        """An alert, a stop and the loss of the active controllers' rack coincide. A second alert extends the dump."""
+        rack = self._find_rack(self._colocate_active_controllers())
         with self._inject_fault("power-loss", f"rack/{rack}", duration_s=LONG_FAULT_S):
             self._send_alert("first")
             self._client.send_run_command("stop")
@@ -142,8 +142,7 @@ class Scenario:
             pass
 
     def throttle_owner_and_controller(self):
-        controller = f"controller-{self._client.get_json('/status')['active_controller']}"
-        targets = f"process/{self._choose_slot()['process']}", f"process/{controller}"
+        targets = f"process/{self._choose_slot()['process']}", *self._list_active_controllers()
         with self._inject_fault("slow-cpu", *targets, duration_s=LONG_FAULT_S):
             self._send_alert("slow-cpu")
 
@@ -154,13 +153,14 @@ class Scenario:
         self._open_window_before_control_outage("pause", "resume")
 
     def starve_active_controller(self):
-        server = self._client.get_json("/status")["active_controller"]
-        with self._inject_fault("slow-cpu", f"process/controller-{server}", options=["--cpu-percent=2"]):
-            self._wait_until(
-                f"takeover from the starved controller on {server}",
-                lambda: self._client.get_json("/status")["active_controller"] not in (None, server),
-                TAKEOVER_LIMIT_S,
-            )
+        servers = self._wait_for_controller_servers()
+
+        def are_all_replaced():
+            pairs = zip(servers, self._list_controller_servers(), strict=False)
+            return all(new_server not in (None, old_server) for old_server, new_server in pairs)
+
+        with self._inject_fault("slow-cpu", *format_controller_targets(servers), options=["--cpu-percent=2"]):
+            self._wait_until(f"takeover from the starved controllers on {servers}", are_all_replaced, TAKEOVER_LIMIT_S)
 
     def starve_all_controllers(self):
         """A run starts during the fault, which then outlasts the ring. The racing operators go on."""
@@ -340,10 +340,10 @@ class Scenario:
 
     def _list_owner_and_leader_pids(self):
         status = self._client.get_json("/status")
-        leaders = [("controller", status["active_controller"]), ("etcd", status["store_leader"])]
-        leaders.append(("api", status["api_server"]))
+        leaders = [f"process/etcd-{status['store_leader']}", f"process/api-{status['api_server']}"]
+        leaders += self._list_active_controllers()
         processes = self._run_command("sim", "processes")
-        pids = [process["pid"] for process in processes if (process["kind"], process["server"]) in leaders]
+        pids = [process["pid"] for process in processes if f"process/{process['name']}" in leaders]
         return [*pids, self._choose_slot()["pid"]]
 
     def _kill_owner_and_leaders(self, pids, **fields):
@@ -354,6 +354,37 @@ class Scenario:
     def _pause_control_plane(self):
         targets = self._list_processes("controller", "etcd")
         return self._inject_fault("pause", *targets, hides_progress=True, stops_control_plane=True)
+
+    def _list_controller_servers(self):
+        """Return the server of the active run controller, and then that of each cell's. None stands for an election."""
+        status = self._client.get_json("/status")
+        return [status["active_controller"], *status["cell_controllers"]]
+
+    def _wait_for_controller_servers(self):
+        servers = []
+
+        def refresh_servers():
+            servers[:] = self._list_controller_servers()
+            return None not in servers
+
+        self._wait_until("active run controller and cell controllers", refresh_servers)
+        return servers
+
+    def _list_active_controllers(self):
+        return format_controller_targets(self._wait_for_controller_servers())
+
+    def _colocate_active_controllers(self):
+        """Force elections until all active controllers are on the server of the first cell's, and return its name."""
+        servers = self._wait_for_controller_servers()
+        expected_servers = [servers[1]] * len(servers)
+        if servers != expected_servers:
+            targets = sorted({*self._list_processes("controller")} - {*format_controller_targets(expected_servers)})
+            with self._inject_fault("pause", *targets):
+                self._wait_until(
+                    f"active controllers on {servers[1]}", lambda: self._list_controller_servers() == expected_servers
+                )
+            self._wait_until("healthy status", lambda: self._client.get_json("/status")["health"] == "healthy")
+        return servers[1]
 
     def _list_processes(self, *kinds):
         processes = self._run_command("sim", "processes")
@@ -389,6 +420,12 @@ class Scenario:
         time.sleep(max(0, end_time - time.monotonic()))
         fault["restore_time"] = time.monotonic()
         self._run_command("sim", "restore", *targets)
+
+
+def format_controller_targets(servers):
+    """`servers` has the server of a run controller, and then that of a controller of each cell."""
+    suffixes = ["", *(f"@cell{cell}" for cell in range(len(servers) - 1))]
+    return [f"process/controller-{server}{suffix}" for server, suffix in zip(servers, suffixes, strict=True)]
 
 
 def select_capacity_targets(servers, slot_count):

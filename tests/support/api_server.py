@@ -16,7 +16,7 @@ from runctl.client.client import Client
 from runctl.client.settings import ClientSettings, write_client_settings
 from runctl.config import load_config
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import PORT_OFFSETS
+from runctl.model.spec import CELL_PORT_OFFSET, PORT_OFFSETS
 from runctl.model.ticks import to_ticks
 from runctl.node.context import NodeContext
 from runctl.node.credentials import CA_BUNDLE_FILE, generate_credentials, read_expert_token
@@ -29,8 +29,10 @@ from runctl.transport.errors import UnreachableError
 from runctl.transport.tcp import TcpNetwork
 
 CONTROLLER_ADDRESS = Address("s1.invalid", 7400 + PORT_OFFSETS[NodeKind.CONTROLLER])
+CELL_CONTROLLER_ADDRESS = Address("s1.invalid", 7400 + CELL_PORT_OFFSET)
 AGENT_ADDRESS = Address("s1.invalid", 7400 + PORT_OFFSETS[NodeKind.AGENT])
 FRONTEND_ADDRESS = Address("frontend.invalid", 7300)
+SCRIPTED_ADDRESSES = (CONTROLLER_ADDRESS, CELL_CONTROLLER_ADDRESS, AGENT_ADDRESS, FRONTEND_ADDRESS)
 CONFIG_TEXT = """\
 name: test
 sites:
@@ -62,12 +64,12 @@ processes:
 
 
 class _ScriptedNetwork(TcpNetwork):
-    """Connects the addresses of the controller, an agent and the front-end to the scripted peer, and no other."""
+    """Connects the addresses of both controllers, an agent and the front-end to the scripted peer, and no other."""
 
     peer_address = None
 
     async def connect(self, address, router=None):
-        if self.peer_address is None or address not in (CONTROLLER_ADDRESS, AGENT_ADDRESS, FRONTEND_ADDRESS):
+        if self.peer_address is None or address not in SCRIPTED_ADDRESSES:
             raise UnreachableError(f"{address} is not part of this test")
         return await super().connect(self.peer_address, router)
 

@@ -15,7 +15,9 @@ from runctl.model.spec import ClusterSpec, NodeSpec
 
 KeyT = TypeVar("KeyT")
 
-_SEPARATELY_COMPARED_FIELDS = ("generation", "servers", "slots", "partitions", "processes", "run_types")
+# `apply` sets these, and no file has them.
+_DERIVED_FIELDS = ("generation", "assigned_cells")
+_SEPARATELY_COMPARED_FIELDS = ("servers", "slots", "partitions", "processes", "run_types")
 # Their values may hold secrets, and every viewer can read the changes.
 _CONFIDENTIAL_FIELDS = ("command", "environment", "readiness", "liveness", "alarm_webhook_url", "reboot_command")
 
@@ -63,7 +65,7 @@ def _compare_items(old: Mapping[KeyT, Struct], new: Mapping[KeyT, Struct]) -> It
 def _compare_fields(old: Struct, new: Struct) -> Iterator[str]:
     for field in old.__struct_fields__:
         old_value, new_value = getattr(old, field), getattr(new, field)
-        if field in _SEPARATELY_COMPARED_FIELDS or old_value == new_value:
+        if field in _DERIVED_FIELDS or field in _SEPARATELY_COMPARED_FIELDS or old_value == new_value:
             continue
         if field in _CONFIDENTIAL_FIELDS:
             yield f"{field} changed"

@@ -17,6 +17,9 @@ from runctl.model.ticks import to_ticks
 from runctl.sim.profiles import build_profile
 from tests.support.archive import assert_tiling, read_records, wait_until_archived
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.controllers import (
+    list_active_controller_targets,
+)
 from tests.support.waiting import wait_until
 
 
@@ -160,7 +163,7 @@ def test_release_of_a_real_dump_needs_a_recorded_copy_or_force(cluster):
     assert list_admitted_names(1, force=True) == names
 
     assert set(run_cli_json(cluster, "mark-copied", "--dump", 1, "--location", "tape 17")["marked"]) == names
-    cluster.inject_fault("kill", f"process/controller-{client.get_status().active_controller}")
+    cluster.inject_fault("kill", *list_active_controller_targets(cluster))
     files = wait_until(client.list_files)
     assert {file.name: file.offsite_copy.location for file in files if file.offsite_copy} == dict.fromkeys(
         names, "tape 17"

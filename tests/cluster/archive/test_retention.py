@@ -12,6 +12,9 @@ from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from tests.support.archive import assert_tiling, list_surface_paths, read_records, wait_until_archived
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.controllers import (
+    list_active_controller_targets,
+)
 from tests.support.progress import wait_until_saved
 from tests.support.promises import check_cluster_headroom
 from tests.support.waiting import wait_until
@@ -42,16 +45,16 @@ def test_crashes_and_a_link_cut_during_transfers_double_nothing(start_cluster):
     faults = [
         ("kill", "process/archiver-{writer}", {}),
         ("power-loss", "server/{writer}", {"duration_s": 1}),
-        ("kill", "process/controller-{controller}", {}),
+        ("kill", "{controllers}", {}),
         ("network-partition", "site/surface", {"duration_s": 4}),
     ]
-    for kind, target, options in faults:
+    for kind, targets, options in faults:
         file_count = len(client.list_files())
         wait_until(lambda count=file_count: sum(len(file.copies) == 2 for file in client.list_files()) > count)
-        controller = client.get_status().active_controller
+        controllers = " ".join(list_active_controller_targets(cluster))
         [path, *_] = wait_until(lambda: list_surface_paths(cluster, "*raw*.writing"), interval_s=0.01)
         writer = path.parents[1].name.removeprefix("archiver-")
-        cluster.inject_fault(kind, target.format(writer=writer, controller=controller), **options)
+        cluster.inject_fault(kind, *targets.format(writer=writer, controllers=controllers).split(), **options)
     run = client.stop_run()
 
     wait_until_archived(cluster, run.stop_tick)

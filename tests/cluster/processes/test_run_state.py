@@ -7,6 +7,10 @@ from pathlib import Path
 import pytest
 
 from tests.support.cli import run_cli
+from tests.support.controllers import (
+    format_targets,
+    wait_for_active_controllers,
+)
 from tests.support.declared_processes import (
     build_follower,
     build_shell_follower,
@@ -167,12 +171,12 @@ def test_a_new_controller_finishes_a_stop_in_order(cluster, tmp_path):
     run = cluster.client.start_run()
     cluster.client.stop_run(wait=False)
     wait_for_output(cluster, "blocking-0", "stopping")
-    old_controller = cluster.client.get_status().active_controller
-    cluster.inject_fault("pause", f"process/controller-{old_controller}")
-    wait_until(lambda: cluster.client.get_status().active_controller not in (None, old_controller))
+    old_controllers = wait_for_active_controllers(cluster)
+    cluster.inject_fault("pause", *format_targets(old_controllers))
+    wait_for_active_controllers(cluster, old_controllers)
     wait_for_replicas(cluster, run_state="running")
     (tmp_path / "release").touch()
     wait_until(lambda: cluster.client.get_run_record(run.number).state == "stopped")
     assert cluster.client.get_run_record(run.number).process_failures == ()
     wait_for_replicas(cluster, run_state="configured", restart_count=0)
-    cluster.restore(f"process/controller-{old_controller}")
+    cluster.restore(*format_targets(old_controllers))

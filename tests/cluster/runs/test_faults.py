@@ -13,6 +13,9 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds, to_ticks
 from runctl.sim.profiles import build_profile
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.controllers import (
+    list_active_controller_targets,
+)
 from tests.support.progress import get_present_tick, read_acknowledged_ticks, sleep_until_tick
 from tests.support.promises import check_promises
 from tests.support.run_checks import wait_for_dump, wait_for_run
@@ -21,10 +24,10 @@ from tests.support.waiting import wait_until
 SHORT_DUMP = {"dump.duration_s": 4, "dump.pretrigger_s": 1}
 
 
-def get_controller_target(cluster):
-    """Return the active controller once its standbys are up."""
+def list_controller_targets(cluster):
+    """Return the active controllers once their standbys are up."""
     wait_until(lambda: not any(item.key.startswith("rack_down") for item in cluster.client.get_status().conditions))
-    return f"process/controller-{wait_until(lambda: cluster.client.get_status().active_controller)}"
+    return list_active_controller_targets(cluster)
 
 
 def test_repeated_stop_with_a_front_end_down_ends_the_run_once(cluster):
@@ -58,12 +61,12 @@ def test_successor_finishes_each_step_that_a_dead_controller_left(start_cluster,
     client = cluster.client
 
     def kill_controller_after(send_command, needs_controller=False):
-        target = get_controller_target(cluster)
+        targets = list_controller_targets(cluster)
         if not sees_command and not needs_controller:
-            cluster.inject_fault("pause", target)
+            cluster.inject_fault("pause", *targets)
         result = send_command()
-        cluster.inject_fault("kill", target)
-        cluster.restore(target)
+        cluster.inject_fault("kill", *targets)
+        cluster.restore(*targets)
         return result
 
     kill_controller_after(lambda: client.configure_partition(wait=False))

@@ -7,6 +7,10 @@ from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.linearizability.checker import check_history
 from runctl.sim.linearizability.history import Command
 from runctl.sim.linearizability.workload import DEFAULT_WEIGHTS, RacingClients
+from tests.support.controllers import (
+    format_targets,
+    wait_for_active_controllers,
+)
 from tests.support.promises import check_cluster_headroom, finish_captures
 from tests.support.waiting import wait_until
 
@@ -28,15 +32,17 @@ def test_history_of_eight_racing_clients_is_linearizable(start_cluster):
 
         for api_node, kind in zip(api_nodes, ("kill", "pause", "network-partition"), strict=True):
             for role in ("controller", "api", "etcd"):
-                server = {
-                    "controller": wait_until(lambda: client.get_status().active_controller),
-                    "etcd": wait_until(lambda: client.get_status().store_leader),
-                    "api": api_node.server.name,
+                store_leader = wait_until(lambda: client.get_status().store_leader)
+                nodes = {
+                    "controller": wait_for_active_controllers(cluster),
+                    "etcd": [cluster.spec.nodes_by_name[f"etcd-{store_leader}"]],
+                    "api": [api_node],
                 }[role]
-                target = f"server/{server}" if kind == "network-partition" else f"process/{role}-{server}"
-                cluster.inject_fault(kind, target)
+                server_targets = {f"server/{node.server.name}" for node in nodes}
+                targets = server_targets if kind == "network-partition" else format_targets(nodes)
+                cluster.inject_fault(kind, *targets)
                 wait_for_operations()
-                cluster.restore(target)
+                cluster.restore(*targets)
                 cluster.wait_until_healthy()
         wait_for_operations()
     history = clients.collect_history()

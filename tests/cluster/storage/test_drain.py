@@ -5,6 +5,9 @@ from runctl.etcd.addresses import format_url, get_client_address
 from runctl.etcd.rpc import RpcClient, StatusResponse
 from runctl.model.identifiers import NodeKind
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.controllers import (
+    colocate_active_controllers,
+)
 from tests.support.progress import wait_for_capture
 from tests.support.promises import check_promises
 from tests.support.storage_cluster import build_unarchived_config, get_condition_keys
@@ -19,10 +22,11 @@ async def fetch_member_status(cluster, address):
 def test_drained_servers_can_be_rebooted_and_an_unsafe_drain_is_refused(start_cluster):
     cluster = start_cluster(build_unarchived_config())
     client = cluster.client
+    colocate_active_controllers(cluster)
     client.start_run()
     wait_for_capture(cluster, 1)
     status = client.get_status()
-    # Between them, these two have slots, storage, the active controller and the etcd leader.
+    # Between them, these two have slots, storage, the active controllers and the etcd leader.
     servers = {status.active_controller, status.store_leader}
     etcd_address = cluster.forward_address(get_client_address(cluster.spec.servers_by_name[status.store_leader]))
 
@@ -30,7 +34,8 @@ def test_drained_servers_can_be_rebooted_and_an_unsafe_drain_is_refused(start_cl
         assert "can be rebooted" in run_cli(cluster, "drain", server, "--reason", "kernel update").stdout
     # An API server learns of a new leader only at its next probe, so the member itself is asked.
     assert not asyncio.run(fetch_member_status(cluster, etcd_address)).is_leader
-    assert client.get_status().active_controller not in servers
+    status = client.get_status()
+    assert servers.isdisjoint([status.active_controller, *status.cell_controllers])
     assert all(servers.isdisjoint({slot.server, *slot.storage_servers}) for slot in client.list_slots())
     assert {server.name for server in client.list_servers() if server.state == "drained"} == servers
     assert any("kernel update" in event.message for event in client.list_events())

@@ -10,7 +10,8 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from runctl.api_server import outage_alarm
-from runctl.controller import alarms, history_retention
+from runctl.controller import history_retention
+from runctl.controller.run import alarms
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, LIVE_PREFIX, SPEC
 from runctl.etcd.mirror import Mirror
@@ -70,9 +71,11 @@ def run_alarm_reconciler(api):
             timing = SimpleNamespace(agent_timeout_s=0.1, progress_interval_s=0.0)
             membership = SimpleNamespace(spec=mirror.get_view(SPEC).get(), timing=timing, clock=MonotonicClock())
             membership.is_silence_conclusive = lambda: True
-            store, table = TermStore(mirror, 1, "controller"), SimpleNamespace(records={0: None})
+            store = TermStore(mirror, 1, "controller")
+            summary = SimpleNamespace(has_all_reports=True, is_silence_conclusive=True, loss_conditions=[])
+            cells = SimpleNamespace(cell_ids=[0], list_current_summaries=lambda: {0: summary}, join_losses=dict)
             watchdog = SimpleNamespace(monitor_pass=contextlib.nullcontext)
-            await alarms.AlarmReconciler(store, membership, table, None, watchdog, lambda: api.conditions, list).run()
+            await alarms.AlarmReconciler(store, membership, cells, watchdog, lambda: api.conditions).run()
 
     async def start_term():
         return asyncio.create_task(run_term())

@@ -66,13 +66,13 @@ class Surface:
         self.store = store = TermStore(mirror, 1, "controller")
         self.membership = membership = Membership(spec)
         self.router = Router()
-        table, progress, clock = None, None, SimpleNamespace(get_confirmed_tick=lambda: 2**62)
+        cells, clock = None, SimpleNamespace(get_confirmed_tick=lambda: 2**62)
         work = WorkQueue(time.monotonic)
         for task in map(asyncio.create_task, (mirror.run(), work.run())):
             BACKGROUND_TASKS.add(task)
             task.add_done_callback(BACKGROUND_TASKS.remove)
         self.catalogue = Catalogue(self.store)
-        pool = ArchiverPool(store, membership, progress, self.catalogue.unsettled_names)
+        pool = ArchiverPool(store, membership, cells, self.catalogue.unsettled_names)
         for member in membership.list_members(NodeKind.ARCHIVER):
             now = asyncio.get_running_loop().time()
             pool.views[member.node.name] = ArchiverView(
@@ -82,10 +82,10 @@ class Surface:
         self.reconciler = CopyReconciler(store, membership, self.catalogue, pool)
         self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler, work)
         self.assigner = TaskAssigner(pool, term=1)
-        self.health = ArchiveHealth(store, membership, table, progress, pool, self.reconciler)
+        self.health = ArchiveHealth(store, membership, cells, pool, self.reconciler)
         lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses, work)
         lookup.add_handlers(self.router)
-        ReleaseService(store, membership, table, progress, clock, lookup, self.losses).add_handlers(self.router)
+        ReleaseService(store, membership, cells, clock, lookup, self.losses).add_handlers(self.router)
 
     async def report_copies(self, file, *states):
         for view, state in zip(self.views, states, strict=False):
@@ -337,9 +337,9 @@ async def test_only_a_dump_is_archived_without_a_rate_limit_and_only_while_captu
     view = surface.views[0]
     store = SimpleNamespace(control=SimpleNamespace(dumps={2: SimpleNamespace(is_closed=is_closed)}))
     membership = SimpleNamespace(spec=surface.membership.spec, timing=SimpleNamespace(flush_interval_s=0.1))
-    progress = SimpleNamespace(reports={0: SimpleNamespace(unsaved_age_s=unsaved_age_s)})
+    cells = SimpleNamespace(list_current_summaries=lambda: {0: SimpleNamespace(max_unsaved_age_s=unsaved_age_s)})
     view.assign_task(CopyTask(replace(FILE, dump_numbers=dump_numbers), None))
-    assert ArchiverPool(store, membership, progress, set())._build_poll(view, "1.0").max_bytes_per_s == expected
+    assert ArchiverPool(store, membership, cells, set())._build_poll(view, "1.0").max_bytes_per_s == expected
 
 
 @pytest.mark.parametrize("is_forced", [False, True])

@@ -65,7 +65,6 @@ def test_timeout_grows_after_consecutive_short_terms():
     assert decide_after_terms(term_duration_s=10)
     assert not decide_after_terms(term_duration_s=1)
     assert decide_after_terms(term_duration_s=1, is_active_server_down=True)
-    assert not decide_after_terms(term_duration_s=10, size_factor=5.4)
 
 
 def test_controller_that_reaches_more_daemons_is_preferred():

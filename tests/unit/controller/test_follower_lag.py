@@ -2,9 +2,10 @@
 
 import asyncio
 from collections import defaultdict
-from unittest.mock import MagicMock
+from unittest.mock import AsyncMock, MagicMock
 
 from runctl.config import load_config
+from runctl.controller.cell.follower_backlogs import FollowerBacklogs
 from runctl.controller.processes import followers
 from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.model.extents import Extent
@@ -23,8 +24,12 @@ def measure_lags(monkeypatch, steps):
     store.mirror.get_view().values = {CHECKPOINTS.build_key("dqm", 0): checkpoint}
     store.mirror.get_view().get.return_value = None
 
+    backlogs, cells = FollowerBacklogs(membership, table, progress), MagicMock()
+    cells.list_current_summaries.return_value = {0: None}
+    cells.client.call_cell = AsyncMock(side_effect=lambda _cell, request, _: backlogs.measure_lags(None, request))
+
     async def run_steps():
-        monitor, lags_s = followers.FollowerMonitor(store, membership, table, progress, clock), []
+        monitor, lags_s = followers.FollowerMonitor(store, membership, cells, clock), []
         task = asyncio.create_task(monitor.run())
         for trimmed_s, ranges_s in steps:
             table.get_trimmed_tick.return_value = to_ticks(trimmed_s)

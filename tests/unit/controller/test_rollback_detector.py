@@ -3,13 +3,11 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.store.rollback_detector import ObservedState, RollbackDetector
-from runctl.etcd.keys import LIVE_PREFIX, SLOTS, SPEC
-from runctl.etcd.mirror import Mirror
-from runctl.etcd.store import build_prefix_range
+from runctl.controller.cell.recovery import build_history_schedule
+from runctl.controller.run.witness import RunWitness
+from runctl.controller.store.rollback_detector import ObservedState
 from runctl.model.control import ControlRecord, Exclusion, RunRecord, RunSettings, RunState
 from runctl.model.identifiers import Address, Stream
-from runctl.model.leases import SlotRecord, build_recovered_record
 from runctl.model.run_state_cache import RunStateCache
 from runctl.model.schedule import compute_requested_ranges
 from runctl.model.spec import ClusterSpec, SlotSpec
@@ -35,16 +33,13 @@ def build_cache(exclusion_count):
 @pytest.mark.parametrize("exclusion_counts", list(permutations([1, 2, 3])))
 def test_stale_cache_does_not_remove_an_exclusion(exclusion_counts):
     own_cache, *reported_caches = map(build_cache, exclusion_counts)
-    detector = RollbackDetector(None, ObservedState(control=own_cache.control, runs=own_cache.runs))
+    detector = RunWitness(None, ObservedState(control=own_cache.control, runs=own_cache.runs))
     detector.add_run_state_caches(reported_caches)
     assert detector.state.runs == build_cache(3).runs
 
 
 def test_history_requests_nothing_from_a_slot_that_was_excluded_or_added_later():
     slots = tuple(SlotSpec(slot=slot, module="m1", frontend=Address("frontend", 1)) for slot in range(3))
-    spec, mirror = ClusterSpec(name="test", slots=slots), Mirror(None, build_prefix_range(LIVE_PREFIX))
-    mirror.get_view(SPEC).values[SPEC.prefix] = spec
-    mirror.get_view(SLOTS).values[SLOTS.build_key(0)] = build_recovered_record(SlotRecord(0), spec)
     run = replace(build_cache(1).runs[1], stop_tick=100, slot_groups=build_slot_groups(slots[:2]))
-    schedule = RollbackDetector(mirror, ObservedState(runs={1: run})).build_history_schedule()
+    schedule = build_history_schedule([run], [], ClusterSpec(name="test", slots=slots))
     assert [compute_requested_ranges(schedule, slot, Stream.REDUCED) for slot in slots] == [[], [(0, 100)], []]

@@ -30,14 +30,14 @@ from runctl.etcd.store import (
     Transaction,
 )
 from runctl.log.commit import MAX_CHANGE_COUNT
-from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord
+from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import CellId, Epoch, NodeKind, SlotId, Stream
 from runctl.model.leases import LogState, build_recovered_record
 from runctl.model.run_state_cache import RecordT
 from runctl.model.schedule import Exclusion, Schedule
-from runctl.model.spec import SlotSpec
+from runctl.model.spec import ClusterSpec, SlotSpec
 from runctl.model.ticks import MAX_TICK
 from runctl.node.signals import Signal
 from runctl.protocol.base import ReplyT, Request
@@ -116,17 +116,7 @@ class CellRecovery:
             except StoreUnavailableError:
                 await asyncio.sleep(STORE_RETRY_INTERVAL_S)
                 continue
-            history = ControlRecord(
-                runs={run.number: run for run in runs if run.stop_tick != MAX_TICK},
-                dumps={dump.number: dump for dump in dumps},
-            )
-            exclusions = tuple(
-                replace(exclusion, stop_tick=min(exclusion.stop_tick, record.stop_tick))
-                for record in history.list_records()
-                for exclusion in (*record.exclusions, _exclude_later_slots(record, self._membership.spec.slots))
-                if exclusion.slots
-            )
-            return derive_schedule(replace(history, exclusions=exclusions))
+            return build_history_schedule(runs, dumps, self._membership.spec)
         return Schedule()
 
     async def _read_recent_records(self, table: Table[RecordT]) -> list[RecordT]:
@@ -271,3 +261,17 @@ def _exclude_later_slots(record: CaptureRecord, slots: Iterable[SlotSpec]) -> Ex
     covered = frozenset(slot.slot for slot in slots if is_dump or slot.module in modules)
     later_slots = covered.difference(*map(get_group_slots, record.slot_groups))
     return Exclusion(slots=later_slots, start_tick=record.start_tick, applies_to_dumps=is_dump)
+
+
+def build_history_schedule(runs: list[RunRecord], dumps: list[DumpRecord], spec: ClusterSpec) -> Schedule:
+    history = ControlRecord(
+        runs={run.number: run for run in runs if run.stop_tick != MAX_TICK},
+        dumps={dump.number: dump for dump in dumps},
+    )
+    exclusions = tuple(
+        replace(exclusion, stop_tick=min(exclusion.stop_tick, record.stop_tick))
+        for record in history.list_records()
+        for exclusion in (*record.exclusions, _exclude_later_slots(record, spec.slots))
+        if exclusion.slots
+    )
+    return derive_schedule(replace(history, exclusions=exclusions))

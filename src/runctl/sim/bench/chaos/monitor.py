@@ -26,6 +26,7 @@ from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.faults import HALTING_KINDS, FaultKind
 from runctl.sim.host.frontend_faults import LINK_CHANGE_DELAY_S
+from runctl.sim.leaders import list_active_controllers
 
 # An observation that starts sooner after the end of an action may not show its effect yet.
 DETECTION_DELAY_S = 0.7
@@ -152,12 +153,14 @@ class RecoveryMonitor:
                 for member in members
                 if member.state != MemberState.VOTER or not member.has_leader
             }
-            leaders = {NodeKind.CONTROLLER: status.active_controller, NodeKind.ETCD: status.store_leader}
+            controllers = [node.name for node in list_active_controllers(self._cluster.spec, status)]
+            store_leaders = [f"{NodeKind.ETCD}-{status.store_leader}"] if status.store_leader else []
+            has_all_controllers = len(controllers) == 1 + len(self._cluster.spec.cells)
             condition_keys = [condition.key for condition in status.conditions]
             impact = Impact(
                 frozenset(names & self._cluster.spec.nodes_by_name.keys()),
                 affects_frontend=f"slots_{CaptureState.FRONTEND_UNREACHABLE}" in condition_keys,
-                stops_control=not (status.active_controller and status.is_store_available),
+                stops_control=not (has_all_controllers and status.is_store_available),
             )
             if "slots_unprotected" not in condition_keys and all(map(self._has_standby_rack, slots)):
                 self._protected_time = start_time
@@ -166,7 +169,7 @@ class RecoveryMonitor:
                 start_time,
                 time.monotonic(),
                 impact,
-                [f"{kind}-{server}" for kind, server in leaders.items() if server],
+                controllers + store_leaders,
                 [
                     process.name
                     for process in processes

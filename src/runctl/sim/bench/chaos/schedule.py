@@ -288,4 +288,4 @@ def choose_long_lived_nodes(spec: ClusterSpec) -> set[str]:
     nodes = spec.nodes_by_name.values()
     kind_counts = Counter(rack for rack, _ in {(node.server.rack, node.kind) for node in nodes})
     ranked = sorted(nodes, key=lambda node: kind_counts[node.server.rack])
-    return set({node.kind: node.name for node in ranked}.values())
+    return set({(node.kind, node.controlled_cell): node.name for node in ranked}.values())
