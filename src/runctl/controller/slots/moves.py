@@ -7,7 +7,7 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.leases import LeaseReconciler
 from runctl.controller.slots.placement import place_slots, plan_rebalance
 from runctl.controller.slots.table import SlotTable
-from runctl.model.health import format_slots
+from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import SlotId
 from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList
 from runctl.transport.connection import INTERNAL_ERROR, Connection, Router
@@ -32,8 +32,11 @@ class MoveService:
         spec, target = self._membership.spec, request.target_server
         if unknown_slots := [slot for slot in request.slots if slot not in spec.slots_by_id]:
             raise RefusedError(f"slots {format_slots(unknown_slots)} are not in the configuration")
-        if target is not None and target not in spec.servers_by_name:
-            raise RefusedError(f"server {target!r} has no readout in the cell of slots {format_slots(request.slots)}")
+        if target and target in spec.cells_by_server and target not in spec.servers_by_name:
+            raise RefusedError(
+                f"server {target} is in cell {spec.cells_by_server[target]}, and slots {format_slots(request.slots)} "
+                f"can move only within cell {self._membership.cell}: {format_names(list(spec.servers_by_name))}"
+            )
         if target and (uncabled_slots := [slot for slot in request.slots if not spec.is_cabled(slot, target)]):
             raise RefusedError(
                 f"server {target} is not cabled to the front-end of slots {format_slots(uncabled_slots)}"
