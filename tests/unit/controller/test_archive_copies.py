@@ -80,7 +80,7 @@ class Surface:
             )
         self.views = list(pool.views.values())
         self.reconciler = CopyReconciler(store, membership, self.catalogue, pool)
-        self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler, work)
+        self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler, work, mirror)
         self.assigner = TaskAssigner(pool, term=1)
         self.health = ArchiveHealth(store, membership, cells, pool, self.reconciler)
         lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses, work)

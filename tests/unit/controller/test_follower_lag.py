@@ -21,7 +21,7 @@ def measure_lags(monkeypatch, steps):
     store, membership, table, progress, clock = (MagicMock() for _ in range(5))
     membership.spec, membership.clock.time, progress.extents = load_config(CONFIG_TEXT), 0, defaultdict(list)
     checkpoint = Checkpoint(Stream.REDUCED, {0: [(to_ticks(100), MAX_TICK)]}, "{}")
-    store.mirror.get_view().values = {CHECKPOINTS.build_key("dqm", 0): checkpoint}
+    checkpoints = MagicMock(values={CHECKPOINTS.build_key("dqm", 0): checkpoint})
     store.mirror.get_view().get.return_value = None
 
     backlogs, cells = FollowerBacklogs(membership, table, progress), MagicMock()
@@ -29,7 +29,7 @@ def measure_lags(monkeypatch, steps):
     cells.client.call_cell = AsyncMock(side_effect=lambda _cell, request, _: backlogs.measure_lags(None, request))
 
     async def run_steps():
-        monitor, lags_s = followers.FollowerMonitor(store, membership, cells, clock), []
+        monitor, lags_s = followers.FollowerMonitor(store, membership, cells, clock, checkpoints), []
         task = asyncio.create_task(monitor.run())
         for trimmed_s, ranges_s in steps:
             table.get_trimmed_tick.return_value = to_ticks(trimmed_s)

@@ -19,7 +19,7 @@ def list_states(api_state="running", replica_state="running", replicas=1, lag_s=
     store, membership, agents, followers = (MagicMock() for _ in range(4))
     spec = load_config(CONFIG_TEXT)
     membership.spec = replace(spec, processes=(replace(spec.processes[0], required=True, replicas=replicas),))
-    store.mirror.get_view().values = {CHECKPOINTS.build_key("dqm", 0): Checkpoint(Stream.REDUCED, {}, "{}", True)}
+    followers.checkpoints.values = {CHECKPOINTS.build_key("dqm", 0): Checkpoint(Stream.REDUCED, {}, "{}", True)}
     status = ProcessStatus(name="dqm-0", kind=NodeKind.DECLARED, server="s1", state=ProcessState(replica_state))
     agents.get_replica_status.return_value = status
     agents.get_daemon_status.return_value = replace(status, state=ProcessState(api_state))
