@@ -28,6 +28,9 @@ FOLLOWER_COUNT = 6
 EXPORT_CONCURRENCY = min(9, len(os.sched_getaffinity(0)))
 # How far a second alert's trigger precedes the first one's. The ring leaves 3.5 s for both alerts and the failover.
 BACKFILL_S = 1.5
+# If the second alert is sent later than this after the first, its trigger moves too. So its look-back has 2 s of ring
+# headroom, and a slow cluster is not asked for ticks that have left the ring.
+MAX_ALERT_INTERVAL_S = 1.5
 # Above the 0.5 s at which a takeover starts a spool, and below the 1 s per commit that exceeds the design.
 SLOW_SYNC_DELAY_S = 0.6
 # `lab` captures about 16 GB, which the archivers then write at 50 MB/s.
@@ -41,6 +44,7 @@ class Scenario:
         self._client = client
         self._record = record
         self._active_fault_count = 0
+        self._first_alert_time = 0.0
         self._random = random.Random(record["seed"])
         record["slots"] = [slot["slot"] for slot in self._run_command("get", "slots")]
         self._followed_slots = self._random.sample(record["slots"], FOLLOWER_COUNT)
@@ -311,15 +315,25 @@ class Scenario:
         return self._client.call_api("POST", "/alerts", body={"id": alert_id, **fields})["response"]
 
     def _start_raw_capture(self, is_drill):
-        """Return a new dump when every slot has saved its start, and so has skipped at least BACKFILL_S before it."""
+        """Return a new dump when every slot has saved its start, and so has skipped at least BACKFILL_S before it.
+
+        After MAX_ALERT_INTERVAL_S, it is enough that one slot has.
+        """
         idle_tick = max((int(dump["stop_tick"]) for dump in self._client.get_json("/dumps")), default=0)
         alert_tick = idle_tick + int((PRETRIGGER_S + BACKFILL_S) * TICKS_PER_SECOND)
         self._wait_until(
             f"present_tick>{alert_tick}",
             lambda: int(self._client.get_json("/status")["present_tick"] or 0) > alert_tick,
         )
+        self._first_alert_time = time.monotonic()
         dump = self._send_alert(f"after-{idle_tick}", is_drill=is_drill)
-        self._wait_until_raw_tick_is_saved(int(dump["start_tick"]))
+
+        def is_start_saved():
+            slots = self._client.get_json("/slots")
+            results = [int(slot["saved_ticks"]["raw"]) > int(dump["start_tick"]) for slot in slots]
+            return any(results) if self._measure_alert_delay() else all(results)
+
+        self._wait_until(f"raw saved_tick>{dump['start_tick']}", is_start_saved)
         return dump
 
     def _wait_until_raw_tick_is_saved(self, tick):
@@ -334,8 +348,13 @@ class Scenario:
             files += page
         return files
 
+    def _measure_alert_delay(self):
+        """Return by how many seconds an alert that is sent now would exceed MAX_ALERT_INTERVAL_S."""
+        return max(0.0, time.monotonic() - self._first_alert_time - MAX_ALERT_INTERVAL_S)
+
     def _send_earlier_alert(self, dump):
-        trigger_time = datetime.fromtimestamp(int(dump["accepted_tick"]) / TICKS_PER_SECOND - BACKFILL_S, UTC)
+        trigger_s = int(dump["accepted_tick"]) / TICKS_PER_SECOND - max(0.0, BACKFILL_S - self._measure_alert_delay())
+        trigger_time = datetime.fromtimestamp(trigger_s, UTC)
         self._send_alert(f"before-{dump['number']}", trigger_time=trigger_time.isoformat())
 
     def _list_owner_and_leader_pids(self):

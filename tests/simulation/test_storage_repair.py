@@ -13,6 +13,7 @@ from runctl.log.commit import MAX_CHANGE_COUNT
 from runctl.log.reader import LogReader
 from runctl.model.extents import Extent, clip_extents, list_extent_ranges
 from runctl.model.gaps import Gap, GapReason
+from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import MAX_TICK, clip_ranges, to_ticks
@@ -20,6 +21,7 @@ from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.queries import GetHealth, GetLogLayouts, MoveSlots
 from tests.simulation import scenario
 from tests.simulation.commands import Operator, update_directives
+from tests.simulation.test_fencing_rules import cut_nodes
 from tests.simulation.virtual_cluster import FRONTEND, build_payload, use_two_replicas
 
 LOG = (0, Stream.RAW)
@@ -119,10 +121,14 @@ async def keep_extent_on_failed_disk(cluster, operator, extent):
 
 async def recover_from_replaced_replica(cluster, operator, extent):
     replaced_node, extent = list_nodes(extent)[0], remove_duplicated_tail(cluster, extent)
-    cluster.kill_node(replaced_node)
-    await asyncio.sleep(3)
-    assert await get_storage_conditions(operator) == {"storage_copy_missing"}
-    assert read_parts(cluster, extent) == [extent]
+    # No copy can be made while the storage nodes cannot reach each other.
+    with cut_nodes(cluster, cluster.disks, cluster.disks):
+        cluster.kill_node(replaced_node)
+        await asyncio.sleep(3)
+        assert await get_storage_conditions(operator) == {"storage_copy_missing"}
+        conditions = (await operator.controller.call(GetHealth())).conditions
+        assert ("storage_copy_missing", Health.AT_RISK) in [(item.key, item.health) for item in conditions]
+        assert read_parts(cluster, extent) == [extent]
     await asyncio.sleep(7)
     listed_nodes = read_listed_nodes(cluster, extent)
     assert replaced_node not in listed_nodes

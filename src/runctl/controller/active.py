@@ -328,7 +328,9 @@ class ActiveTerm:
 
     def _create_repair_reconciler(self, archive: ArchiveReconciler) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots
-        repair = RepairReconciler(store, membership, slots, self.work, archive.copies.list_archived_ranges)
+        repair = RepairReconciler(
+            store, membership, slots, self.work, archive.copies.list_archived_ranges, self._clock.get_passed_tick
+        )
         self._condition_sources.append(repair.list_conditions)
         self._drain_blocker_sources.append(repair.list_drain_blockers)
         self.publisher.senders.append(lambda member: send_data_link_peers(membership.spec, member))

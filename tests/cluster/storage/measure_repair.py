@@ -1,7 +1,7 @@
 """`measure_repair.py DIRECTORY DISK_BYTES_PER_S SLOT_COUNT` measures the repair after a rack's loss in a loaded dump.
 
 Each disk is limited to DISK_BYTES_PER_S, and the dump offers LOAD_FRACTION of what they can save. The rack fails just
-before the dump ends, so the disks are idle when repair starts. It also runs on commit 52dfffc.
+before the dump ends, so the disks are idle when repair starts.
 """
 
 import dataclasses
@@ -11,11 +11,11 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from runctl.controller.storage.repair import REPLACEMENT_DELAY_S
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.keys import EXTENTS, parse_log_key
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import merge_ranges, to_ticks
+from runctl.model.timing import derive_timing
 from runctl.sim.bench.experiment import start_experiment, wait_until
 from runctl.sim.bench.load import scale_dump_rate
 from runctl.sim.frontend.generator import StreamGenerator
@@ -58,9 +58,9 @@ def measure_repair(directory, disk_bytes_per_s, slot_count):
         cluster, nodes = experiment.cluster, experiment.spec.list_nodes(NodeKind.STORAGE)
         cluster.inject_fault("slow-disk", *(f"process/{node.name}" for node in nodes), bytes_per_s=disk_bytes_per_s)
         dump = experiment.start_dump()
-        experiment.sleep_until(dump.stop_tick - to_ticks(1))
-        start_time = cluster.inject_fault("power-loss", f"rack/{LOST_RACK}") + REPLACEMENT_DELAY_S
-        time.sleep(start_time - 0.5 - time.monotonic())
+        detection_s = derive_timing(cluster.spec).failure_timeout_s
+        experiment.sleep_until(dump.stop_tick - to_ticks(detection_s))
+        start_time = cluster.inject_fault("power-loss", f"rack/{LOST_RACK}") + detection_s
         # If the dump is behind, some extents are committed only after the start, which then counts against repair.
         ranges = defaultdict(set)
 

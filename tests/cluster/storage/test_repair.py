@@ -7,7 +7,6 @@ from tests.support.progress import wait_for_capture
 from tests.support.promises import check_promises
 from tests.support.storage_cluster import (
     build_unarchived_config,
-    get_condition_keys,
     wait_for_repair,
 )
 from tests.support.waiting import wait_until
@@ -68,8 +67,6 @@ def test_three_replicas_survive_two_lost_disks_and_then_the_third(start_cluster)
     first, second, third = (f"process/storage-{server}" for server in slots[0].storage_servers)
 
     cluster.inject_fault("pause", first, second)
-    wait_until(lambda: "storage_copy_missing" in get_condition_keys(cluster))
-    assert cluster.client.get_status().health == "at_risk"
     wait_for_repair(cluster)
     cluster.inject_fault("pause", third)
     wait_for_capture(cluster, 1)

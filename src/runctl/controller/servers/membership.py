@@ -4,6 +4,7 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
 from runctl.controller.servers.visibility import Visibility, is_silence_widespread
@@ -17,6 +18,8 @@ from runctl.transport.connection import Connection
 from runctl.transport.errors import UnreachableError
 
 logger = logging.getLogger(__name__)
+
+_get_disk_state = attrgetter("min_priority", "is_disk_failed", "damaged_logs")
 
 
 @dataclass(eq=False, slots=True)
@@ -191,7 +194,7 @@ class Membership:
     def record_storage_report(self, connection: Connection, report: StorageReport) -> None:
         if member := self.find_member(connection):
             old, member.storage_report = member.storage_report, report
-            if old is None or (old.min_priority, old.is_disk_failed) != (report.min_priority, report.is_disk_failed):
+            if old is None or _get_disk_state(old) != _get_disk_state(report):
                 self.notify_change(member)
 
     def expire_silent_members(self) -> None:

@@ -42,7 +42,7 @@ class AssignmentPublisher:
         # The storage nodes of each slot's extents and leases at its latest assignment, and the same by node.
         self._nodes_by_slot: dict[SlotId, set[str]] = {}
         self._slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
-        # For each slot of whose nodes `replica_count` are down: the ranges that its latest assignment listed.
+        # For each slot of whose nodes `replica_count` are down: the ranges that `_check_slot` has announced.
         self._unavailable_ranges: dict[SlotId, dict[Stream, list[TickRange]]] = {}
         membership.change_listeners.append(self._handle_member_change)
         table.record_listeners.append(self._mark_writers)
@@ -81,7 +81,7 @@ class AssignmentPublisher:
 
     def _check_failed_node(self, node: str) -> None:
         for slot in sorted(filter(self._may_lack_copyset, self._slots_by_node[node])):
-            self._unavailable_ranges.setdefault(slot, {})
+            self._unavailable_ranges[slot] = {}
             self._work.add_item(self._check_slot, slot, WorkPriority.FENCES)
 
     def _check_report(self, report: ReportProgress) -> None:
@@ -91,12 +91,16 @@ class AssignmentPublisher:
                 self._work.add_item(self._check_slot, progress.slot, WorkPriority.FENCES)
 
     def _check_slot(self, slot: SlotId) -> None:
-        """Send the slot's writers an assignment if ticks have become unavailable since their last."""
-        record, sent_ranges = self._table.get_record(slot), self._unavailable_ranges.get(slot, {})
-        if any(
-            subtract_ranges(self._list_unavailable_ranges(slot, stream), sent_ranges.get(stream, []))
-            for stream in record.logs
-        ):
+        """Send all the slot's writers an assignment if ticks have become unavailable since the previous check.
+
+        Other assignments do not count. One may have listed the ticks to the standby, which leaves them to the owner.
+        """
+        record, announced = self._table.get_record(slot), self._unavailable_ranges.get(slot)
+        if announced is None:
+            return
+        ranges = {stream: self._list_unavailable_ranges(slot, stream) for stream in record.logs}
+        self._unavailable_ranges[slot] = ranges
+        if any(subtract_ranges(ranges[stream], announced.get(stream, [])) for stream in ranges):
             for lease in record.list_valid_leases():
                 if lease.writer:
                     self._work.add_item(self._send_assignment, lease.writer.node, WorkPriority.LEASES)
@@ -125,9 +129,10 @@ class AssignmentPublisher:
         }
         unavailable_ranges = {stream: self._list_unavailable_ranges(slot, stream) for stream in spec.streams}
         self._index_nodes(spec)
-        self._unavailable_ranges.pop(slot, None)
         if any(unavailable_ranges.values()) or self._may_lack_copyset(slot):
-            self._unavailable_ranges[slot] = unavailable_ranges
+            self._unavailable_ranges.setdefault(slot, {})
+        else:
+            self._unavailable_ranges.pop(slot, None)
         losses = {stream: self._progress.losses[slot, stream] for stream in spec.streams}
         return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges, losses)
 

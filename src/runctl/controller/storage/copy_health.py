@@ -1,6 +1,5 @@
 """The conditions about missing and unreadable copies."""
 
-import asyncio
 from collections.abc import Collection
 
 from msgspec.structs import replace
@@ -12,7 +11,6 @@ from runctl.model.formatting import format_count
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind
 
-REUSE_S_PER_COPY = 0.0002
 UNREADABLE = Condition(
     key="storage_unreadable",
     health=Health.AT_RISK,
@@ -28,18 +26,16 @@ COPY_MISSING = Condition(
 
 
 class CopyConditionCache:
-    """The conditions are reused for a time proportional to the number of copies that they describe."""
+    """The conditions can describe thousands of copies, so they are reused until the tracker changes."""
 
     def __init__(self, membership: Membership, tracker: InventoryTracker) -> None:
         self._membership = membership
         self._tracker = tracker
         self._conditions: list[Condition] = []
-        self._expiry_time = 0.0
+        self._tracker_version: int | None = None
 
     def list_conditions(self) -> list[Condition]:
-        now = asyncio.get_running_loop().time()
-        # An empty list is never reused, so a missing copy shows at once.
-        if now >= self._expiry_time or not self._conditions:
+        if self._tracker_version != self._tracker.version:
             affected = {UNREADABLE: [], COPY_MISSING: self._tracker.list_unverified_copies()}
             for log, parts in self._tracker.unsettled.items():
                 for part in parts:
@@ -49,7 +45,7 @@ class CopyConditionCache:
                         copies = [(log, node) for node in nodes or [""]]
                         affected[UNREADABLE if part.is_unreadable else COPY_MISSING] += copies
             self._conditions = [self._add_copies(condition, copies) for condition, copies in affected.items() if copies]
-            self._expiry_time = now + REUSE_S_PER_COPY * sum(map(len, affected.values()))
+            self._tracker_version = self._tracker.version
         return self._conditions
 
     def _add_copies(self, condition: Condition, copies: Collection[tuple[LogId, str]]) -> Condition:

@@ -1,12 +1,15 @@
 """Compares what the storage nodes hold with the committed extents.
 
 A node's answers count only for the boot that gave them, so a wiped or rolled-back disk is found when it returns.
+
+A log is stale from the moment one of its extents lists an invalid copyset, because a node has changed or because the
+extent has just been committed, until a refresh has assessed it. Only stale logs cost any work.
 """
 
 import asyncio
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import chain, pairwise
 
 from runctl.controller.servers.membership import Member, Membership
@@ -32,34 +35,44 @@ INVENTORY_TIMEOUT_S = 2.0
 
 
 class InventoryTracker:
-    def __init__(self, store: TermStore, membership: Membership, slots: SlotTable, work: WorkQueue) -> None:
+    def __init__(
+        self, store: TermStore, membership: Membership, slots: SlotTable, work: WorkQueue, on_stale: Callable[[], None]
+    ) -> None:
+        """`on_stale` is called when logs need `refresh_replications`."""
         self._work = work
         self._store = store
         self._membership = membership
         self._slots = slots
-        self._snapshot: StorageSnapshot | None = None
+        self._on_stale = on_stale
+        self._snapshot = self._build_snapshot()
+        self._is_snapshot_outdated = False
         self._answers: dict[LogId, dict[str, NodeAnswer]] = {}
         # The logs that a node has received ticks of during this refresh. Its inventory may predate them.
         self._copied: set[tuple[LogId, str]] = set()
         self._logs_by_copyset: dict[tuple[StorageReplica, ...], Counter[LogId]] = {}
-        self._unchecked_copysets: set[tuple[StorageReplica, ...]] = set()
-        self._refreshing_copysets: set[tuple[StorageReplica, ...]] = set()
-        # What needed attention at the latest `refresh_replications`.
+        self._invalid_copysets: set[tuple[StorageReplica, ...]] = set()
+        self._stale_logs: set[LogId] = set()
+        self._refreshing_logs: set[LogId] = set()
+        # What needed attention at each log's latest refresh.
         self.unsettled: dict[LogId, list[Replication]] = {}
+        # It increases when `unsettled` or the result of `list_unverified_copies` may have changed.
+        self.version = 0
+        # Each is called after a storage node, the spec or the directives have changed.
+        self.node_listeners: list[Callable[[], None]] = []
         for key, page in slots.extents.view.values.items():
             self._index_page(key, None, page)
         slots.extents.view.listeners.append(self._index_page)
-        membership.change_listeners.append(self._check_member)
-        store.mirror.get_view(SPEC).listeners.append(self._check_all_copysets)
-        store.mirror.get_view(DIRECTIVES).listeners.append(self._check_all_copysets)
+        membership.change_listeners.append(self._observe_member)
+        store.mirror.get_view(SPEC).listeners.append(self._queue_copyset_check)
+        store.mirror.get_view(DIRECTIVES).listeners.append(self._queue_copyset_check)
 
     @property
     def snapshot(self) -> StorageSnapshot:
-        if self._snapshot is None:
-            membership = self._membership
-            nodes = list_storage_nodes(membership, self._store.directives)
-            responding_nodes = [node for node in nodes if membership.members[node.name].is_alive]
-            self._snapshot = StorageSnapshot(responding_nodes, membership.spec.replica_count)
+        """It stays the same object while its contents are equal, because a new one ends all transfers."""
+        if self._is_snapshot_outdated:
+            self._is_snapshot_outdated = False
+            if (snapshot := self._build_snapshot()) != self._snapshot:
+                self._snapshot = snapshot
         return self._snapshot
 
     def list_windows(self, log: LogId, start_tick: Tick = MIN_TICK) -> list[LogRange]:
@@ -98,21 +111,26 @@ class InventoryTracker:
 
     def list_unverified_copies(self) -> list[tuple[LogId, str]]:
         """Return the copies on failed or restarted nodes that no refresh has assessed yet, so health need not wait."""
+        logs = self._stale_logs | self._refreshing_logs
         return [
             (log, replica.node)
-            for copyset in self._unchecked_copysets | self._refreshing_copysets
+            for copyset in self._invalid_copysets
             for replica in copyset
             if not self.snapshot.is_working(replica)
-            for log in self._logs_by_copyset.get(copyset, ())
+            for log in logs.intersection(self._logs_by_copyset[copyset])
         ]
 
-    async def refresh_replications(self, copying_logs: Collection[LogId]) -> None:
-        """Update `unsettled`. The `copying_logs` are assessed again only if their nodes or extents have changed."""
-        self._refreshing_copysets, self._unchecked_copysets, self._copied = self._unchecked_copysets, set(), set()
-        invalid = [copyset for copyset in self._refreshing_copysets if not self.snapshot.is_valid_copyset(copyset)]
+    def list_damaged_logs(self) -> set[LogId]:
         reports = [self._membership.members[node].storage_report for node in self.snapshot.nodes]
-        logs = self._collect_logs(invalid).union(*(report.damaged_logs for report in reports if report))
-        logs.update(log for log in self.unsettled if log not in copying_logs)
+        return {log for report in reports if report for log in report.damaged_logs}
+
+    def get_trimmed_tick(self, log: LogId) -> Tick:
+        return self._slots.get_trimmed_tick(*log)
+
+    async def refresh_replications(self, other_logs: Iterable[LogId]) -> list[LogId]:
+        """Update `unsettled` for the stale logs and for `other_logs`, and return those of them that it then lists."""
+        self._refreshing_logs, self._stale_logs, self._copied = self._stale_logs, set(), set()
+        logs = self._refreshing_logs.union(other_logs)
         holders: dict[LogId, Collection[str]] = {}
 
         def collect_holders(log: LogId) -> None:
@@ -127,8 +145,10 @@ class InventoryTracker:
         await self._fetch_inventories(dict.fromkeys(unreadable_logs, self.snapshot.nodes))
         unsettled |= await self._find_unsettled(unreadable_logs)
         self.unsettled = {log: parts for log, parts in (self.unsettled | unsettled).items() if parts}
-        self._refreshing_copysets = set()
+        self._refreshing_logs = set()
+        self.version += 1
         self._answers = {log: answers for log, answers in self._answers.items() if log in self.unsettled}
+        return [log for log, parts in unsettled.items() if parts]
 
     async def _find_unsettled(self, logs: Iterable[LogId]) -> dict[LogId, list[Replication]]:
         unsettled: dict[LogId, list[Replication]] = {log: [] for log in sorted(logs)}
@@ -192,7 +212,10 @@ class InventoryTracker:
         log, old_extents, new_extents = parse_log_key(EXTENTS, key), set(old_page or ()), set(new_page or ())
         for extent in sorted(new_extents - old_extents):
             self._logs_by_copyset.setdefault(extent.replicas, Counter())[log] += 1
-            self._unchecked_copysets.add(extent.replicas)
+        copysets = {extent.replicas for extent in new_extents - old_extents}
+        if invalid_copysets := [copyset for copyset in copysets if not self.snapshot.is_valid_copyset(copyset)]:
+            self._invalid_copysets.update(invalid_copysets)
+            self._mark_stale([log])
         for extent in old_extents - new_extents:
             counts = self._logs_by_copyset[extent.replicas]
             counts[log] -= 1
@@ -200,11 +223,34 @@ class InventoryTracker:
                 del counts[log]
             if not counts:
                 del self._logs_by_copyset[extent.replicas]
+                self._invalid_copysets.discard(extent.replicas)
 
-    def _check_member(self, member: Member) -> None:
+    def _build_snapshot(self) -> StorageSnapshot:
+        membership = self._membership
+        nodes = list_storage_nodes(membership, self._store.directives)
+        responding_nodes = [node for node in nodes if membership.members[node.name].is_alive]
+        return StorageSnapshot(responding_nodes, membership.spec.replica_count)
+
+    def _observe_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.STORAGE:
-            self._check_all_copysets()
+            self._queue_copyset_check()
 
-    def _check_all_copysets(self, *_: object) -> None:
-        self._snapshot = None
-        self._unchecked_copysets.update(self._logs_by_copyset)
+    def _queue_copyset_check(self, *_: object) -> None:
+        """Health depends on the check, so it is more urgent than the repair that follows it."""
+        self._is_snapshot_outdated = True
+        self._work.add_item(self._check_copysets, None, WorkPriority.FENCES)
+
+    def _check_copysets(self, _key: None) -> None:
+        snapshot = self.snapshot
+        self._invalid_copysets = {
+            copyset for copyset in self._logs_by_copyset if not snapshot.is_valid_copyset(copyset)
+        }
+        self._mark_stale(self._collect_logs(self._invalid_copysets))
+        for listener in self.node_listeners:
+            listener()
+
+    def _mark_stale(self, logs: Collection[LogId]) -> None:
+        self.version += 1
+        if logs:
+            self._stale_logs.update(logs)
+            self._on_stale()

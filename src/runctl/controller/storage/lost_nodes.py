@@ -15,19 +15,28 @@ from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, Transaction
 from runctl.log.commit import limit_extent_changes
 from runctl.model.blocks import LogId
-from runctl.model.extents import Extent, list_extent_ranges, replace_extents, select_extents
+from runctl.model.extents import (
+    Extent,
+    StorageReplica,
+    clip_extents,
+    list_extent_ranges,
+    replace_extents,
+    select_extents,
+)
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.spec import parse_storage_node
-from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, intersect_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, intersect_ranges
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
 
 # Returns the ticks of a range of one log that the archive holds, or None while that is not known.
 ArchiveLookup = Callable[[SlotId, Stream, TickRange], list[TickRange] | None]
+# Returns the slots with a lease, valid or retired, whose nodeset has a replica for which the argument is true.
+LeaseLookup = Callable[[Callable[[StorageReplica], bool]], set[SlotId]]
 
 
 @dataclass(eq=False)
@@ -37,6 +46,7 @@ class LostNodeHandler:
     _slots: SlotTable
     _tracker: InventoryTracker
     _list_archived_ranges: ArchiveLookup
+    _list_leased_slots: LeaseLookup
 
     def check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
         nodes = self._membership.spec.list_nodes(NodeKind.STORAGE)
@@ -65,14 +75,17 @@ class LostNodeHandler:
             slots.update(self._list_undecided_slots(node))
         return slots
 
-    async def apply_declarations(self, assessed_nodes: Sequence[str]) -> None:
-        """`assessed_nodes` are those that were declared lost before the tracker's latest refresh began."""
+    async def apply_declarations(self, assessed_nodes: Sequence[str], expired_tick: Tick) -> None:
+        """`assessed_nodes` are those that were declared lost before the tracker's latest refresh began.
+
+        Ticks from `expired_tick` on were then still in the ring. They are not lost while a writer may save them again.
+        """
         lost_nodes = [node for node in assessed_nodes if node in self._store.directives.lost_nodes]
-        are_losses_recorded = lost_nodes and await self._record_losses(lost_nodes)
+        are_losses_recorded = lost_nodes and await self._record_losses(lost_nodes, expired_tick)
         if are_losses_recorded and (nodes := list(filter(self._can_readmit, lost_nodes))):
             await self._readmit_nodes(nodes)
 
-    async def _record_losses(self, lost_nodes: list[str]) -> bool:
+    async def _record_losses(self, lost_nodes: list[str], expired_tick: Tick) -> bool:
         """Return whether every loss was in the loss index already."""
         lost_extents: dict[LogId, list[Extent]] = {}
         for log, parts in self._tracker.unsettled.items():
@@ -82,7 +95,10 @@ class LostNodeHandler:
                 lost_extents[log] = lost
         snapshot = self._tracker.snapshot
         results = await asyncio.gather(
-            *(self._commit_losses(log, lost, snapshot) for log, lost in lost_extents.items())
+            *(
+                self._commit_losses(log, clip_extents(lost, MIN_TICK, expired_tick), snapshot)
+                for log, lost in lost_extents.items()
+            )
         )
         if slots := sorted({slot for (slot, _), is_applied in zip(lost_extents, results, strict=True) if is_applied}):
             message = f"saved data of slots {format_slots(slots)} was lost with {format_names(lost_nodes)}"
@@ -121,8 +137,8 @@ class LostNodeHandler:
     def _list_undecided_slots(self, node: str) -> list[SlotId]:
         return [
             slot
-            for slot, record in self._slots.records.items()
-            for lease in record.leases
+            for slot in self._list_leased_slots(lambda replica: replica.node == node)
+            for lease in self._slots.get_record(slot).leases
             if lease.role is WriterRole.RETIRED and any(replica.node == node for replica in lease.nodeset)
         ]
 

@@ -138,6 +138,9 @@ class StorageSnapshot:
         self._replica_count = replica_count
         self._separates_rows = count_writable_domains(self.nodes.values(), True) >= replica_count
 
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, StorageSnapshot) and vars(self) == vars(other)
+
     def is_working(self, replica: StorageReplica) -> bool:
         return replica.node in self.nodes and self.nodes[replica.node].boot_id == replica.boot_id
 

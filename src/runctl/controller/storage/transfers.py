@@ -32,7 +32,7 @@ MAX_REQUEST_RANGE_COUNT = 512
 # A batch is a fraction of the queued bytes, so a long log is cut into few extents, and the targets finish together.
 BATCHES_PER_NODE = 3
 MIN_BATCH_BYTES = 8 * 2**20
-# A target that fails at once would otherwise take every batch. This is longer than repair's interval between passes.
+# A target that fails at once would otherwise take every batch of its source. This is longer than repair's retry delay.
 FAILURE_BACKOFF_S = 2.0
 # A dead node's data is on a few partners. If every other node read from those at once, their links would carry no
 # appends. Two readers keep a source busy while one of them waits for the controller.
@@ -89,13 +89,20 @@ class TransferScheduler:
         self._inputs = self._get_inputs()
         # By target, which has one transfer at a time.
         self._running_routes: dict[str, Route] = {}
-        self._failed_targets: set[str] = set()
+        # Each is a source and a target. Either may be at fault, and a wiped node is the only target of all its sources,
+        # so one source's failure must not exclude the target for the others.
+        self._failed_pairs: set[tuple[str, str]] = set()
         # Of several idle targets, the one with the fewest goes first, so that small repairs are spread too.
         self._batch_counts: Counter[str] = Counter()
         # The number of each log's ranges that are queued or in a transfer.
         self.range_counts: Counter[LogId] = Counter()
         # By server, the slots whose copies are not in the event log yet.
         self._repaired_slots: defaultdict[str, set[SlotId]] = defaultdict(set)
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether every range has been tried, and `record_repairs` has nothing to write."""
+        return not self.range_counts and not self._repaired_slots
 
     def add_ranges(self, route: Route, log: LogId, ranges: list[TickRange]) -> None:
         self._drop_outdated_ranges()
@@ -148,7 +155,7 @@ class TransferScheduler:
         idle_targets = [
             target
             for target in route.targets
-            if target not in self._running_routes and target not in self._failed_targets
+            if target not in self._running_routes and (route.sources[0], target) not in self._failed_pairs
         ]
         return min(idle_targets, key=self._batch_counts.__getitem__, default=None)
 
@@ -178,7 +185,8 @@ class TransferScheduler:
         return (declared_rate or 0.0) / TICKS_PER_SECOND
 
     async def _run_transfer(self, target: str, ranges: list[LogRange], inputs: PlanInputs) -> None:
-        loop, missing, sources = asyncio.get_running_loop(), ranges, self._running_routes[target].sources
+        loop, sources = asyncio.get_running_loop(), self._running_routes[target].sources
+        missing = self._remove_trimmed_ticks(ranges)
         try:
             while missing and inputs == self._get_inputs():
                 start_time = loop.time()
@@ -187,15 +195,28 @@ class TransferScheduler:
                     await asyncio.sleep(loop.time() - start_time)
         except TransportError as error:
             logger.warning("cannot copy %d ranges to node=%s: %s", len(missing), target, error)
-            self._failed_targets.add(target)
-            self._work.add_delayed_item(self._readmit_target, target, WorkPriority.REPAIR, FAILURE_BACKOFF_S)
+            pair = sources[0], target
+            self._failed_pairs.add(pair)
+            self._work.add_delayed_item(self._readmit_pair, pair, WorkPriority.REPAIR, FAILURE_BACKOFF_S)
         del self._running_routes[target]
         self._finish_ranges(ranges)
         self._work.add_item(self._start_transfers, None, WorkPriority.REPAIR)
 
-    def _readmit_target(self, target: str) -> None:
-        self._failed_targets.discard(target)
+    def _readmit_pair(self, pair: tuple[str, str]) -> None:
+        self._failed_pairs.discard(pair)
         self._start_transfers(None)
+
+    def _remove_trimmed_ticks(self, ranges: Iterable[LogRange]) -> list[LogRange]:
+        """The archive may trim a range while it is queued. The sources then delete it, and the target may not know.
+
+        A node learns only the trims of logs that it holds, so a wiped one would report the range as missing.
+        """
+        untrimmed = []
+        for slot, stream, start_tick, end_tick in ranges:
+            first_tick = max(start_tick, self._tracker.get_trimmed_tick((slot, stream)))
+            if first_tick < end_tick:
+                untrimmed.append(LogRange(slot, stream, first_tick, end_tick))
+        return untrimmed
 
     async def _copy_ranges(
         self, target: str, sources: Iterable[str], ranges: list[LogRange], snapshot: StorageSnapshot
@@ -210,9 +231,10 @@ class TransferScheduler:
                 self._tracker.record_copy(log, replica, held)
                 if progress.copied_ticks:
                     self._repaired_slots[server.name].add(log[0])
-        if progress.missing and not progress.copied_ticks:
-            raise TransportError(f"it could not read {progress.missing[0]} from any source")
-        return progress.missing
+        remaining = self._remove_trimmed_ticks(progress.missing)
+        if remaining and not progress.copied_ticks:
+            raise TransportError(f"it could not read {remaining[0]} from any source")
+        return remaining
 
     def _finish_ranges(self, ranges: Iterable[LogRange]) -> None:
         for log, finished in _group_by_log(ranges).items():
