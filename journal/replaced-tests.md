@@ -238,3 +238,15 @@ This is a model's review too. It wrote none of what it judged, and nobody has re
 | Followers' epochs | **No.** Reads with an end equal the export. A follower's may differ from it after a duplicate, even below the final tick. |
 | `wait_for_moves` | It has the eviction timeout plus 1 s, or plus 2 s in the two cases above. 53c6a88 required those moves after 1 s of capture. The moves are checked once more after the limit, so a slow preceding wait extends it. |
 | A discarded concurrent read | Yes without faults: the mutation is caught, and passes the audit if the rule is removed. **Not after a fault:** any later one on the reader's server or the front-end excuses it. |
+
+## Repair without a delay
+
+Not reviewed yet. [The reason](second-failure.md) is that a missing copy no longer lasts 5 s.
+
+| Test | Change |
+|---|---|
+| `recover_from_replaced_replica` | It required that nothing is copied for 3 s. It now cuts the links between the storage nodes for that time, with the same assertions, and also requires `at_risk`. |
+| Three replicas in `test_repair.py` | It polled for `storage_copy_missing` and `at_risk`, which may now last only 0.5 s. The script above asserts both. |
+| `test_ticks_of_a_failed_copyset_can_be_read_1_5_s_later` | It cuts the same links, so that repair cannot stand in for the ring. |
+| `test_declare_lost.py` | The fault waits until the two nodes alone hold expired ticks. It required one gap of any size, and now requires exactly the ticks that no other disk holds. |
+| The promise check's earlier alert | Finding 34. From 1.5 s after the first alert, one slot's progress is enough, and the second trigger moves with the delay, so that 2 s of headroom remain. |
