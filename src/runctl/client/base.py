@@ -182,7 +182,11 @@ class ClientBase:
 
         def send_request() -> None:
             try:
-                future.set_result(self._http.send(request))
+                response = self._http.send(request)
+                # The consumed stream refers back to `response`. That cycle would keep the body until a full garbage
+                # collection, and a follower receives hundreds of batches between two of those.
+                response.stream = httpx.ByteStream(response.content)
+                future.set_result(response)
             except Exception as error:
                 future.set_exception(error)
 
