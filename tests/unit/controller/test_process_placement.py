@@ -1,5 +1,6 @@
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.controller.processes.placement import ProcessSnapshot, plan_processes
@@ -99,3 +100,46 @@ def test_a_halted_rollout_replaces_nothing_and_a_lost_replica_keeps_its_version(
 def test_replicas_are_not_removed_while_the_remaining_ones_are_unproven():
     replicas, smaller = place_replicas(WORKER), replace(WORKER, replicas=1)
     assert compute_plan([smaller], replicas, unproven_processes={"worker"}).removals == []
+
+
+def plan_spreading(servers, process=WORKER, **options):
+    """Return the plan for one replica on each of `servers`, of which the last is the newest."""
+    template = replace(process, replicas=1, placement=PlacementSpec())
+    records = [
+        ReplicaRecord(process=template, index=index, server=server, epoch=index + 1)
+        for index, server in enumerate(servers)
+    ]
+    replicas = {record.name: record for record in records}
+    return compute_plan([replace(process, replicas=len(servers))], replicas, **options)
+
+
+@pytest.mark.parametrize(
+    ("servers", "rack", "expected_moves"),
+    [
+        (["a1", "a1"], None, [(1, "b1")]),
+        (["a1", "a2"], None, [(1, "b1")]),
+        (["a1", "a1", "a1"], None, [(2, "b1")]),
+        (["a1", "a1"], "a", [(1, "a2")]),
+        (["a1", "a2"], "a", []),
+        (["a1", "a1", "b1"], None, []),
+        (["a1"], None, []),
+    ],
+)
+def test_one_replica_moves_if_all_share_a_server_or_rack(servers, rack, expected_moves):
+    plan = plan_spreading(servers, replace(WORKER, placement=PlacementSpec(rack=rack)))
+    assert (list_moves(plan), plan.is_converged) == (expected_moves, not expected_moves)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"is_dump_in_progress": True},
+        {"is_available": lambda name: name != "worker-0"},
+        {"reachable_servers": {"b1"}},
+        {"reachable_servers": {"a1", "b1"}, "returning_servers": {"b1"}},
+    ],
+    ids=["dump", "failed replica", "silent server", "returning target"],
+)
+def test_spreading_is_deferred(options):
+    plan = plan_spreading(["a1", "a1"], **options)
+    assert (list_moves(plan), plan.is_converged) == ([], False)

@@ -46,6 +46,15 @@ class ProcessSnapshot:
     def get_target_version(self, process: ProcessSpec) -> ProcessSpec:
         return self.fallback_versions.get(process.name) or build_template(process)
 
+    def list_eligible_servers(self, process: ProcessSpec) -> list[ServerSpec]:
+        return [
+            server
+            for server in self.spec.servers
+            if server.name in self.reachable_servers
+            and server.name not in self.draining_servers
+            and process.placement.matches_server(server)
+        ]
+
 
 class ReplicaPlacement(NamedTuple):
     process: ProcessSpec
@@ -157,14 +166,9 @@ def plan_processes(snapshot: ProcessSnapshot) -> ProcessPlan:
 def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan) -> None:
     template = snapshot.get_target_version(process)
     if not (causes := _select_replicas(snapshot, process, plan)):
+        _spread_replicas(snapshot, process, loads, plan)
         return
-    eligible = {
-        server.name: server
-        for server in snapshot.spec.servers
-        if server.name in snapshot.reachable_servers
-        and server.name not in snapshot.draining_servers
-        and process.placement.matches_server(server)
-    }
+    eligible = {server.name: server for server in snapshot.list_eligible_servers(process)}
     free_servers = loads.iterate_servers(eligible.values(), template)
     are_all_returning = all(server in snapshot.returning_servers for server in eligible)
     for index, cause in causes.items():
@@ -183,6 +187,43 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
             plan.placements.append(ReplicaPlacement(version, index, server, cause))
         elif old and old.process != version and old.server in eligible:
             plan.oversized_replicas.setdefault(process.name, old.name)
+
+
+def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan) -> None:
+    """Move one replica if the loss of one server or rack would stop them all, and another server would prevent that.
+
+    For example, a lost replica is placed beside the only other one while no further server is reachable. Without this
+    move they would stay together after the servers have returned. A move restarts the replica, so a placement that is
+    merely uneven stays.
+    """
+    replicas = [snapshot.replicas[name] for name in list_replica_names(process)]
+    used_servers = {replica.server for replica in replicas}
+    used_racks = {snapshot.spec.servers_by_name[server].rack for server in used_servers}
+    if len(replicas) < 2 or len(used_racks) > 1:
+        return
+    template = snapshot.get_target_version(process)
+    eligible = snapshot.list_eligible_servers(process)
+    candidates = [server for server in eligible if server.name not in used_servers and loads.has_room(server, template)]
+    targets = [server for server in candidates if server.rack not in used_racks]
+    if not targets and len(used_servers) == 1:
+        targets = candidates
+    if not targets:
+        return
+    plan.is_converged = False
+    are_all_working = all(
+        replica.process == template
+        and replica.server in snapshot.reachable_servers
+        and snapshot.is_available(replica.name)
+        for replica in replicas
+    )
+    if snapshot.is_dump_in_progress or not are_all_working:
+        return
+    stable_targets = [server for server in targets if server.name not in snapshot.returning_servers]
+    if target := next(loads.iterate_servers(stable_targets, template), None):
+        newest = max(replicas, key=lambda replica: replica.epoch)
+        loads.processes[newest.server].remove(template)
+        loads.processes[target].append(template)
+        plan.placements.append(ReplicaPlacement(template, newest.index, target, "all replicas shared a server or rack"))
 
 
 def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan) -> dict[int, str]:
