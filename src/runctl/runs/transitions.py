@@ -201,13 +201,13 @@ def require_queue_digest(change: ControlChange, name: str, expected_digest: str 
     check_queue_digest(change, name, expected_digest)
 
 
-def check_first_queued_run(change: ControlChange, name: str) -> None:
-    """For a start that names no queue. As in `resolve_queue_position`, only the first run ever queued is certain."""
+def check_first_queued_run(change: ControlChange, name: str, command: str) -> None:
+    """For a `command` that names no queue. As in `resolve_queue_position`, only the first run queued is certain."""
     partition = change.control.get_partition(name)
     if partition.queue and (run := partition.queue[0]).queue_number != 1:
         raise RefusedError(
             f"the queue of partition {name} has moved, and now begins with the {run.run_type} run {run.id}; to start "
-            f"that one, use `runctl run start --queued --partition {name} --expect-queue {partition.queue_digest}`"
+            f"that one, use `runctl {command} --partition {name} --expect-queue {partition.queue_digest}`"
         )
 
 

@@ -161,3 +161,18 @@ def test_queued_start_that_names_no_queue_is_refused_once_the_queue_has_moved(ap
     assert api.client.list_runs() == []
     assert run_command(*parse_suggested_command(result), "--no-wait").exit_code == 0
     assert [run.run_type for run in api.client.list_runs()] == ["laser"]
+
+
+def test_next_run_that_names_no_queue_is_refused_once_the_queue_has_moved(api, run_command):
+    store_configured_partition(api)
+    api.client.start_run(wait=False)
+    for run_type in ("pedestal", "laser"):
+        api.client.enqueue_run(60, run_type=run_type)
+    assert run_command("run", "next", "--no-wait").exit_code == 0
+
+    result = run_command("run", "next", "--no-wait")
+
+    assert result.exit_code == 1 and "the laser run q2" in result.stderr
+    assert run_command(*parse_suggested_command(result), "--no-wait").exit_code == 0
+    assert run_command("run", "next", "--no-wait").exit_code == 0
+    assert [run.run_type for run in api.client.list_runs()] == ["physics", "pedestal", "laser", "laser"]
