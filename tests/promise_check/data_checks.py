@@ -207,7 +207,7 @@ def check_followers(record):
             yield f"the follower of slot={slot} stream={stream} received no data, a discontinuity or a corrupt fragment"
             continue
         rows = [row for block in blocks for row in block["fragments"]]
-        # Two writers can save one tick, and a read without an end may show either's epoch. See `final_reads`.
+        # Two writers can save one tick, and a read without an end may show either's epoch. See `follower_epochs`.
         followed = {(*row[:2], *row[3:]) for row in rows}
         for label, log in iterate_logs(record):
             if (log["slot"], log["stream"]) == (slot, stream):

@@ -26,7 +26,7 @@ class Recorder:
         self.commands = []
         self.calls = []
 
-    def run_command(self, *arguments, allowed_exit_codes=(0,), config_path=None):
+    def run_command(self, *arguments, allowed_exit_codes=(0,), config_path=None, environment=None):
         """Return the command's JSON output, or None if it printed none."""
         arguments = [str(argument) for argument in arguments]
         if arguments[0] == "sim":
@@ -35,7 +35,7 @@ class Recorder:
             options = ["--config", config_path or self.cluster_directory / "client.yaml"]
         command = [sys.executable, "-m", "runctl", *arguments, *options, "--json"]
         entry = {"arguments": arguments, "start_time": time.monotonic()}
-        result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+        result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S, env=environment)
         output = json.loads(result.stdout or "null")
         entry.update(end_time=time.monotonic(), exit_code=result.returncode, output=output, stderr=result.stderr)
         self.commands.append(entry)

@@ -1,6 +1,6 @@
 """Applies every check to a record."""
 
-from tests.promise_check import data_checks, final_reads, reply_checks, run_checks
+from tests.promise_check import data_checks, final_reads, follower_epochs, reply_checks, run_checks
 from tests.promise_check.record import TICKS_PER_SECOND, compute_clock_offset, iterate_logs, list_calls, list_losses
 
 MAX_LISTED_VIOLATION_COUNT = 5
@@ -16,7 +16,7 @@ CHECKS = {
         data_checks.check_interim_reports,
         data_checks.check_followers,
     ],
-    "P2": [data_checks.check_epochs, final_reads.check_final_epochs],
+    "P2": [data_checks.check_epochs, final_reads.check_final_epochs, follower_epochs.check_follower_epochs],
     "P3": [run_checks.check_linearizability, run_checks.check_retries, run_checks.check_registry],
     "P4": [data_checks.check_tiling],
     "P5": [
@@ -62,6 +62,7 @@ def measure_coverage(record):
         "slot_outage_count": len(reply_checks.list_outages(record)),
         "fragment_count": sum(log["fragment_count"] for log in logs),
         "final_fragment_count": final_reads.count_final_fragments(record),
+        "followed_epoch_counts": follower_epochs.count_followed_epochs(record),
         "payload_bytes": sum(log["payload_bytes"] for log in logs),
         "loss_reasons": sorted({reason for log in logs for _, _, reason in list_losses(log)}),
         "starts_before_outages": [

@@ -15,7 +15,8 @@ from datetime import UTC, datetime
 
 from tests.promise_check.data_checks import check_archive_copies
 from tests.promise_check.data_formats import summarize_file
-from tests.promise_check.record import PRETRIGGER_S, REPLICA_COUNT, TICKS_PER_SECOND
+from tests.promise_check.follower_epochs import TRACE_DIRECTORY_VARIABLE, read_saves
+from tests.promise_check.record import PRETRIGGER_S, REPLICA_COUNT, TICKS_PER_SECOND, iterate_logs
 from tests.promise_check.recorder import RETRY_TIMEOUT_S, HttpClient, Recorder, ScenarioError
 from tests.promise_check.reply_checks import DETECTION_LIMIT_S
 from tests.promise_check.workload import Workload, request_running_state
@@ -457,7 +458,8 @@ def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS, 
     record = {key: [] for key in ("faults", "checkpoints", "capacity_shortages", "errors", "runs", "dumps")}
     record.update(profile=profile, seed=seed, dump_duration_s=dump_duration_s, cancelled_drills=[])
     options = [f"--set={override}" for override in (f"dump.duration_s={dump_duration_s}", *overrides)]
-    recorder.run_command("sim", "up", "--profile", profile, *options)
+    environment = os.environ | {TRACE_DIRECTORY_VARIABLE: str(directory)}
+    recorder.run_command("sim", "up", "--profile", profile, *options, environment=environment)
     try:
         with closing(HttpClient(recorder)) as client:
             scenario = scenario_type(recorder, client, record)
@@ -475,4 +477,5 @@ def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS, 
         record["errors"].append(str(error))
     finally:
         recorder.run_command("sim", "down")
+    record["saves"] = read_saves(directory, {log["slot"] for _, log in iterate_logs(record) if log["fragments"]})
     return {**record, "calls": recorder.calls, "commands": recorder.commands}

@@ -86,6 +86,7 @@ def build_record(path="errors", value=()):
     record = {
         "calls": calls,
         "slots": [0, 1],
+        "saves": [[0, "reduced", 10 * SECOND, 12 * SECOND, 1], [0, "reduced", 11 * SECOND, 12 * SECOND, 2]],
         "dump_duration_s": 8,
         "cancelled_drills": [],
         "faults": [
@@ -130,6 +131,8 @@ DEFECTS = [
     ("followers", "runs.0.files.0.logs.0.fragments", []),
     ("final_epochs", "calls.final_follow.response.0.fragments.0.2", 2),
     ("followers", "calls.follow.response.1.start_tick", 10 * SECOND),
+    ("follower_epochs", "calls.follow.response.0.fragments", [[10 * SECOND, 11 * SECOND, 2, 16, 99]]),
+    ("follower_epochs", "calls.follow.response.0.fragments", [[10 * SECOND, 11 * SECOND, 0, 16, 99]]),
     ("followers", "calls.follow.response", []),
     ("followers", "runs.1.files.0.logs.0.fragments", [[20 * SECOND, 21 * SECOND, 1, 16, 99]]),
     ("interim_reports", "calls.dumps.response.0.state", "incomplete"),
@@ -178,6 +181,12 @@ DEFECTS = [
 
 def test_valid_record_passes():
     assert build_report(build_record())["violations"] == {}
+
+
+def test_duplicate_explains_a_followers_higher_epoch():
+    record = build_record("calls.follow.response.0.fragments", [[10 * SECOND, 11 * SECOND, 2, 16, 99]])
+    record["saves"].append([0, "reduced", 10 * SECOND, 11 * SECOND, 2])
+    assert not any(CHECKS_BY_NAME["follower_epochs"](record))
 
 
 def test_unfinished_scenario_fails():
