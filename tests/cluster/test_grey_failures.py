@@ -60,8 +60,8 @@ def test_slots_stay_on_a_rack_through_short_outages_and_leave_it_once_in_long_on
     assert list_moved_slots(cluster, initial_slots) == set()
     for _ in range(2):
         fault_time = cluster.inject_fault("network-partition", target)
-        wait_for_capture(cluster, 4)
         wait_for_moves(cluster, initial_slots, orphans, fault_time)
+        wait_for_capture(cluster, max(0.5, fault_time + 4 - time.monotonic()))
         cluster.restore(target)
         wait_for_capture(cluster, 1)
     check_promises(cluster)

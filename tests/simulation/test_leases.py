@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.etcd.keys import SLOTS
@@ -176,3 +177,18 @@ def test_changes_of_leases_reach_all_writers_within_half_a_second_when_a_rack_fa
         assert sum(list_move_counts(cluster)) == SLOT_COUNT // RACK_COUNT
 
     run_script(play_script, edit_spec=use_six_racks)
+
+
+@pytest.mark.parametrize("peer", ["frontend", "storage"])
+def test_owner_that_sends_heartbeats_but_cannot_capture_is_replaced(peer):
+    async def play_script(cluster, operator):
+        await asyncio.sleep(2)
+        await operator.send_alert()
+        owner = get_writer(cluster)
+        hosts = [FRONTEND.host] if peer == "frontend" else list_hosts(cluster, cluster.list_names(NodeKind.STORAGE))
+        for _ in faults.cut_links(cluster, list_hosts(cluster, [owner]), hosts):
+            # The standby takes over after up to 1 s, and must then do the owner's work for the eviction timeout of 3 s.
+            await asyncio.sleep(4.5)
+            assert get_writer(cluster) != owner
+
+    run_script(play_script, max_age_s=1.5, edit_spec=use_six_racks)
