@@ -62,6 +62,19 @@ def test_a_replica_leaves_a_lost_or_drained_server_and_its_stale_copy_is_fenced(
     check_promises(cluster)
 
 
+def test_replicas_that_a_failure_put_on_one_server_are_spread_when_the_other_returns(start_cluster):
+    cluster = start_cluster("small", {"processes": [build_follower("pair", replicas=2, placement={"site": "surface"})]})
+
+    def list_servers():
+        return sorted(replica.server for replica in wait_for_replicas(cluster).values())
+
+    wait_until(lambda: list_servers() == ["surface-s1", "surface-s2"])
+    cluster.inject_fault("power-loss", "server/surface-s2")
+    wait_until(lambda: list_servers() == ["surface-s1", "surface-s1"])
+    cluster.restore("server/surface-s2")
+    wait_until(lambda: list_servers() == ["surface-s1", "surface-s2"])
+
+
 def test_a_rollout_waits_for_the_dump_and_stops_at_a_broken_version(start_cluster):
     worker = build_follower("worker", replicas=3, min_ready_s=1)
     cluster = start_cluster("small", {"processes": [worker, build_follower("removed")], "dump.duration_s": 4})
