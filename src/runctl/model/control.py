@@ -199,6 +199,8 @@ class PartitionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     configure_failure: str = ""
     queue: tuple[QueuedRun, ...] = ()
     last_queue_number: int = 0
+    # Whose command made the first queued run the first. After a rollover, it is a controller.
+    queue_head_actor: str = ""
     # The partition's latest run, also after it has stopped. It is 0 until a run starts.
     last_run_number: int = 0
     # The first queued run starts as soon as the current one has stopped and the processes are configured for it.

@@ -177,6 +177,8 @@ def enqueue_run(change: ControlChange, name: str, settings: RunSettings) -> None
         raise RefusedError(f"the queue of partition {name} has reached the limit of {MAX_QUEUE_LENGTH} runs")
     run = _assign_queue_id(change, name, settings)
     change.update_partition(name, queue=(*queue, run))
+    if not queue:
+        change.update_partition(name, queue_head_actor=change.actor)
     length = f" of {format_duration(run.duration_s)}" if run.duration_s else ""
     change.add_event("run_queued", f"queued a {run.run_type} run{length} as {run.id} in partition {name}")
 
@@ -201,13 +203,27 @@ def require_queue_digest(change: ControlChange, name: str, expected_digest: str 
     check_queue_digest(change, name, expected_digest)
 
 
-def check_first_queued_run(change: ControlChange, name: str, command: str) -> None:
-    """For a `command` that names no queue. As in `resolve_queue_position`, only the first run queued is certain."""
+def check_first_queued_run(change: ControlChange, name: str) -> None:
+    """For a start that names no queue. As in `resolve_queue_position`, only the first run ever queued is certain."""
     partition = change.control.get_partition(name)
     if partition.queue and (run := partition.queue[0]).queue_number != 1:
         raise RefusedError(
             f"the queue of partition {name} has moved, and now begins with the {run.run_type} run {run.id}; to start "
-            f"that one, use `runctl {command} --partition {name} --expect-queue {partition.queue_digest}`"
+            f"that one, use `runctl run start --queued --partition {name} --expect-queue {partition.queue_digest}`"
+        )
+
+
+def check_queue_head_actor(change: ControlChange, name: str) -> None:
+    """A `run next` that names no queue expects the first run that its caller's own commands have left.
+
+    Otherwise, a rollover or another operator's command just before it would make it start the following run.
+    """
+    partition = change.control.get_partition(name)
+    if partition.queue and (run := partition.queue[0]).queue_number != 1 and partition.queue_head_actor != change.actor:
+        raise RefusedError(
+            f"a rollover or another operator has moved the queue of partition {name}, which now begins with the "
+            f"{run.run_type} run {run.id}; to start that one, use `runctl run next --partition {name} "
+            f"--expect-queue {partition.queue_digest}`"
         )
 
 
@@ -246,6 +262,8 @@ def remove_queued_run(change: ControlChange, name: str, run_id: str) -> None:
     if len(queue) == 1:
         _withdraw_pending_start(change, name)
     change.update_partition(name, queue=tuple(run for run in queue if run is not removed))
+    if removed is queue[0]:
+        change.update_partition(name, queue_head_actor=change.actor)
     change.add_event("run_dequeued", f"removed the {removed.run_type} run {run_id} from the queue of {name}")
 
 
@@ -350,6 +368,9 @@ def _pop_queue(change: ControlChange, name: str) -> RunSettings | None:
     if not queue:
         return None
     change.update_partition(name, queue=queue[1:])
+    # A start that has waited for a configure only completes the command or rollover that requested it.
+    if not change.original.get_partition(name).is_start_pending:
+        change.update_partition(name, queue_head_actor=change.actor)
     return queue[0]
 
 

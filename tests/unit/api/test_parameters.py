@@ -35,8 +35,7 @@ def test_scan_needs_one_run_type(api, run_command):
     assert run_command("queue", "add", "--duration", "1m", "--parameter", "pulser.amplitude_mv=2.5").exit_code == 0
     api.client.enqueue_run(60, parameters={"pulser.amplitude_mv": 40})
     api.client.enqueue_run(60)
-    runs = [api.client.start_run(from_queue=True)]
-    runs += [api.client.next_run(queue_digest=queue_digest) for queue_digest in ("q2,q3", "q3")]
+    runs = [api.client.start_run(from_queue=True), api.client.next_run(), api.client.next_run()]
     assert [run.parameters["pulser"]["amplitude_mv"] for run in runs] == [2.5, 40, 20]
 
 

@@ -163,16 +163,16 @@ def test_queued_start_that_names_no_queue_is_refused_once_the_queue_has_moved(ap
     assert [run.run_type for run in api.client.list_runs()] == ["laser"]
 
 
-def test_next_run_that_names_no_queue_is_refused_once_the_queue_has_moved(api, run_command):
+def test_next_run_that_names_no_queue_is_refused_once_another_operator_has_moved_the_queue(api, run_command):
     store_configured_partition(api)
     api.client.start_run(wait=False)
-    for run_type in ("pedestal", "laser"):
+    for run_type in ("pedestal", "laser", "noise", "pulser"):
         api.client.enqueue_run(60, run_type=run_type)
-    assert run_command("run", "next", "--no-wait").exit_code == 0
+    assert [api.client.next_run(wait=False).run_type for _ in range(2)] == ["pedestal", "laser"]
+    api.create_user("night-shift", Role.OPERATOR).remove_queued_run("q3")
 
     result = run_command("run", "next", "--no-wait")
 
-    assert result.exit_code == 1 and "the laser run q2" in result.stderr
+    assert result.exit_code == 1 and "the pulser run q4" in result.stderr
     assert run_command(*parse_suggested_command(result), "--no-wait").exit_code == 0
-    assert run_command("run", "next", "--no-wait").exit_code == 0
-    assert [run.run_type for run in api.client.list_runs()] == ["physics", "pedestal", "laser", "laser"]
+    assert api.client.next_run(wait=False).run_type == "pulser"

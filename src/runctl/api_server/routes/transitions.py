@@ -161,7 +161,7 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
         transitions.check_last_run(change, name, request.last_run_number)
         transitions.check_queue_digest(change, name, request.queue_digest)
         if request.from_queue and request.queue_digest is None:
-            transitions.check_first_queued_run(change, name, "run start --queued")
+            transitions.check_first_queued_run(change, name)
         settings = None if request.from_queue else _build_settings(change, request)
         if settings and request.is_untimed:
             settings = replace(settings, duration_s=None)
@@ -204,7 +204,7 @@ async def start_next_run(
     def apply_next(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
         transitions.check_queue_digest(change, name, request.queue_digest)
         if request.queue_digest is None:
-            transitions.check_first_queued_run(change, name, "run next")
+            transitions.check_queue_head_actor(change, name)
         return transitions.start_next_run(change, name, request.run_number, conditions)
 
     outcome = await _change_run(context, principal, "next", request, name, apply_next, needs_health=True)
