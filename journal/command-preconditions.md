@@ -16,7 +16,11 @@ also judged outcomes itself: it called a verification intact if it had no violat
   command has no prompts, so it has shown nothing that it could send. The server now refuses these too. A queued start follows the
   rule for positions: without the queue's IDs, it starts only `q1`.
 - They stay optional on `run stop`, `pause`, `resume` and `next`, whose interface is fixed. A stop must work without a look-up, and
-  each reply names what it acted on. So a bare `run next` still takes whichever run is first in the queue.
+  each reply names what it acted on.
+- `run next` does take a queued run by position, so row 69 applies. The rule for positions was tried first. It refused the second step
+  of every scan that a script drives with `queue add` and `run next`, and two cluster tests failed for that reason. So the partition
+  now records whose command made the first queued run the first, and a bare `run next` is refused if that was a rollover or another
+  operator. People who share a token are protected from rollovers, but not from each other.
 - A start names the partition's last run. The page's own withdrawal of a pending start had not survived a reload.
 - The console sends one verification request and shows the server's verdict. The cost is that it no longer shows a percentage.
 - The server parses `KEY=VALUE`. Only it knows that `label=1.10` is text, and JavaScript would round 2^53 + 1.
@@ -29,6 +33,7 @@ also judged outcomes itself: it called a verification intact if it had no violat
 | 69 | `test_rollback_asks_again_…`, `test_clearing_the_queue_asks_again_…` | Neither dialog asked again. |
 | 69 | `test_rollback_that_names_no_generation_…`, `test_clear_that_names_no_runs_…` | Both exited with 0. |
 | 69 | `test_cancellation_that_names_no_restart_…`, `test_takeover_that_names_no_holder_…`, `test_queued_start_that_names_no_queue_…` | Run just before the change instead, because they use IDs: each exited with 0. |
+| 69 | `test_next_run_that_names_no_queue_…` | The same: `run next` exited with 0. |
 | 70 | `test_verification_is_intact_only_…`, `test_restart_of_a_process_that_has_exited_…`, `test_slow_configure_…` | No warning, refusal or wait was shown. |
 | 95 | `test_only_commands_that_can_work_…`, `test_remedies_of_a_halted_rollout_…` | A button was enabled, and one was missing. |
 | 95 | `test_remedy_of_a_muted_source_…` | No button. |

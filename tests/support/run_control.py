@@ -46,8 +46,8 @@ class ControlScenario:
     def get_dump(self, number):
         return DUMPS.decode(self.values[DUMPS.build_key(number)])
 
-    def apply_transition(self, time_s, transition, *arguments):
-        change = ControlChange(self.control, self.spec, to_ticks(time_s), "operator")
+    def apply_transition(self, time_s, transition, *arguments, actor="operator"):
+        change = ControlChange(self.control, self.spec, to_ticks(time_s), actor)
         result = transition(change, *arguments)
         self.values |= change.build_transaction(0).puts
         return result
@@ -63,7 +63,9 @@ class ControlScenario:
 
     def advance_time(self, time_s, conditions=()):
         for partition in self.spec.partitions:
-            self.apply_transition(time_s, transitions.apply_due_transitions, partition.name, lambda: conditions)
+            self.apply_transition(
+                time_s, transitions.apply_due_transitions, partition.name, lambda: conditions, actor="controller"
+            )
 
     def send_alert(self, time_s, trigger_s=None, is_drill=False):
         trigger_tick = None if trigger_s is None else to_ticks(trigger_s)

@@ -95,6 +95,14 @@ def test_each_step_of_a_scan_starts_after_the_required_process_has_configured(cl
     assert [run.process_failures for run in runs] == [[], [], []]
 
 
+def test_bare_next_runs_step_through_a_scan_whose_runs_each_need_a_configure(cluster):
+    cluster.client.start_run()
+    for run_type in ("low", "high"):
+        cluster.client.enqueue_run(600, run_type=run_type)
+    assert [cluster.client.next_run().parameters for _ in range(2)] == [LOW, HIGH]
+    cluster.client.stop_run()
+
+
 def test_a_scan_waits_with_an_alarm_while_its_process_cannot_configure(cluster, interlock_path):
     first_number = cluster.client.start_run().number
     interlock_path.touch()

@@ -91,6 +91,16 @@ def test_timed_runs_roll_over_at_their_exact_tick_and_follow_the_queue(scenario)
     ] == [("physics", 100, 110, "duration"), ("physics", 110, 120, "duration"), ("calibration", 120, 125, "duration")]
 
 
+def test_rollover_makes_the_first_queued_run_unexpected(scenario):
+    scenario.start_run(100, duration_s=10)
+    for _ in range(2):
+        scenario.apply_transition(101, transitions.enqueue_run, "a", RunSettings(duration_s=5))
+    scenario.apply_transition(102, transitions.check_queue_head_actor, "a")
+    scenario.advance_time(110.1)
+    with pytest.raises(RefusedError, match="--expect-queue q2"):
+        scenario.apply_transition(111, transitions.check_queue_head_actor, "a")
+
+
 def test_timed_rollover_waits_while_degraded_or_paused(scenario):
     scenario.start_run(100, duration_s=10)
     scenario.advance_time(111, DEGRADED)
