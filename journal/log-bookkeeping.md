@@ -32,9 +32,22 @@ Linear was not enough where one call blocks the controller. With 100,000 final e
 of CPU time, and now takes 0.04 to 0.08 s, because a decision skips the final part and the losses are resolved once for each change. Repair assesses
 1,000 extents in each work item, and keeps one record for all parts with the same holders.
 
-**Still open:** a decision is linear in the *undecided* backlog. With 100,000 such extents and gaps it takes 2 s, and 100 decisions are needed. A controller
-loses its term after 0.6 s, so the practical limit is about 25,000, or 7 hours of a link that flaps each second with no control plane. That is calculated,
-and was not run. A horizon on the decision's inputs would not be enough, because the writers' cumulative reports and the fences' answers are as long.
+### A horizon for each decision
+
+A decision was still linear in the *undecided* backlog. It now examines about 1,000 entries of each input from the final tick on, and as many after the last
+committed extent (`log/horizon.py`). With the first range alone, a hole that waits for a dead node would have stopped all commits 1,000 extents later, and
+with them repair. A cursor that sweeps the whole log was rejected, because it needs state between decisions. The price is that a retired lease stays listed while
+any tick is unexamined. A property test requires the same final log with a horizon of 1 to 3 entries as with none; it passed 4,000 examples.
+
+CPU time with 100,000 undecided extents and as many gaps, for the first three decisions, at a load average of 200:
+
+| Step | fa5aa5b | Now |
+|---|---|---|
+| One decision | 2.94, 2.68, 2.68 s | 0.048, 0.049, 0.039 s |
+| Applying its commit | 0.09 s | 0.08 to 0.11 s |
+| Merging one cumulative report of that size | 0.12 to 0.13 s | 0.11 to 0.15 s |
+
+The last two are still linear. Each stays far below the 0.6 s after which a controller loses its term. No such backlog ran on a cluster.
 
 ## Extent pages
 

@@ -6,13 +6,14 @@ decided (F6), and an extent is committed only when `replica_count` nodes have sy
 """
 
 from bisect import bisect_right
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from runctl.log.fencing import FenceAnswer, compute_fenced_tick, list_found_extents
+from runctl.log.horizon import ExaminedTicks, find_horizon
 from runctl.model.extents import (
     Extent,
     accumulate_epochs,
@@ -28,6 +29,7 @@ from runctl.model.ticks import (
     MAX_TICK,
     MIN_TICK,
     Tick,
+    TickInterval,
     TickRange,
     clip_ranges,
     find_overlap,
@@ -40,7 +42,8 @@ from runctl.protocol.storage import FenceEntry
 # An alert that etcd learns of only after an outage can reach further back than `LogFacts.requestable_tick`.
 MIN_SKIPPED_COUNT = 8
 # For each log, one decision adds, finalizes and trims at most this many extents each, and adds at most this many
-# losses. So it fits in an etcd transaction, however long the control plane was down.
+# losses. So it fits in an etcd transaction, however long the control plane was down. It also examines only about this
+# many entries of each input, so it does not block the controller's event loop.
 MAX_CHANGE_COUNT = 1000
 
 
@@ -94,10 +97,23 @@ def decide_slot(
 ) -> SlotDecision:
     decision = SlotDecision(replace(record, logs=dict(record.logs)))
     fence_ticks = dict.fromkeys(logs, MIN_TICK)
-    has_requested_hole = False
-    for stream, facts in logs.items():
-        holes = _add_extents(decision, stream, facts, answers.values(), replica_count)
-        fence_ticks[stream] = _close_holes(decision, stream, facts, holes, answers, lost_nodes)
+    has_requested_hole = has_unexamined_ticks = False
+    for stream, all_facts in logs.items():
+        examined = _select_examined_ticks(record.logs[stream], stream, all_facts, answers.values())
+        facts = replace(
+            all_facts,
+            reported_extents=examined.clip_intervals(all_facts.reported_extents),
+            # The last loss is where `unsavable` begins to apply.
+            reported_losses=examined.clip_intervals(all_facts.reported_losses) + all_facts.reported_losses[-1:],
+        )
+        holes = _add_extents(
+            decision, stream, facts, _clip_answers(answers.values(), stream, examined), examined, replica_count
+        )
+        fence_ticks[stream] = _close_holes(decision, stream, facts, holes, examined.horizon_tick, answers, lost_nodes)
+        if not examined.is_complete:
+            has_unexamined_ticks = True
+            has_advanced = decision.record.logs[stream].final_tick > record.logs[stream].final_tick
+            decision.is_partial |= has_advanced or examined.ranges[-1][1] < MAX_TICK
         open_holes = clip_ranges(holes[:-1], decision.record.logs[stream].final_tick, MAX_TICK)
         has_requested_hole |= bool(open_holes and intersect_ranges(open_holes, facts.requested))
 
@@ -106,7 +122,8 @@ def decide_slot(
         excluded_nodes = () if has_requested_hole else lost_nodes
         is_fenced = all(compute_fenced_tick(lease, stream, answers, excluded_nodes) == MAX_TICK for stream in logs)
         explains_hole = has_requested_hole and lease.writer is None
-        return is_fenced and not decision.copies and not decision.is_partial and not explains_hole
+        is_decided = not decision.is_partial and not has_unexamined_ticks
+        return is_fenced and not decision.copies and is_decided and not explains_hole
 
     leases = tuple(lease for lease in record.leases if lease.role is not WriterRole.RETIRED or not is_finished(lease))
     decision.record = replace(decision.record, leases=leases)
@@ -117,12 +134,45 @@ def decide_slot(
     return decision
 
 
+def _find_trimmed_tick(stream: Stream, facts: LogFacts, answers: Collection[FenceAnswer]) -> Tick:
+    """Storage is ahead of etcd only after a rollback of etcd."""
+    return max([facts.trimmed_tick, *(answer.inventories[stream].trimmed_tick for answer in answers)])
+
+
+def _select_examined_ticks(
+    state: LogState, stream: Stream, facts: LogFacts, answers: Collection[FenceAnswer]
+) -> ExaminedTicks:
+    final_tick = max(state.final_tick, _find_trimmed_tick(stream, facts, answers))
+    data: list[Sequence[TickInterval]] = [facts.reported_extents]
+    data += [answer.inventories[stream].held for answer in answers]
+    inputs = [*data, facts.committed_extents, facts.committed_losses, facts.reported_losses]
+    horizon_tick = find_horizon(inputs, final_tick, MAX_CHANGE_COUNT)
+    start_tick = max([horizon_tick, *(extent.end_tick for extent in facts.committed_extents[-1:])])
+    uncommitted_range = start_tick, find_horizon(data, start_tick, MAX_CHANGE_COUNT)
+    return ExaminedTicks(horizon_tick, merge_ranges([(final_tick, horizon_tick), uncommitted_range]))
+
+
+def _clip_answers(answers: Collection[FenceAnswer], stream: Stream, examined: ExaminedTicks) -> Collection[FenceAnswer]:
+    if examined.is_complete:
+        return answers
+    clipped = []
+    for answer in answers:
+        inventory = answer.inventories[stream]
+        inventory = replace(inventory, held=examined.clip_intervals(inventory.held))
+        clipped.append(replace(answer, inventories={stream: inventory}))
+    return clipped
+
+
 def _add_extents(
-    decision: SlotDecision, stream: Stream, facts: LogFacts, answers: Collection[FenceAnswer], replica_count: int
+    decision: SlotDecision,
+    stream: Stream,
+    facts: LogFacts,
+    answers: Collection[FenceAnswer],
+    examined: ExaminedTicks,
+    replica_count: int,
 ) -> list[TickRange]:
     """Add the reported and found data, and return the undecided ranges without data. The last ends at MAX_TICK."""
-    # Storage is ahead of etcd only after a rollback of etcd.
-    trimmed_tick = max([facts.trimmed_tick, *(answer.inventories[stream].trimmed_tick for answer in answers)])
+    trimmed_tick = _find_trimmed_tick(stream, facts, answers)
     if trimmed_tick > facts.trimmed_tick:
         decision.trimmed_ticks[stream], decision.is_urgent = trimmed_tick, True
     trimmed_count = bisect_right(facts.committed_extents, trimmed_tick, key=lambda extent: extent.end_tick)
@@ -132,8 +182,8 @@ def _add_extents(
     # While the archive is down, the final part of a log grows without limit, so a decision does not iterate over it.
     covered = [
         (MIN_TICK, final_tick),
-        *list_extent_ranges(extents[find_overlap(extents, final_tick, MAX_TICK)]),
-        *list_gap_ranges(facts.committed_losses[find_overlap(facts.committed_losses, final_tick, MAX_TICK)]),
+        *examined.list_touching_ranges(extents),
+        *examined.list_touching_ranges(facts.committed_losses),
     ]
     added = select_extents(facts.reported_extents, covered)
     covered += list_extent_ranges(facts.reported_extents)
@@ -169,8 +219,8 @@ def limit_extent_changes(committed: list[Extent], changes: list[Extent]) -> list
     return [change for change in changes[:MAX_CHANGE_COUNT] if change.start_tick < limit_tick]
 
 
-def list_closable_holes(facts: LogFacts, holes: list[TickRange]) -> list[TickRange]:
-    """Return the prefix of `holes` that no writer can fill any more, as far as data or a loss follows it.
+def list_closable_holes(facts: LogFacts, holes: list[TickRange], horizon_tick: Tick) -> list[TickRange]:
+    """Return the prefix of `holes` that no writer can fill any more, as far as data, a loss or a horizon follows.
 
     A writer that reports a loss of unrequested ticks may hold an alert that etcd lacks. To skip those ticks would
     discard the reason for their loss, so from the first of them on, only requested ticks are returned.
@@ -178,9 +228,11 @@ def list_closable_holes(facts: LogFacts, holes: list[TickRange]) -> list[TickRan
     unreadable = [(MIN_TICK, facts.expired_tick), *list_gap_ranges(facts.reported_losses)]
     unrequested = subtract_ranges([(MIN_TICK, facts.requestable_tick)], facts.requested)
     fillable = subtract_ranges(holes, [*unreadable, *unrequested])
-    end_tick = min(fillable[0][0] if fillable else MAX_TICK, facts.queued_tick)
+    end_tick = min(fillable[0][0] if fillable else MAX_TICK, facts.queued_tick, horizon_tick)
     relevant = clip_ranges([*subtract_ranges([(MIN_TICK, MAX_TICK)], holes), *facts.requested], MIN_TICK, end_tick)
-    closable = clip_ranges(holes, MIN_TICK, max([end for _, end in relevant], default=MIN_TICK))
+    if end_tick < horizon_tick or horizon_tick == MAX_TICK:
+        end_tick = max([end for _, end in relevant], default=MIN_TICK)
+    closable = clip_ranges(holes, MIN_TICK, end_tick)
     reported = list_gap_ranges(intersect_gaps(facts.reported_losses, closable))
     if unrecorded := subtract_ranges(reported, [*facts.requested, *unrequested]):
         skippable_tick = max([end for _, end in clip_ranges(relevant, MIN_TICK, min(unrecorded)[0])], default=MIN_TICK)
@@ -193,6 +245,7 @@ def _close_holes(
     stream: Stream,
     facts: LogFacts,
     holes: list[TickRange],
+    horizon_tick: Tick,
     answers: Mapping[str, FenceAnswer],
     lost_nodes: Collection[str],
 ) -> Tick:
@@ -203,7 +256,7 @@ def _close_holes(
         ticks = [compute_fenced_tick(lease, stream, answers, excluded_nodes) for lease in record.leases]
         return min(ticks, default=MAX_TICK)
 
-    closable = list_closable_holes(facts, holes)
+    closable = list_closable_holes(facts, holes, horizon_tick)
     uncopied_tick = min([MAX_TICK, *(extent.start_tick for copied, extent in decision.copies if copied is stream)])
     closed = closable and clip_ranges(closable, MIN_TICK, find_fenced_tick(lost_nodes))
     fence_tick = MIN_TICK if closed == closable else closable[-1][1]

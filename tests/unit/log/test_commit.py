@@ -1,5 +1,7 @@
 """F5 to F7 in the log reconciler's decision."""
 
+from unittest.mock import patch
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -7,7 +9,7 @@ from hypothesis import strategies as st
 from runctl.log.commit import LogFacts, decide_slot
 from runctl.log.fencing import compute_fenced_tick
 from runctl.model.extents import list_extent_ranges
-from runctl.model.gaps import Gap, GapReason, list_gap_ranges
+from runctl.model.gaps import Gap, GapReason, list_gap_ranges, merge_gaps
 from runctl.model.leases import LogState, SlotRecord, WriterRole
 from runctl.model.ticks import MAX_TICK, merge_ranges
 from tests.support.leases import SLOT, STREAM, build_answers, build_extent, build_lease
@@ -152,6 +154,35 @@ def test_no_decision_hides_data_or_leaves_a_final_tick_unexplained(
     assert not gaps & held and all(tick < min(fenced_tick, expired_tick, queued_tick) for tick in gaps)
     assert lost == gaps & collect_ticks(requested)
     assert decision.record.leases == HANDOVER.leases or held == data
+
+
+def decide_until_unchanged(answers, committed_extents, **facts):
+    record, extents, losses = HANDOVER, committed_extents, []
+    while True:
+        decision = decide_log(record, answers, committed_extents=extents, committed_losses=losses, **facts)
+        if decision.record == record and not decision.extents and not decision.losses:
+            return record, extents, losses
+        record, extents = decision.record, decision.extents.get(STREAM, extents)
+        losses = merge_gaps(losses + decision.losses.get(STREAM, []))
+
+
+@given(RANGES, RANGES, RANGES, RANGES, RANGES, st.integers(1, 3))
+def test_decisions_with_a_horizon_build_the_same_log_as_one_without(
+    committed, reported, held, lost, requested, max_change_count
+):
+    arguments = {
+        "answers": build_answers("abc", HANDOVER, 20, held),
+        "committed_extents": [build_extent(*tick_range) for tick_range in committed],
+        "reported_extents": [build_extent(*tick_range, 2, "bc") for tick_range in [*reported, (15, 20)]],
+        "reported_losses": [Gap(*tick_range, GapReason.FRONTEND_DOWN) for tick_range in lost],
+        "unsavable": [Gap(0, MAX_TICK, GapReason.STORAGE_FULL)],
+        "requested": requested,
+        "expired_tick": 15,
+        "requestable_tick": 15,
+    }
+    expected = decide_until_unchanged(**arguments)
+    with patch("runctl.log.commit.MAX_CHANGE_COUNT", max_change_count):
+        assert decide_until_unchanged(**arguments) == expected
 
 
 def test_only_the_damaged_part_of_a_hole_is_storage_lost():

@@ -168,6 +168,26 @@ def test_decision_does_not_iterate_over_final_extents():
     count_executed_lines(prepare_append(100_000), 1.1 * count_executed_lines(prepare_append(10), sys.maxsize))
 
 
+def test_work_of_a_decision_does_not_grow_with_the_undecided_extents_and_gaps():
+    line_count = count_executed_lines(prepare_decision(5 * MAX_CHANGE_COUNT), sys.maxsize)
+    count_executed_lines(prepare_decision(100_000), 1.1 * line_count)
+
+
+def test_new_extent_is_committed_behind_an_unfenced_hole_and_100000_committed_extents():
+    def prepare_append(extent_count):
+        *extents, new_extent = build_saved_log(extent_count).layout.extents
+        facts = LogFacts(committed_extents=extents, reported_extents=[new_extent], requested=ALL_TICKS)
+
+        def append_extent():
+            decision = decide_slot(HANDOVER, {STREAM: facts}, {}, (), 2)
+            assert (decision.extents[STREAM][-1], decision.record.logs[STREAM].final_tick) == (new_extent, 10)
+
+        return append_extent
+
+    line_count = count_executed_lines(prepare_append(2 * MAX_CHANGE_COUNT), sys.maxsize)
+    count_executed_lines(prepare_append(100_000), 1.1 * line_count)
+
+
 def test_changes_that_are_far_apart_rewrite_a_bounded_number_of_pages():
     extents = build_saved_log(100_000).layout.extents
     changes = [replace(extent, epoch=99) for extent in extents[::MAX_PAGE_EXTENT_COUNT]]
