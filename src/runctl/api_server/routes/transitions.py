@@ -203,6 +203,8 @@ async def start_next_run(
 
     def apply_next(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
         transitions.check_queue_digest(change, name, request.queue_digest)
+        if request.queue_digest is None:
+            transitions.check_queue_head_actor(change, name)
         return transitions.start_next_run(change, name, request.run_number, conditions)
 
     outcome = await _change_run(context, principal, "next", request, name, apply_next, needs_health=True)

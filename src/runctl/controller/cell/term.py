@@ -168,7 +168,9 @@ class CellTerm(ActiveTerm):
 
     def _create_repair_reconciler(self, archive: ArchivePlanner) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots
-        repair = RepairReconciler(store, membership, slots, self.work, archive.list_archived_ranges)
+        repair = RepairReconciler(
+            store, membership, slots, self.work, archive.list_archived_ranges, self._clock.get_passed_tick
+        )
         self._condition_sources.append(repair.list_conditions)
         self._drain_blocker_sources.append(repair.list_drain_blockers)
         self.publisher.senders.append(lambda member: send_data_link_peers(membership.spec, member))
