@@ -4,6 +4,7 @@ import asyncio
 import logging
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
@@ -43,6 +44,16 @@ class Router:
         raise RefusedError(f"this process does not handle {type(message).__name__}", UNSUPPORTED)
 
 
+@dataclass(slots=True)
+class PendingCall:
+    future: asyncio.Future[Any]
+    request_type: type
+    timeout_s: float
+    deadline: float
+    # Nearly every call is answered long before its deadline, so only the last silence check before that starts a timer.
+    timer: asyncio.TimerHandle | None = None
+
+
 class Connection(ABC):
     """It closes itself when the peer is silent, because TCP can take longer than the ring to notice a cut."""
 
@@ -52,14 +63,15 @@ class Connection(ABC):
     def __init__(self, router: Router) -> None:
         self._router = router
         self._loop = asyncio.get_running_loop()
-        self._calls: dict[int, tuple[asyncio.Future[Any], asyncio.TimerHandle]] = {}
+        self._calls: dict[int, PendingCall] = {}
         self._last_call_id = 0
         self._running_handlers: set[asyncio.Future[Message | None]] = set()
         self._closed = asyncio.Event()
         self._silent_intervals = 0.0
         # Nothing was sent since the peer was last heard.
         self._is_idle = False
-        self._keepalive = self._loop.call_later(KEEPALIVE_INTERVAL_S, self._check_silence)
+        self._next_check_time = self._loop.time() + KEEPALIVE_INTERVAL_S
+        self._loop.call_at(self._next_check_time, self._check_silence)
         self.keepalive_interval_s = KEEPALIVE_INTERVAL_S
         self.is_closed = False
         self.close_reason = ""
@@ -96,8 +108,8 @@ class Connection(ABC):
         if self.is_closed:
             future.set_exception(UnreachableError(self.close_reason))
         else:
-            timer = self._loop.call_later(timeout_s, self._expire_call, call_id, type(request), timeout_s)
-            self._calls[call_id] = (future, timer)
+            call = self._calls[call_id] = PendingCall(future, type(request), timeout_s, self._loop.time() + timeout_s)
+            self._start_timer_if_due(call_id, call)
         return future
 
     def close(self, reason: str = "the connection was closed") -> None:
@@ -105,7 +117,6 @@ class Connection(ABC):
             return
         self.is_closed, self.close_reason = True, reason
         self._closed.set()
-        self._keepalive.cancel()
         self._close_channel()
         for call_id in list(self._calls):
             self._finish_call(call_id, UnreachableError(reason))
@@ -155,14 +166,21 @@ class Connection(ABC):
             except FrameError as error:
                 self._transmit(FrameKind.REPLY, call_id, convert_to_refusal(error))
 
-    def _expire_call(self, call_id: int, request_type: type, timeout_s: float) -> None:
-        self._finish_call(call_id, UnreachableError(f"no reply to {request_type.__name__} within {timeout_s:.3g} s"))
+    def _start_timer_if_due(self, call_id: int, call: PendingCall) -> None:
+        if call.deadline <= self._next_check_time and call.timer is None:
+            call.timer = self._loop.call_at(call.deadline, self._expire_call, call_id, call)
+
+    def _expire_call(self, call_id: int, call: PendingCall) -> None:
+        reason = f"no reply to {call.request_type.__name__} within {call.timeout_s:.3g} s"
+        self._finish_call(call_id, UnreachableError(reason))
 
     def _finish_call(self, call_id: int, result: Message | Exception) -> None:
-        if call_id not in self._calls:
+        call = self._calls.pop(call_id, None)
+        if call is None:
             return
-        future, timer = self._calls.pop(call_id)
-        timer.cancel()
+        if call.timer:
+            call.timer.cancel()
+        future = call.future
         if future.done():
             return
         if isinstance(result, Exception):
@@ -171,18 +189,24 @@ class Connection(ABC):
             future.set_result(result)
 
     def _check_silence(self) -> None:
+        if self.is_closed:
+            return
         # Counting intervals, not seconds, discounts a stall of this process.
         self._silent_intervals += IDLE_INTERVAL_WEIGHT if self._is_idle and not self._calls else 1
         if self._silent_intervals >= MAX_SILENT_INTERVALS + 1:
             self.close(f"the peer was silent for {MAX_SILENT_INTERVALS * self.keepalive_interval_s:g} s")
             return
-        self._keepalive = self._loop.call_later(self._get_keepalive_delay(), self._check_silence)
+        self._next_check_time = self._schedule_silence_check()
+        for call_id, call in self._calls.items():
+            self._start_timer_if_due(call_id, call)
         if self._silent_intervals >= 2:
             self._is_idle = False
             self._transmit(FrameKind.PING, 0, None)
 
-    def _get_keepalive_delay(self) -> float:
-        return self.keepalive_interval_s
+    def _schedule_silence_check(self) -> float:
+        """Return the time of the check."""
+        self._loop.call_later(self.keepalive_interval_s, self._check_silence)
+        return self._loop.time() + self.keepalive_interval_s
 
 
 def convert_to_refusal(error: BaseException) -> Refusal:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import os
 import socket
 import weakref
 from collections import deque
@@ -30,6 +29,7 @@ from runctl.transport.handshake import (
 )
 from runctl.transport.network import get_address_family
 from runctl.transport.threads import ThreadPool
+from runctl.transport.timers import SharedTimers
 
 logger = logging.getLogger(__name__)
 
@@ -39,8 +39,8 @@ MAX_SEND_QUEUE_BYTES = 2 * MAX_FRAME_BYTES
 SCRATCH_BYTES = 2**17
 LISTEN_BACKLOG = 4096
 MAX_THREAD_COUNT = 64
-# The golden ratio spreads the phases of consecutive PIDs evenly.
-PHASE_PER_PID = 0.618034
+# This many connections share a wake-up for their silence checks. A controller must not ping thousands at once.
+KEEPALIVE_GROUP_SIZE = 128
 # Larger than an archiver's read of 1 MiB fragments, so the link to the surface keeps the host's congestion control.
 BULK_FRAME_BYTES = 7 * 2**19
 
@@ -89,6 +89,7 @@ class TcpConnection(Connection):
         router: Router,
         scratch: memoryview,
         threads: ThreadPool,
+        timers: SharedTimers,
         *,
         is_client: bool,
         is_relay: bool,
@@ -97,6 +98,8 @@ class TcpConnection(Connection):
         super().__init__(router)
         self._keys = list(keys[:1] if is_client else keys)
         self._scratch = scratch
+        self._timers = timers
+        self._timer_group_index = connected_socket.fileno() // KEEPALIVE_GROUP_SIZE
         self._is_client = is_client
         self._is_relay = is_relay
         self._protocol_version = protocol_version
@@ -216,12 +219,8 @@ class TcpConnection(Connection):
             self._pinned_by_ping.append([])
         self._channel.send_buffers(frames)
 
-    def _get_keepalive_delay(self) -> float:
-        """The connections that a process has dialled share one wake-up, at a phase that its PID selects."""
-        if not self._is_client:
-            return self.keepalive_interval_s
-        position = self._loop.time() / self.keepalive_interval_s + os.getpid() * PHASE_PER_PID
-        return (round(position) + 1 - position) * self.keepalive_interval_s
+    def _schedule_silence_check(self) -> float:
+        return self._timers.schedule_callback(self._check_silence, self.keepalive_interval_s, self._timer_group_index)
 
     def _close_channel(self) -> None:
         self._channel.close()
@@ -277,6 +276,7 @@ class TcpNetwork:
         self._is_relay = is_relay
         self._scratch = memoryview(bytearray(SCRATCH_BYTES))
         self._threads = ThreadPool(MAX_THREAD_COUNT, "transport")
+        self._timers = SharedTimers()
         self._senders: dict[Address, UdpSender] = {}
 
     async def connect(self, address: Address, router: Router | None = None) -> TcpConnection:
@@ -306,6 +306,7 @@ class TcpNetwork:
             router,
             self._scratch,
             self._threads,
+            self._timers,
             is_client=is_client,
             is_relay=self._is_relay,
             protocol_version=self.protocol_version,
