@@ -43,7 +43,26 @@ class SimulatedConnection(Connection):
         self.fabric, self.process = fabric, process
         self.peer = None
         self._frames = deque()
+        # The frames that have arrived and wait for a poll, and when the latest frame arrived.
+        self._unread_frames = deque()
+        self._arrival_time = 0.0
         fabric.connections.append(self)
+
+    def set_polling(self, is_polled):
+        self.is_polled = is_polled
+        if self._unread_frames and not is_polled:
+            self._loop.call_soon(self.poll_frames)
+
+    def poll_frames(self):
+        while self._unread_frames:
+            frame = self._unread_frames.popleft()
+            if frame is None:
+                self.close("closed by the peer")
+            elif not self.is_closed:
+                self._receive(*frame)
+
+    def measure_receive_age(self):
+        return self._loop.time() - self._arrival_time
 
     def _transmit(self, kind, call_id, message):
         if message is not None:
@@ -71,11 +90,10 @@ class SimulatedConnection(Connection):
         frames = [self._frames.popleft() for _ in range(frame_count)]
         if self._frames:
             self._send_packet()
-        for frame in frames:
-            if frame is None:
-                self.peer.close("closed by the peer")
-            elif not self.peer.is_closed:
-                self.peer._receive(*frame)
+        self.peer._unread_frames += frames
+        self.peer._arrival_time = self._loop.time()
+        if not self.peer.is_polled or None in frames:
+            self.peer.poll_frames()
 
 
 class SimulatedNetwork:

@@ -4,6 +4,10 @@ Between runs no tick waits for a failed owner, so writers report to each other o
 arrives, a standby must again notice its owner's silence within the standby delay. It cannot just shorten its timer: if
 the alert reached the owner a little later, the standby would take it for dead and read the whole look-back too. So it
 also wakes the owner, whose report then proves that it is alive.
+
+In a run, a process hears from each owner of its standby slots after every flush. Waking it for each report would cost
+more than the report itself. So it polls those connections instead: before it decides what to read, and before it
+declares a peer silent. Silence counts from a report's arrival at the host, so polling delays no failover.
 """
 
 import asyncio
@@ -56,7 +60,11 @@ class PeerExchange:
         # The peers whose latest report said that they are idle.
         self._idle_peers: set[str] = set()
         self._silence_times: dict[str, float] = {}
-        self._silence_timers: dict[str, asyncio.TimerHandle] = {}
+        # When each peer that owes a report counts as silent, and one timer for the earliest of those times.
+        self._deadlines: dict[str, float] = {}
+        self._deadline_timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
+        self._is_polling = False
         # For each peer, the connection of its latest report and the task that waits for it to close.
         self._incoming: dict[str, tuple[Connection, asyncio.Task[None]]] = {}
 
@@ -70,8 +78,20 @@ class PeerExchange:
         was_idle, self._is_idle = self._is_idle, is_idle
         if was_idle and not is_idle:
             self.request_report()
-            for node in sorted(self._idle_peers & self._silence_timers.keys()):
+            for node in sorted(self._idle_peers & self._deadlines.keys()):
                 self._wake_peer(node)
+        elif is_idle and not was_idle:
+            for connection, _ in self._incoming.values():
+                connection.set_polling(False)
+
+    def poll_reports(self) -> None:
+        """Apply the reports that have arrived without waking this process."""
+        self._is_polling = True
+        for connection, _ in list(self._incoming.values()):
+            if connection.is_polled:
+                connection.poll_frames()
+        self._is_polling = False
+        self._update_deadline_timer()
 
     def handle_wake(self, _connection: Connection, _message: WakePeer) -> None:
         self._wake_time = self._loop.time()
@@ -94,11 +114,13 @@ class PeerExchange:
         previous = self._incoming.get(report.node)
         if previous is None or previous[0] is not connection:
             if previous:
+                previous[0].set_polling(False)
                 previous[1].cancel()
             self._incoming[report.node] = connection, asyncio.create_task(self._watch_exit(report.node, connection))
         if silence_time := self._silence_times.pop(report.node, None):
             self._jitter.record_late_answer(silence_time, self._loop.time())
-        self._apply_report(report)
+        self._apply_report(report, connection.measure_receive_age() if connection.is_polled else 0.0)
+        connection.set_polling(bool(report.slots) and not report.is_idle and not self._is_idle)
 
     def build_report(self, _: Connection, request: GetPeerReport) -> PeerReport:
         slots = [progress for names, progress in self._list_progress() if request.node in names]
@@ -116,12 +138,29 @@ class PeerExchange:
             )
 
     def is_expected(self, node: str) -> bool:
-        return node in self._silence_timers
+        return node in self._deadlines
 
     def expect_report(self, node: str, timeout_s: float) -> None:
-        if timer := self._silence_timers.get(node):
-            timer.cancel()
-        self._silence_timers[node] = self._loop.call_later(timeout_s, self._handle_silence, node)
+        self._deadlines[node] = self._loop.time() + timeout_s
+        if not self._is_polling:
+            self._update_deadline_timer()
+
+    def _update_deadline_timer(self) -> None:
+        deadline = min(self._deadlines.values(), default=math.inf)
+        if deadline == self._timer_deadline:
+            return
+        if self._deadline_timer:
+            self._deadline_timer.cancel()
+        self._timer_deadline = deadline
+        self._deadline_timer = self._loop.call_at(deadline, self._check_deadlines) if self._deadlines else None
+
+    def _check_deadlines(self) -> None:
+        # A timer can fire up to a millisecond early.
+        now = max(self._loop.time(), self._timer_deadline)
+        self.poll_reports()
+        for node, deadline in list(self._deadlines.items()):
+            if deadline <= now:
+                self._handle_silence(node)
 
     def _get_standby_delay(self) -> float:
         return self._get_timing().flush_interval_s + self._jitter.get_allowance(self._loop.time())
@@ -158,13 +197,13 @@ class PeerExchange:
                     report = await connection.call(GetPeerReport(self._node), timeout_s)
             self._apply_report(report)
 
-    def _apply_report(self, report: PeerReport) -> None:
+    def _apply_report(self, report: PeerReport, age_s: float = 0.0) -> None:
+        """`age_s` is the time since `report` reached this host."""
         self._idle_peers.discard(report.node)
         if not report.slots:
-            if timer := self._silence_timers.pop(report.node, None):
-                timer.cancel()
+            self._deadlines.pop(report.node, None)
         elif not report.is_idle:
-            self.expect_report(report.node, self._get_standby_delay())
+            self.expect_report(report.node, self._get_standby_delay() - age_s)
         elif self._is_idle:
             self._idle_peers.add(report.node)
             self.expect_report(report.node, IDLE_INTERVAL_S + self._get_standby_delay())
@@ -177,7 +216,10 @@ class PeerExchange:
         self._handle_silence(node)
 
     def _handle_silence(self, node: str) -> None:
-        if timer := self._silence_timers.pop(node, None):
-            timer.cancel()
-            self._silence_times[node] = self._loop.time()
-            self._on_report(PeerReport(node, []))
+        if self._deadlines.pop(node, None) is None:
+            return
+        self._update_deadline_timer()
+        if node in self._incoming:
+            self._incoming[node][0].set_polling(False)
+        self._silence_times[node] = self._loop.time()
+        self._on_report(PeerReport(node, []))

@@ -23,6 +23,7 @@ from runctl.protocol.frontend import RingData, RingRead
 from runctl.protocol.leases import Bottleneck
 from runctl.readout.capture import MAX_READ_STEP_BYTES, MIN_READ_STEP_BYTES, SlotCapture
 from runctl.readout.claims import HELP_DELAY_S, Demand, Pace, grant_demands, limit_slots, select_help
+from runctl.readout.peers import PeerExchange
 
 MAX_REPLY_BYTES = MAX_READ_STEP_BYTES
 # While every request in flight to a front-end is at least this large, a backlog gets one more connection.
@@ -65,13 +66,13 @@ class ReadScheduler:
         replicator: Replicator,
         create_frontend: Callable[[Address], FrontendClient],
         request_flush: Callable[[], None],
-        set_idle: Callable[[bool], None],
+        peers: PeerExchange,
     ) -> None:
         self._link = link
         self._replicator = replicator
         self._create_frontend = create_frontend
         self._request_flush = request_flush
-        self._set_idle = set_idle
+        self._peers = peers
         self._loop = asyncio.get_running_loop()
         self._group = asyncio.TaskGroup()
         self._pass_requested = Signal()
@@ -128,13 +129,14 @@ class ReadScheduler:
     async def run(self) -> None:
         async with self._group:
             while True:
+                self._peers.poll_reports()
                 now = self._loop.time()
                 is_poll = now + MIN_TIMER_DELAY_S >= self._poll_time
                 if not self._captures:
                     self._poll_time = math.inf
                 elif is_poll:
                     is_idle = self._is_idle()
-                    self._set_idle(is_idle)
+                    self._peers.set_idle(is_idle)
                     interval_s = IDLE_INTERVAL_S if is_idle else self._link.timing.flush_interval_s
                     self._poll_time = now + self._link.get_phase_delay(interval_s)
                 self._run_pass(is_poll, now)

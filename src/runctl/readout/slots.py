@@ -57,9 +57,7 @@ class CaptureSet:
             self._list_peer_progress,
             self._apply_peer_report,
         )
-        self.scheduler = ReadScheduler(
-            link, self._replicator, create_frontend, self._request_flush, self.peers.set_idle
-        )
+        self.scheduler = ReadScheduler(link, self._replicator, create_frontend, self._request_flush, self.peers)
         # Notified when the controller should hear of a change at once.
         self.changed = Signal()
 

@@ -22,6 +22,8 @@ from runctl.transport.threads import ThreadPool
 
 BLOCKING_TIMEOUT_S = 0.05
 LOW_WATER_BYTES = 2 * 2**20
+# The prefix of Linux's `struct tcp_info` that ends with `tcpi_last_data_recv`, in milliseconds.
+TCP_RECEIVE_AGE = struct.Struct("52xI")
 NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 
 ResultT = TypeVar("ResultT")
@@ -37,6 +39,7 @@ class SocketChannel:
     ) -> None:
         self.socket = connected_socket
         self.queued_bytes = 0
+        self.is_receiving_in_thread = False
         # When the buffers that are being sent reached the head of the queue, and how much of them remains.
         self.send_start_time, self._started_bytes = 0.0, 0
         self._descriptor = connected_socket.fileno()
@@ -71,6 +74,15 @@ class SocketChannel:
             return 0
         raise ConnectionError("closed by the peer")
 
+    def set_low_water_mark(self, byte_count: int) -> None:
+        """The socket counts as readable only with `byte_count` unread bytes, or once the peer has closed it."""
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+
+    def measure_receive_age(self) -> float:
+        """Return the time since the kernel last received data, to within one tick of its clock."""
+        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_RECEIVE_AGE.size)
+        return float(TCP_RECEIVE_AGE.unpack(info)[0]) / 1000
+
     def check_error(self) -> None:
         """`on_readable` must call this. uvloop reports a reset only once, and `recv` returns earlier data first."""
         if code := self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
@@ -82,9 +94,11 @@ class SocketChannel:
         """In a thread, fill a prefix of `buffer` and call `decode` with its size. Then call `on_result` on the loop."""
 
         def finish_receive(result: ResultT) -> None:
+            self.is_receiving_in_thread = False
             self._watch_readable()
             on_result(result)
 
+        self.is_receiving_in_thread = True
         self._loop.remove_reader(self._descriptor)
         self._run_in_thread(lambda: decode(self._fill_buffer(buffer)), finish_receive)
 
@@ -113,12 +127,12 @@ class SocketChannel:
 
     def _fill_buffer(self, buffer: memoryview) -> int:
         """The thread wakes once per LOW_WATER_BYTES instead of once per packet, and returns to show its progress."""
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(len(buffer), LOW_WATER_BYTES))
+        self.set_low_water_mark(min(len(buffer), LOW_WATER_BYTES))
         head = buffer[:-LOW_WATER_BYTES]
         byte_count = self.receive_bytes(head, socket.MSG_WAITALL) if head else 0
         self._wait_ready(select.POLLIN)
         byte_count += self.receive_bytes(buffer[byte_count:])
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+        self.set_low_water_mark(1)
         return byte_count
 
     def _send_available(self, buffers: list[bytes | memoryview] | list[memoryview]) -> int:

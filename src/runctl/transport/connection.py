@@ -73,6 +73,7 @@ class Connection(ABC):
         self._next_check_time = self._loop.time() + KEEPALIVE_INTERVAL_S
         self._loop.call_at(self._next_check_time, self._check_silence)
         self.keepalive_interval_s = KEEPALIVE_INTERVAL_S
+        self.is_polled = False
         self.is_closed = False
         self.close_reason = ""
         # When a part of a large frame last arrived.
@@ -87,6 +88,20 @@ class Connection(ABC):
     @property
     def send_delay_s(self) -> float:
         """For how long the kernel has been taking the oldest frames that it does not have yet."""
+        return 0.0
+
+    def set_polling(self, is_polled: bool) -> None:
+        """While `is_polled`, a few small frames do not wake this process, but wait for `poll_frames`.
+
+        The end of the connection still wakes it at once.
+        """
+        self.is_polled = is_polled
+
+    def poll_frames(self) -> None:  # noqa: B027
+        """Handle the frames that have arrived."""
+
+    def measure_receive_age(self) -> float:
+        """Return how long ago the latest frame reached this host."""
         return 0.0
 
     async def wait_closed(self) -> None:

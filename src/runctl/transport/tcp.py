@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 CONNECT_TIMEOUT_S = 0.5
 MAX_SEND_QUEUE_BYTES = 2 * MAX_FRAME_BYTES
 SCRATCH_BYTES = 2**17
+# A polled connection wakes its process once this much is unread, so the sender never waits for a poll.
+MAX_POLLED_BYTES = 2**14
 LISTEN_BACKLOG = 4096
 MAX_THREAD_COUNT = 64
 # This many connections share a wake-up for their silence checks. A controller must not ping thousands at once.
@@ -125,6 +127,18 @@ class TcpConnection(Connection):
     @property
     def send_delay_s(self) -> float:
         return self._loop.time() - self._channel.send_start_time if self._channel.queued_bytes else 0.0
+
+    def set_polling(self, is_polled: bool) -> None:
+        if is_polled != self.is_polled and not self.is_closed:
+            self.is_polled = is_polled
+            self._channel.set_low_water_mark(MAX_POLLED_BYTES if is_polled else 1)
+
+    def poll_frames(self) -> None:
+        if not self.is_closed and not self._channel.is_receiving_in_thread:
+            self._handle_readable()
+
+    def measure_receive_age(self) -> float:
+        return 0.0 if self.is_closed else self._channel.measure_receive_age()
 
     def _handle_readable(self) -> None:
         reader, channel = self._reader, self._channel
