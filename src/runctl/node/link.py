@@ -31,6 +31,7 @@ from runctl.protocol.membership import (
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import AuthenticationError, RefusedError, UnreachableError
 from runctl.transport.standing import REDIAL_INTERVAL_S
+from runctl.transport.timers import derive_timer_phase
 
 logger = logging.getLogger(__name__)
 
@@ -88,7 +89,7 @@ class ControllerLink(Router):
 
         Processes have different phases, which evens out the load.
         """
-        phase_s = self._context.incarnation % 1_000_000 / 1000
+        phase_s = derive_timer_phase(self._context.incarnation)
         return MIN_TIMER_DELAY_S + (phase_s - asyncio.get_running_loop().time() - MIN_TIMER_DELAY_S) % interval_s
 
     async def call(self, request: Request[ReplyT], timeout_s: float) -> ReplyT:

@@ -21,6 +21,7 @@ from runctl.node.directories import ROOT_DIRECTORY, resolve_node_directory
 from runctl.node.files import raise_descriptor_limit
 from runctl.node.memory import release_freed_memory
 from runctl.transport.tcp import FrontendNetwork, TcpNetwork
+from runctl.transport.timers import derive_timer_phase
 
 DAEMON_MODULES = {
     NodeKind.CONTROLLER: "runctl.controller.daemon",
@@ -52,16 +53,20 @@ def build_context(
     if node.disk.path != DEFAULT_DISK_PATH and not directory.parent.is_dir():
         raise SystemExit(f"the disk path={directory.parent} is not a directory; mount the disk and create it")
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    incarnation = Incarnation(secrets.randbits(63))
+    phase_s = derive_timer_phase(incarnation)
     return NodeContext(
         node=node,
         spec=spec,
         directory=directory,
         credentials_directory=credentials_directory,
-        incarnation=Incarnation(secrets.randbits(63)),
+        incarnation=incarnation,
         pid=os.getpid(),
-        network=TcpNetwork(read_keys(credentials_directory / CLUSTER_KEY_FILE)),
+        network=TcpNetwork(read_keys(credentials_directory / CLUSTER_KEY_FILE), timer_phase_s=phase_s),
         frontend_network=FrontendNetwork(
-            read_keys(credentials_directory / FRONTEND_KEY_FILE), is_relay=node.kind is NodeKind.READOUT
+            read_keys(credentials_directory / FRONTEND_KEY_FILE),
+            is_relay=node.kind is NodeKind.READOUT,
+            timer_phase_s=phase_s,
         ),
     )
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 import socket
 import weakref
 from collections import deque
@@ -284,13 +285,13 @@ class TcpNetwork:
 
     protocol_version = DAEMON_PROTOCOL_VERSION
 
-    def __init__(self, keys: Sequence[bytes], *, is_relay: bool = False) -> None:
+    def __init__(self, keys: Sequence[bytes], *, is_relay: bool = False, timer_phase_s: float | None = None) -> None:
         """A relay passes bulk data on: it receives into memory files, which it sends without a copy or pacing."""
         self._keys = list(keys)
         self._is_relay = is_relay
         self._scratch = memoryview(bytearray(SCRATCH_BYTES))
         self._threads = ThreadPool(MAX_THREAD_COUNT, "transport")
-        self._timers = SharedTimers()
+        self._timers = SharedTimers(random.random() if timer_phase_s is None else timer_phase_s)
         self._senders: dict[Address, UdpSender] = {}
 
     async def connect(self, address: Address, router: Router | None = None) -> TcpConnection:

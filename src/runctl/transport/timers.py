@@ -5,25 +5,29 @@ those checks woke it more often than anything else between runs.
 """
 
 import asyncio
-import os
 from collections.abc import Callable
 
 # The golden ratio spreads the phases of consecutive integers evenly.
 PHASE_STEP = 0.618034
 
 
+def derive_timer_phase(incarnation: int) -> float:
+    """Return the time at which all periodic timers of a process are due. Processes differ, which evens out the load."""
+    return incarnation % 1_000_000 / 1000
+
+
 class SharedTimers:
-    def __init__(self) -> None:
-        self._pid = os.getpid()
+    def __init__(self, phase_s: float) -> None:
+        self._phase_s = phase_s
         self._callbacks: dict[tuple[asyncio.AbstractEventLoop, float], list[Callable[[], None]]] = {}
 
     def schedule_callback(self, callback: Callable[[], None], interval_s: float, group_index: int) -> float:
         """Call `callback` once, in 0.5 to 1.5 times `interval_s`, and return that time.
 
-        Each `group_index` of each process has its own phase. A callback that schedules itself runs every `interval_s`.
+        Each `group_index` has its own phase. A callback that schedules itself runs every `interval_s`.
         """
         loop = asyncio.get_running_loop()
-        phase = (self._pid + group_index) * PHASE_STEP % 1
+        phase = (self._phase_s / interval_s + group_index * PHASE_STEP) % 1
         due_time = (round(loop.time() / interval_s - phase) + 1 + phase) * interval_s
         if (loop, due_time) not in self._callbacks:
             self._callbacks[loop, due_time] = []
