@@ -61,10 +61,13 @@ class ReplyChecker:
 
     def get_slot_fault(self, slot: SlotSpec, now: float) -> FrontendFault | None:
         """Return a fault that blocks reading, if there is one."""
-        faults = [self.fault, *(self._streams[slot.slot, stream].get_fault(now) for stream in slot.streams)]
+        faults = [self.fault] if self.fault else []
+        for stream in slot.streams:
+            if fault := self._streams[slot.slot, stream].get_fault(now):
+                faults.append(fault)
         if now - self._late_time < FAULT_HOLD_S:
             faults.append(FrontendFault.LATENCY)
-        return max(filter(None, faults), key=lambda fault: fault.blocks_reading, default=None)
+        return max(faults, key=lambda fault: fault.blocks_reading) if faults else None
 
     def plan_probes(
         self, slots: Iterable[SlotSpec], reads: list[RingRead], geometry: RingGeometry, now: float

@@ -88,9 +88,12 @@ def estimate_completions(nodes: Mapping[str, NodeStatus], waits_s: Mapping[str, 
     node answers its probes at once. So a node that has not been tried is credited with the best transfer time of
     those that have.
     """
-    best_transfer_s = min([node.transfer_s for node in nodes.values() if node.has_recent_append(now)], default=0.0)
+    stale_time = now - SAMPLE_LIFETIME_S
+    best_transfer_s = min([node.transfer_s for node in nodes.values() if node.append_time > stale_time], default=0.0)
     completions_s = {}
     for name, node in nodes.items():
-        transfer_s = node.transfer_s if node.has_recent_append(now) else max(best_transfer_s, node.round_trip_s)
-        completions_s[name] = max(transfer_s + node.disk_s, waits_s.get(name, 0.0))
+        transfer_s = node.transfer_s if node.append_time > stale_time else max(best_transfer_s, node.round_trip_s)
+        completions_s[name] = transfer_s + node.disk_s
+    for name, wait_s in waits_s.items():
+        completions_s[name] = max(completions_s[name], wait_s)
     return completions_s

@@ -25,6 +25,23 @@ class CopysetChoice(NamedTuple):
     time: float
 
 
+class NodesetState(NamedTuple):
+    working_replicas: list[StorageReplica]
+    has_copyset: bool
+    min_priority: Priority
+    # What an append to the best copyset takes however small it is, or 0 without a copyset.
+    latency_s: float
+
+
+def assess_nodeset(lease: Lease, nodes: Mapping[str, NodeStatus]) -> NodesetState:
+    working, has_copyset = list_working_replicas(lease, nodes), has_working_copyset(lease, nodes)
+    # A sync may have to wait for the previous one. Round trips do not count: on a saturated link they grow with the
+    # window, which would then grow with them.
+    latencies_s = {replica.node: 2 * nodes[replica.node].sync_latency_s for replica in working}
+    latency_s = find_best_duration(working, lease.replica_count, latencies_s) if has_copyset else 0.0
+    return NodesetState(working, has_copyset, find_min_priority(lease, nodes), latency_s)
+
+
 def list_usable_replicas(lease: Lease, nodes: Mapping[str, NodeStatus]) -> list[StorageReplica]:
     return [replica for replica in lease.nodeset if nodes[replica.node].boot_id == replica.boot_id]
 

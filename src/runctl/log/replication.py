@@ -9,15 +9,17 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
+from operator import attrgetter
 
 from runctl.log.completion import NodeStatus, estimate_completions
 from runctl.log.copysets import (
     CopysetChoice,
+    NodesetState,
+    assess_nodeset,
     choose_copyset,
     find_best_duration,
     is_clearly_slower,
     is_responsive,
-    list_working_replicas,
     select_targets,
 )
 from runctl.log.window import SaveWindow
@@ -46,6 +48,8 @@ PROBE_INTERVAL_S = 2.0
 MAX_MESSAGE_BYTES = 4 * 2**20
 
 Nodeset = tuple[StorageReplica, ...]
+# All that `assess_nodeset` reads of a node.
+_get_assessed_fields = attrgetter("boot_id", "min_priority", "is_stalled", "sync_latency_s")
 
 
 @dataclass(eq=False, slots=True)
@@ -80,9 +84,14 @@ class Replicator:
         self._probe_times: dict[str, float] = {}
         self._overdue_times: dict[str, float] = {}
         self._silence_timers: dict[str, asyncio.TimerHandle] = {}
+        # It starts the timers of the nodes that have not answered by then. Normally all have.
+        self._first_check_timer: asyncio.TimerHandle | None = None
         # One lease for each nodeset in use.
         self._leases: dict[Nodeset, Lease] = {}
         self._choices: dict[tuple[Nodeset, Priority], CopysetChoice] = {}
+        # The result of `assess_nodesets`, and the nodes' fields from which it was computed.
+        self._nodeset_states: dict[Nodeset, NodesetState] = {}
+        self._assessed_fields: list[object] | None = None
         self.jitter = JitterEstimator()
         self.window = SaveWindow()
         # Earlier ticks have little headroom.
@@ -94,6 +103,7 @@ class Replicator:
         """Every node of every nodeset is kept connected, so that no failover has to dial."""
         self.writers = writers
         self._leases = {writer.lease.nodeset: writer.lease for writer in writers}
+        self._assessed_fields = None
         self._choices = {key: choice for key, choice in self._choices.items() if key[0] in self._leases}
         replicas = dict.fromkeys(replica for nodeset in self._leases for replica in nodeset)
         names = [replica.node for replica in replicas] + [name for name, sent in self._pending_by_node.items() if sent]
@@ -107,26 +117,39 @@ class Replicator:
     def get_connection(self, name: str) -> Connection | None:
         return self._connections.get_connection(name)
 
+    def assess_nodesets(self) -> Mapping[Nodeset, NodesetState]:
+        fields: list[object] = list(map(_get_assessed_fields, self.nodes.values()))
+        if fields != self._assessed_fields:
+            self._assessed_fields = fields
+            self._nodeset_states = {key: assess_nodeset(lease, self.nodes) for key, lease in self._leases.items()}
+        return self._nodeset_states
+
     def refresh_nodes(self) -> None:
         """Call this periodically."""
         now = self._loop.time()
+        waits_s = self._measure_waits(now)
         for name, node in self.nodes.items():
-            silent_s = now - max(self._get_oldest_send_time(name, now), node.progress_time)
+            silent_s = min(waits_s[name], now - node.progress_time) if name in waits_s else 0.0
             node.is_stalled = silent_s > STALL_TIMEOUT_S
             if self._needs_probe(node, silent_s, now):
                 self._probe_node(name)
-        # A sync may have to wait for the previous one. Round trips do not count: on a saturated link they grow with
-        # the window, which would then grow with them.
-        latencies_s = {name: 2 * node.sync_latency_s for name, node in self.nodes.items()}
-        self.window.latency_s = self._find_slowest_nodeset(latencies_s)
+        self.window.latency_s = max([state.latency_s for state in self.assess_nodesets().values()], default=0.0)
 
     def estimate_append_duration(self) -> float:
-        """Return how long a batch would take on the best copyset."""
-        return self._find_slowest_nodeset(self._estimate_completions(self._loop.time()))
+        """Return how long a batch would take on the best copyset of the slowest working nodeset."""
+        completions_s = self._estimate_completions(self._loop.time())
+        durations_s = [
+            find_best_duration(state.working_replicas, self._leases[nodeset].replica_count, completions_s)
+            for nodeset, state in self.assess_nodesets().items()
+            if state.has_copyset
+        ]
+        return max(durations_s, default=0.0)
 
     def list_unreachable_nodes(self) -> list[str]:
-        names = {replica.node for nodeset in self._leases for replica in nodeset}
-        return sorted(name for name in names if self.nodes[name].boot_id is None or self.nodes[name].is_stalled)
+        names = {name for name, node in self.nodes.items() if node.boot_id is None or node.is_stalled}
+        if not names:
+            return []
+        return sorted(names & {replica.node for nodeset in self._leases for replica in nodeset})
 
     def list_late_nodes(self) -> list[str]:
         """Return the nodes that this process avoids, because a copyset of the same nodeset is clearly faster.
@@ -135,11 +158,14 @@ class Replicator:
         """
         now = self._loop.time()
         completions_s, jitter_s = self._estimate_completions(now), self.jitter.get_allowance(now)
+        has_slow_node = is_clearly_slower(max(completions_s.values(), default=0.0), 0.0, jitter_s)
         names = set()
-        for lease in self._leases.values():
-            working = list_working_replicas(lease, self.nodes)
-            best_s = find_best_duration(working, lease.replica_count, completions_s)
-            for replica in lease.nodeset:
+        for nodeset, state in self.assess_nodesets().items():
+            working = state.working_replicas
+            if len(working) == len(nodeset) and not has_slow_node:
+                continue
+            best_s = find_best_duration(working, self._leases[nodeset].replica_count, completions_s)
+            for replica in nodeset:
                 is_slow = best_s < jitter_s and is_clearly_slower(completions_s[replica.node], best_s, jitter_s)
                 if working and (is_slow or replica not in working):
                     names.add(replica.node)
@@ -165,22 +191,16 @@ class Replicator:
             self._is_flush_scheduled = True
             self._loop.call_soon(self._flush_batches)
 
-    def _get_oldest_send_time(self, name: str, now: float) -> float:
-        """Return when the node's oldest unanswered append or probe was sent, or `now` if there is none."""
-        oldest = next(iter(self._pending_by_node[name]), None)
-        return min(oldest.send_time if oldest else now, self._probe_times.get(name, now))
+    def _measure_waits(self, now: float) -> dict[str, float]:
+        """Return the age of the oldest unanswered append or probe of each node that has one."""
+        waits_s = {name: now - send_time for name, send_time in self._probe_times.items()}
+        for name, appends in self._pending_by_node.items():
+            if appends:
+                waits_s[name] = max(now - next(iter(appends)).send_time, waits_s.get(name, 0.0))
+        return waits_s
 
     def _estimate_completions(self, now: float) -> dict[str, float]:
-        waits_s = {name: now - self._get_oldest_send_time(name, now) for name in self.nodes}
-        return estimate_completions(self.nodes, waits_s, now)
-
-    def _find_slowest_nodeset(self, durations_s: Mapping[str, float]) -> float:
-        """Return the longest duration that the best copyset of any working nodeset has."""
-        best_durations_s = [
-            find_best_duration(list_working_replicas(lease, self.nodes), lease.replica_count, durations_s)
-            for lease in self._leases.values()
-        ]
-        return max(filter(math.isfinite, best_durations_s), default=0.0)
+        return estimate_completions(self.nodes, self._measure_waits(now), now)
 
     def _flush_batches(self) -> None:
         self._is_flush_scheduled = False
@@ -195,7 +215,8 @@ class Replicator:
         message_sizes: defaultdict[StorageReplica, int] = defaultdict(int)
         for batch in self._list_sendable_batches(batches, window_bytes):
             choice = self._choices[batch.lease.nodeset, batch.priority]
-            for replica in self._select_batch_targets(batch, choice, now):
+            is_new = not batch.synced_replicas and batch not in self._pending_by_batch
+            for replica in choice.copyset if is_new else self._select_batch_targets(batch, choice, now):
                 messages[replica].append(batch)
                 message_sizes[replica] += batch.byte_count
                 if message_sizes[replica] >= max_message_bytes:
@@ -279,7 +300,23 @@ class Replicator:
         request = Append(entries, is_urgent=self._is_urgent(batches[0]))
         connection.call(request, CALL_TIMEOUT_S).add_done_callback(partial(self._handle_reply, pending))
         if replica.node not in self._silence_timers:
-            self._check_silence(replica.node)
+            self._watch_silence(replica.node)
+
+    def _watch_silence(self, name: str) -> None:
+        """Call this when the node's deadline may have changed. No check is due before half of the least allowance."""
+        if name in self._silence_timers:
+            self._check_silence(name)
+        elif self._pending_by_node[name] and self._first_check_timer is None:
+            self._first_check_timer = self._loop.call_later(self.jitter.min_allowance_s / 2, self._start_silence_timers)
+        elif self._first_check_timer and not self._pending_by_batch:
+            self._first_check_timer.cancel()
+            self._first_check_timer = None
+
+    def _start_silence_timers(self) -> None:
+        self._first_check_timer = None
+        for name, appends in list(self._pending_by_node.items()):
+            if appends and name not in self._silence_timers:
+                self._check_silence(name)
 
     def _check_silence(self, name: str) -> None:
         """Probe a silent node halfway to its deadline, and mark it as overdue at the deadline.
@@ -336,7 +373,7 @@ class Replicator:
             self._apply_results(pending, call.result(), now)
             if self._has_unsent_batches:
                 self.schedule_flush()
-        self._check_silence(name)
+        self._watch_silence(name)
 
     def _record_false_alarm(self, name: str, now: float) -> None:
         """Call this when the node has made progress."""
@@ -368,7 +405,7 @@ class Replicator:
                 # link is not what delays the other node.
                 interval_s = min(self.nodes[replica.node].peak_interval_s, now - other.send_time)
                 other.partner_time, other.partner_interval_s = now, interval_s
-                self._check_silence(other.replica.node)
+                self._watch_silence(other.replica.node)
 
     def _handle_connection_change(self, name: str) -> None:
         self.nodes[name] = NodeStatus(min_priority=self.nodes[name].min_priority)

@@ -18,6 +18,7 @@ class LogRequest:
         self, schedule: Schedule, slot: SlotSpec, stream: Stream, ring_depth_ticks: int, grid_ticks: int
     ) -> None:
         self._windows = [window for window in schedule.windows if window.covers_stream(slot, stream)]
+        self._windows.sort(key=lambda window: window.accepted_tick)
         self._ring_depth_ticks = ring_depth_ticks
         self._grid_ticks = grid_ticks
         self.ranges = compute_requested_ranges(schedule, slot, stream)
@@ -52,8 +53,10 @@ class LogRequest:
 
     def find_accepted_tick(self, tick: Tick) -> Tick:
         """Return when `tick` was first requested."""
-        windows = [window for window in self._windows if window.start_tick <= tick < window.stop_tick]
-        return min([window.accepted_tick for window in windows], default=tick)
+        for window in self._windows:
+            if window.start_tick <= tick < window.stop_tick:
+                return window.accepted_tick
+        return tick
 
     def measure_lag(self, unsaved_tick: Tick, present_tick: Tick) -> tuple[int, int]:
         """Return the unsaved age and the ring headroom of `unsaved_tick`, in ticks."""

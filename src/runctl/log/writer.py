@@ -60,18 +60,26 @@ class LogWriter:
         self._unavailable_ranges: list[TickRange] = []
         self.resave_ranges: list[TickRange] = []
         self.queue: dict[Batch, None] = {}
+        # The latest result of `list_unsaved_ranges`, which each flush needs several times, and what it derives from.
+        self._unsaved_ranges: list[TickRange] = []
+        self._unsaved_inputs: object = None
         # How many ticks this writer, and the others, were the first to save.
         self.own_tick_count = self.peer_tick_count = 0
 
     def count_queued_bytes(self) -> int:
-        return sum([batch.byte_count for batch in self.queue])
+        return sum([batch.byte_count for batch in self.queue]) if self.queue else 0
 
     def list_queued_ranges(self) -> list[TickRange]:
         return merge_ranges([batch.tick_range for batch in self.queue]) if self.queue else []
 
     def list_unsaved_ranges(self, requested: list[TickRange]) -> list[TickRange]:
         """Return the ticks of `requested` that are neither saved nor lost. They may be queued."""
-        return requested and subtract_ranges(requested, self.saved_ranges + list_gap_ranges(self.losses))
+        if not requested:
+            return []
+        if (inputs := (requested, self.saved_ranges, self.losses)) != self._unsaved_inputs:
+            decided = self.saved_ranges + list_gap_ranges(self.losses) if self.losses else self.saved_ranges
+            self._unsaved_inputs, self._unsaved_ranges = inputs, subtract_ranges(requested, decided)
+        return self._unsaved_ranges
 
     def set_lease(self, lease: Lease, first_tick: Tick, saved_ranges: Iterable[TickRange] = ()) -> None:
         """Queued data is sent again if it belongs to another epoch."""
@@ -106,7 +114,9 @@ class LogWriter:
         whole = chunks[0].start_tick, chunks[-1].end_tick
         duplicates = self.resave_ranges and clip_ranges(self.resave_ranges, *whole)
         for tick_range in subtract_ranges([whole], self.saved_ranges) + duplicates:
-            parts = filter(None, (clip_chunk(chunk, *tick_range) for chunk in chunks))
+            parts = (
+                chunks if tick_range == whole else filter(None, (clip_chunk(chunk, *tick_range) for chunk in chunks))
+            )
             if stamped := [replace(part, epoch=self.lease.epoch) for part in parts]:
                 bounds, size = (stamped[0].start_tick, stamped[-1].end_tick), sum([len(part.data) for part in stamped])
                 batch = Batch(self, self.lease, stamped, priority, bounds, size, tick_range in duplicates, claim_time)

@@ -97,7 +97,10 @@ def intersect_ranges(ranges: Sequence[TickRange], others: Iterable[TickRange]) -
 
 
 def count_ticks(ranges: Iterable[TickRange]) -> int:
-    return sum(end - start for start, end in ranges)
+    tick_count = 0
+    for start, end in ranges:
+        tick_count += end - start
+    return tick_count
 
 
 class TickInterval(Protocol):

@@ -9,6 +9,7 @@ it is overdue. A wrong guess costs only duplicate bytes.
 import math
 from collections.abc import Iterable
 from itertools import groupby
+from operator import attrgetter
 
 from runctl.frontend.client import READ_TIMEOUT_S
 from runctl.log.requests import LogRequest
@@ -63,6 +64,9 @@ MAX_RESCUED_BYTES = 2 * 2**20
 HELP_HOLD_S = 1.5
 BLOCKED_STATES = (CaptureState.FRONTEND_UNREACHABLE, CaptureState.STORAGE_UNREACHABLE)
 
+_get_queue = attrgetter("queue")
+_get_gap_reason = attrgetter("gap_reason")
+
 
 class SlotCapture:
     def __init__(self, slot: AssignedSlot, lease: Lease) -> None:
@@ -92,6 +96,8 @@ class SlotCapture:
         # The latest report of each other writer that is saving.
         self._peer_reports: dict[str, SlotProgress] = {}
         self._unmerged_reports: dict[str, SlotProgress] = {}
+        # Whether a writer that precedes this one says that it is saving, and the highest unsaved age in their reports.
+        self.is_preceded, self._peer_age_s = False, -math.inf
         # The declared rate of each stream until it has been read, and then the measured one.
         declared_rates = {Stream.RAW: slot.spec.raw_bytes_per_s, Stream.REDUCED: slot.spec.reduced_bytes_per_s}
         self._bytes_per_tick = {stream: max(1, declared_rates[stream]) / TICKS_PER_SECOND for stream in self.writers}
@@ -109,6 +115,7 @@ class SlotCapture:
             if other.writer and other is not lease
         }
         self._peer_reports = {node: report for node, report in self._peer_reports.items() if node in self.peers}
+        self._summarize_peer_reports()
         for stream, writer in self.writers.items():
             writer.set_lease(lease, slot.first_ticks[stream], slot.saved_ranges[stream])
             writer.set_unavailable_ranges(slot.unavailable_ranges.get(stream, []))
@@ -124,18 +131,23 @@ class SlotCapture:
         """None means that the writer on `node` is silent, or is not saving this slot."""
         if report is None:
             self._peer_reports.pop(node, None)
-            return
-        # Reports are cumulative, so an idle standby needs only the last.
-        self._peer_reports[node] = self._unmerged_reports[node] = report
-        if self._has_queued_data():
-            self.merge_peer_reports()
+        else:
+            # Reports are cumulative, so an idle standby needs only the last.
+            self._peer_reports[node] = self._unmerged_reports[node] = report
+            if self._has_queued_data():
+                self.merge_peer_reports()
+        self._summarize_peer_reports()
+
+    def _summarize_peer_reports(self) -> None:
+        self.is_preceded, self._peer_age_s = False, -math.inf
+        for node, report in self._peer_reports.items():
+            self._peer_age_s = max(self._peer_age_s, report.unsaved_age_s)
+            if self.peers.get(node) and report.state in WORKING_STATES:
+                self.is_preceded = True
 
     @property
-    def is_preceded(self) -> bool:
-        """Whether a writer that precedes this one says that it is saving."""
-        return bool(self._peer_reports) and any(
-            self.peers.get(node) and report.state in WORKING_STATES for node, report in self._peer_reports.items()
-        )
+    def has_saving_peer(self) -> bool:
+        return bool(self._peer_reports)
 
     @property
     def is_saving(self) -> bool:
@@ -175,12 +187,14 @@ class SlotCapture:
 
     def has_late_peer(self, age_s: float) -> bool:
         """Return whether another writer reports ticks that have been unsaved for `age_s`."""
-        return any(report.unsaved_age_s >= age_s for report in self._peer_reports.values())
+        return self._peer_age_s >= age_s
 
     def count_claimed_bytes(self) -> float:
         return sum(map(self._count_log_claims, self.writers.values())) if self.has_claims else 0.0
 
     def measure_claim_age(self, now: float) -> float:
+        if not self.has_claims:
+            return 0.0
         times = [batch.claim_time for writer in self.writers.values() for batch in writer.queue]
         return now - min([now, *times, *self.reads.values()])
 
@@ -243,7 +257,7 @@ class SlotCapture:
         """Take the consecutive `chunks` that a front-end has returned."""
         self.merge_peer_reports()
         writer = self.writers[stream]
-        for reason, group in groupby(chunks, key=lambda chunk: chunk.gap_reason):
+        for reason, group in groupby(chunks, key=_get_gap_reason):
             run = list(group)
             start_tick, end_tick = run[0].start_tick, run[-1].end_tick
             if reason:
@@ -264,7 +278,7 @@ class SlotCapture:
         state = CaptureState.FRONTEND_UNREACHABLE if was_frontend_down else self.state
         self.merge_peer_reports()
         for stream, writer in self.writers.items():
-            expired = writer.list_unsaved_ranges(clip_ranges(self._requests[stream].ranges, MIN_TICK, oldest_tick))
+            expired = clip_ranges(writer.list_unsaved_ranges(self._requests[stream].ranges), MIN_TICK, oldest_tick)
             if expired and (lost := subtract_ranges(expired, self._list_held_ranges(writer))):
                 unsavable = self._requests[stream].list_unsavable_ranges(state, self.min_priority)
                 if self._is_silence_incidental(stream, lost[0][0]):
@@ -297,7 +311,7 @@ class SlotCapture:
         """`lag` is the result of `update_statistics`. Without it, the progress has the current unsaved age."""
         streams = []
         for stream, writer in self.writers.items():
-            reads = sorted(self._list_read_ranges(stream))
+            reads = sorted(self._list_read_ranges(stream)) if self.reads else None
             reading = (reads[0][0], reads[-1][1]) if reads else None
             bytes_per_s = round(self.statistics.bytes_per_s[stream])
             streams.append(
@@ -345,7 +359,7 @@ class SlotCapture:
         return self.frontend_silence_s < self._measure_age(stream, lost_tick, expiry_tick) / 2
 
     def _has_queued_data(self) -> bool:
-        return any(writer.queue for writer in self.writers.values())
+        return any(map(_get_queue, self.writers.values()))
 
     def merge_peer_reports(self) -> None:
         while self._unmerged_reports:
@@ -355,12 +369,16 @@ class SlotCapture:
 
     def _record_shares(self, now: float) -> None:
         for stream, writer in self.writers.items():
+            if not writer.own_tick_count and not writer.peer_tick_count:
+                continue
             size = self._bytes_per_tick[stream]
             self.statistics.record_shares(size * writer.own_tick_count, size * writer.peer_tick_count, now)
             writer.own_tick_count = writer.peer_tick_count = 0
 
     def _count_log_claims(self, writer: LogWriter) -> float:
         """Return the bytes of one log that are being read or are queued."""
+        if not self.reads:
+            return writer.count_queued_bytes()
         return writer.count_queued_bytes() + sum(
             [read.byte_count for read in self.reads if read.stream is writer.stream]
         )
@@ -385,6 +403,11 @@ class SlotCapture:
         """Ticks whose storage nodes are all down are saved again by the leading writer, once it has no backlog."""
         if not unsaved and not writer.resave_ranges:
             return None
+        if (
+            not (writer.resave_ranges or writer.queue or self.reads or self._peer_reports)
+            and unsaved[0][0] >= oldest_tick
+        ):
+            return unsaved[0]
         own_claims = writer.list_queued_ranges() + self._list_read_ranges(writer.stream)
         peer_claims = self._list_peer_claims(writer.stream, present_tick, pace.claim_timeout_s)
         excluded = [(MIN_TICK, oldest_tick), *own_claims, *peer_claims]

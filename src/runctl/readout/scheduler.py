@@ -8,6 +8,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from runctl.frontend.client import FrontendClient
 from runctl.log.replication import MAX_MESSAGE_BYTES, Replicator
@@ -42,6 +43,12 @@ CLAIM_TAKEOVER_FACTOR = 2
 STALLED_CLAIM_FACTOR = 2
 # For this long, the duration of the last saved claim is evidence of the process's speed.
 CLAIM_SAMPLE_LIFETIME_S = 2.0
+# For a slot that no other writer is saving, there is nobody to compare with.
+UNSHARED_PACE = Pace(0.0, 0.0)
+
+_get_is_preceded = attrgetter("is_preceded")
+_get_reads = attrgetter("reads")
+_get_backlog_ticks = attrgetter("backlog_ticks")
 
 
 @dataclass(eq=False)
@@ -87,7 +94,7 @@ class ReadScheduler:
 
     @property
     def is_reading(self) -> bool:
-        return any(capture.reads for capture in self._captures.values())
+        return any(map(_get_reads, self._captures.values()))
 
     def get_frontend(self, capture: SlotCapture) -> FrontendClient:
         return self._sources[capture.spec.frontend].client
@@ -149,21 +156,21 @@ class ReadScheduler:
         )
 
     def _continue_backlogs(self) -> None:
-        if any(capture.backlog_ticks for capture in self._captures.values()):
+        if any(map(_get_backlog_ticks, self._captures.values())):
             self._pass_requested.notify()
 
     def _run_pass(self, is_poll: bool, now: float) -> None:
         spare_slot_count = self._admit_leading_slots()
         demands = self._collect_demands(is_poll, now)
-        own = [demand for demand in demands if not demand.is_help]
-        own_ticks = [demand.start_tick for demand in own if not self._captures[demand.slot].is_blocked]
-        helped_slots = [
-            slot
-            for slot, capture in self._captures.items()
-            if (capture.is_recently_read(now) or capture.has_claims) and capture.is_preceded
-        ]
-        others = [demand for demand in demands if demand.is_help]
-        demands = own + select_help(others, min(own_ticks, default=MAX_TICK), helped_slots, spare_slot_count)
+        if others := [demand for demand in demands if demand.is_help]:
+            own = [demand for demand in demands if not demand.is_help]
+            own_ticks = [demand.start_tick for demand in own if not self._captures[demand.slot].is_blocked]
+            helped_slots = [
+                slot
+                for slot, capture in self._captures.items()
+                if (capture.is_recently_read(now) or capture.has_claims) and capture.is_preceded
+            ]
+            demands = own + select_help(others, min(own_ticks, default=MAX_TICK), helped_slots, spare_slot_count)
         for demand in demands:
             self._captures[demand.slot].backlog_ticks[demand.stream] = demand.start_tick
         grants = self._grant_demands(demands, now)
@@ -216,19 +223,22 @@ class ReadScheduler:
         checks_standbys = is_poll and now - self._standby_check_time > STANDBY_CHECK_INTERVAL_S - JITTER_S
         if checks_standbys:
             self._standby_check_time = now
-        pace, demands = self._measure_pace(now), []
+        pace, demands = None, []
         for source in self._sources.values():
-            present_tick, expired_tick = source.client.get_present_tick(), source.client.get_expired_tick()
-            source_pace = Pace(pace.help_delay_s + source.lag_s, pace.claim_timeout_s)
+            ticks = None
             for capture in source.captures:
-                backlog_streams = set(capture.backlog_ticks)
+                backlog_ticks = capture.backlog_ticks
                 is_polled = checks_standbys or (is_poll and (capture.is_saving or capture.has_late_peer(HELP_DELAY_S)))
-                if is_polled or backlog_streams:
-                    demands += [
-                        demand
-                        for demand in capture.list_demands(present_tick, expired_tick, source_pace, now)
-                        if is_poll or demand.stream in backlog_streams
-                    ]
+                if not is_polled and not backlog_ticks:
+                    continue
+                ticks = ticks or (source.client.get_present_tick(), source.client.get_expired_tick())
+                slot_pace = UNSHARED_PACE
+                if capture.has_saving_peer:
+                    pace = pace or self._measure_pace(now)
+                    slot_pace = Pace(pace.help_delay_s + source.lag_s, pace.claim_timeout_s)
+                for demand in capture.list_demands(*ticks, slot_pace, now):
+                    if is_poll or demand.stream in backlog_ticks:
+                        demands.append(demand)
         return demands
 
     def _measure_pace(self, now: float) -> Pace:
@@ -311,7 +321,7 @@ class ReadScheduler:
         """A request without reads still shows the front-end's clock and faults."""
         if source.reply_sizes or not source.captures:
             return False
-        is_standby = all(capture.is_preceded for capture in source.captures)
+        is_standby = all(map(_get_is_preceded, source.captures))
         return not is_standby or now - source.client.reply_time >= STANDBY_PROBE_INTERVAL_S
 
     def _start_read(self, source: FrontendSource, grants: list[Demand], now: float) -> None:

@@ -4,9 +4,9 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from operator import attrgetter
 
 from runctl.frontend.client import FrontendClient
-from runctl.log.copysets import find_min_priority, has_working_copyset
 from runctl.log.replication import Replicator
 from runctl.log.writer import Batch
 from runctl.model.extents import Extent
@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 # How long one front-end's data waits for the others', so that they share an append.
 FLUSH_COALESCING_S = 0.005
+
+_get_queue = attrgetter("queue")
 
 
 class CaptureSet:
@@ -114,13 +116,10 @@ class CaptureSet:
         )
 
     def refresh_states(self) -> None:
-        nodes, leases = self._replicator.nodes, {other.lease.nodeset: other.lease for other in self.captures.values()}
-        storage_states = {
-            nodeset: (find_min_priority(lease, nodes), has_working_copyset(lease, nodes))
-            for nodeset, lease in leases.items()
-        }
+        nodeset_states = self._replicator.assess_nodesets()
         for capture in self.captures.values():
-            capture.min_priority, has_copyset = storage_states[capture.lease.nodeset]
+            storage = nodeset_states[capture.lease.nodeset]
+            capture.min_priority = storage.min_priority
             frontend = self.scheduler.get_frontend(capture)
             capture.frontend_fault = frontend.get_slot_fault(capture.spec)
             capture.frontend_silence_s = (
@@ -128,7 +127,7 @@ class CaptureSet:
             )
             if capture.frontend_fault and capture.frontend_fault.blocks_reading:
                 state = CaptureState.FRONTEND_UNREACHABLE
-            elif not has_copyset:
+            elif not storage.has_copyset:
                 state = CaptureState.STORAGE_UNREACHABLE
             elif capture.lacks_capacity:
                 state = CaptureState.NO_CAPACITY
@@ -215,7 +214,7 @@ class CaptureSet:
             self.scheduler.record_save(batch)
             if capture.record_save(batch, self.scheduler.get_frontend(capture).get_present_tick()):
                 self.changed.notify()
-            if not any(writer.queue for writer in self._replicator.writers):
+            if not any(map(_get_queue, self._replicator.writers)):
                 self.peers.request_report(min_interval_s=self._link.timing.flush_interval_s / 2)
 
     def _handle_stale_epoch(self, batch: Batch) -> None:
@@ -228,11 +227,12 @@ class CaptureSet:
             self._index_captures()
 
     def _list_peer_progress(self) -> Iterator[tuple[Iterable[str], SlotProgress]]:
+        now, present_tick = self._loop.time(), None
         for capture in self.captures.values():
             if capture.is_saving:
                 capture.has_unreported_extent = False
-                present_tick = self.scheduler.get_frontend(capture).get_present_tick()
-                yield capture.peers, capture.build_progress(self._loop.time(), report_tick=present_tick)
+                present_tick = present_tick or self.scheduler.get_frontend(capture).get_present_tick()
+                yield capture.peers, capture.build_progress(now, report_tick=present_tick)
 
     def _apply_peer_report(self, report: PeerReport) -> None:
         slots = {progress.slot: progress for progress in report.slots}
