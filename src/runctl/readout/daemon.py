@@ -37,7 +37,7 @@ class Readout:
         self._group = asyncio.TaskGroup()
         router = Router()
         self._link = ControllerLink(context, router)
-        self._frontend_peers = PeerPool(context.frontend_network)
+        self._frontend_peers = PeerPool(context.frontend_network, Router(tolerates_idle_peers=True))
         self._clock = ProcessClock(context)
         self._schedule: Schedule | None = None
         self._alert_windows: list[Window] = []

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from operator import attrgetter
 
 from runctl.frontend.client import FrontendClient
-from runctl.log.replication import MAX_MESSAGE_BYTES, Replicator
+from runctl.log.replication import MAX_MESSAGE_BYTES, PROBE_INTERVAL_S, Replicator
 from runctl.log.writer import Batch
 from runctl.model.chunks import split_chunks
 from runctl.model.identifiers import Address, SlotId
@@ -32,9 +32,8 @@ MIN_STRIPED_REPLY_BYTES = MAX_REPLY_BYTES // 4
 MAX_CONNECTION_COUNT = 6
 # A read allows this multiple of its expected size, so that an uneven rate seldom cuts it short.
 READ_SIZE_MARGIN = 1.5
-# An idle standby checks this often that its owner misses nothing, and that its front-end answers.
+# An idle standby checks this often that its owner misses nothing.
 STANDBY_CHECK_INTERVAL_S = 0.5
-STANDBY_PROBE_INTERVAL_S = 1.25
 # A process counts as helped for this long after another writer has saved a part of one of its slots.
 HELP_MEMORY_S = 5.0
 # A writer takes over a claim only if that is this many times as old as its own claims become.
@@ -322,7 +321,7 @@ class ReadScheduler:
         if source.reply_sizes or not source.captures:
             return False
         is_standby = all(map(_get_is_preceded, source.captures))
-        return not is_standby or now - source.client.reply_time >= STANDBY_PROBE_INTERVAL_S
+        return not is_standby or now - source.client.reply_time >= PROBE_INTERVAL_S
 
     def _start_read(self, source: FrontendSource, grants: list[Demand], now: float) -> None:
         """Send the first of `grants` that fit one reply. The others stay backlogs."""

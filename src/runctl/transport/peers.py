@@ -4,14 +4,15 @@ import asyncio
 
 from runctl.model.identifiers import Address
 from runctl.protocol.base import ReplyT, Request
-from runctl.transport.connection import Connection
+from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import UnreachableError
 from runctl.transport.network import Network
 
 
 class PeerPool:
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, router: Router | None = None) -> None:
         self._network = network
+        self._router = router
         self._connections: dict[Address, Connection] = {}
         self._dials: dict[Address, asyncio.Task[Connection | UnreachableError]] = {}
         self._parallel_pools: dict[int, PeerPool] = {}
@@ -19,7 +20,7 @@ class PeerPool:
     def get_parallel_pool(self, index: int) -> "PeerPool":
         """Return a pool with its own connections, which closes with this one. Index 0 is this pool."""
         if index and index not in self._parallel_pools:
-            self._parallel_pools[index] = PeerPool(self._network)
+            self._parallel_pools[index] = PeerPool(self._network, self._router)
         return self._parallel_pools.get(index, self)
 
     def get_partial_frame_time(self, address: Address) -> float:
@@ -68,7 +69,7 @@ class PeerPool:
 
     async def _dial(self, address: Address) -> Connection | UnreachableError:
         try:
-            self._connections[address] = await self._network.connect(address)
+            self._connections[address] = await self._network.connect(address, self._router)
             return self._connections[address]
         except UnreachableError as error:
             return error

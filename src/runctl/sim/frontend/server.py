@@ -133,7 +133,7 @@ class Rings:
 async def serve_frontend(frontend_directory: Path, credentials_directory: Path) -> None:
     plan = read_plan(frontend_directory)
     clock = open_clock(frontend_directory.parent)
-    router = Router()
+    router = Router(tolerates_idle_peers=True)
     # A process that cannot bind must leave no session in the ledger.
     await FrontendNetwork(read_keys(credentials_directory / FRONTEND_KEY_FILE), is_relay=True).listen(
         plan.address, router
