@@ -64,7 +64,6 @@ MAX_RESCUED_BYTES = 2 * 2**20
 HELP_HOLD_S = 1.5
 BLOCKED_STATES = (CaptureState.FRONTEND_UNREACHABLE, CaptureState.STORAGE_UNREACHABLE)
 
-_get_queue = attrgetter("queue")
 _get_gap_reason = attrgetter("gap_reason")
 
 
@@ -359,7 +358,11 @@ class SlotCapture:
         return self.frontend_silence_s < self._measure_age(stream, lost_tick, expiry_tick) / 2
 
     def _has_queued_data(self) -> bool:
-        return any(map(_get_queue, self.writers.values()))
+        # This runs several times per slot and flush, so it avoids a generator.
+        for writer in self.writers.values():  # noqa: SIM110
+            if writer.queue:
+                return True
+        return False
 
     def merge_peer_reports(self) -> None:
         while self._unmerged_reports:

@@ -6,10 +6,12 @@ socket has stalled for twice BLOCKING_TIMEOUT_S, so a stalled peer occupies none
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import select
 import socket
 import struct
+import termios
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -24,6 +26,7 @@ BLOCKING_TIMEOUT_S = 0.05
 LOW_WATER_BYTES = 2 * 2**20
 # The prefix of Linux's `struct tcp_info` that ends with `tcpi_last_data_recv`, in milliseconds.
 TCP_RECEIVE_AGE = struct.Struct("52xI")
+ZERO_INT = struct.pack("i", 0)
 NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
 
 ResultT = TypeVar("ResultT")
@@ -77,6 +80,9 @@ class SocketChannel:
     def set_low_water_mark(self, byte_count: int) -> None:
         """The socket counts as readable only with `byte_count` unread bytes, or once the peer has closed it."""
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+
+    def has_unread_bytes(self) -> bool:
+        return fcntl.ioctl(self._descriptor, termios.FIONREAD, ZERO_INT) != ZERO_INT
 
     def measure_receive_age(self) -> float:
         """Return the time since the kernel last received data, to within one tick of its clock."""

@@ -135,7 +135,7 @@ class TcpConnection(Connection):
             self._channel.set_low_water_mark(MAX_POLLED_BYTES if is_polled else 1)
 
     def poll_frames(self) -> None:
-        if not self.is_closed and not self._channel.is_receiving_in_thread:
+        if not self.is_closed and not self._channel.is_receiving_in_thread and self._channel.has_unread_bytes():
             self._handle_readable()
 
     def measure_receive_age(self) -> float:
