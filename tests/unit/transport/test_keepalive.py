@@ -3,7 +3,9 @@ import asyncio
 import pytest
 
 from runctl.protocol.base import Done
+from runctl.protocol.queries import GetHealth
 from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import UnreachableError
 from runctl.transport.frames import FrameKind
 from tests.simulation.virtual_loop import VirtualLoop
 
@@ -30,3 +32,15 @@ def test_only_an_unused_connection_notices_a_dead_peer_later(tolerates_idle_peer
         return loop.time() - start_time
 
     assert VirtualLoop().run_until_complete(measure_time_until_closed()) == pytest.approx(expected_s, abs=0.01)
+
+
+@pytest.mark.parametrize("timeout_s", [0.2, 1.0, 2.5])
+def test_call_expires_at_its_deadline_between_silence_checks(timeout_s):
+    async def measure_time_until_expired():
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        with pytest.raises(UnreachableError, match="no reply to GetHealth"):
+            await UnansweredConnection(Router()).call(GetHealth(), timeout_s)
+        return loop.time() - start_time
+
+    assert VirtualLoop().run_until_complete(measure_time_until_expired()) == pytest.approx(timeout_s)
