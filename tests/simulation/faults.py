@@ -128,6 +128,17 @@ def pause_control_plane(cluster):
     yield from zip(pause, cut_links(cluster, [STORE_HOST], list_hosts(cluster)), strict=True)
 
 
+def fail_controller_group(cluster):
+    """All run controllers fail, or all controllers of one cell, while the others and etcd work."""
+    names = cluster.list_controllers(cluster.random.choice([None, *cluster.spec.cell_ids]))
+    logger.info("the fault's targets are %s", names)
+    return cluster.random.choice([kill_nodes, pause_nodes])(cluster, names)
+
+
+def open_window_before_controller_group_fails(cluster):
+    return control_faults.open_window_before(cluster, fail_controller_group(cluster))
+
+
 def fail_rack_without_control_plane(cluster):
     fault = cluster.random.choice([lose_rack_power, lose_rack_power, isolate_server, kill_owner, fail_syncs])
     return zip(fault(cluster), pause_control_plane(cluster), strict=True)
@@ -166,8 +177,10 @@ def disturb_frontend_clock(cluster):
 
 
 def cut_frontend_links(cluster):
-    slots = cluster.random.sample(list(cluster.spec.slots_by_id), cluster.random.randint(1, 2))
-    return hold_frontend_fault(cluster, FaultKind.FRONTEND_LINK_DOWN, slots=slots)
+    address = cluster.random.choice(cluster.spec.slots).frontend
+    slots = [slot.slot for slot in cluster.spec.slots if slot.frontend == address]
+    cut_slots = cluster.random.sample(slots, cluster.random.randint(1, 2))
+    return hold_frontend_fault(cluster, FaultKind.FRONTEND_LINK_DOWN, address=address, slots=cut_slots)
 
 
 def pause_controller_and_kill_owner(cluster):
@@ -355,7 +368,11 @@ def wipe_disk_and_declare_lost(cluster):
 
 
 # One of these at a time must cost no data.
-WINDOW_OPENING_FAULTS = [open_window_before_control_outage, open_window_before_controller_overload]
+WINDOW_OPENING_FAULTS = [
+    open_window_before_control_outage,
+    open_window_before_controller_overload,
+    open_window_before_controller_group_fails,
+]
 TOLERATED_FAULTS = [
     kill_process,
     kill_owner,
@@ -382,6 +399,8 @@ TOLERATED_FAULTS = [
     overload_controllers,
     open_window_before_controller_overload,
     fail_rack_without_control_plane,
+    fail_controller_group,
+    open_window_before_controller_group_fails,
 ]
 ALL_FAULTS = [
     *TOLERATED_FAULTS,
@@ -404,6 +423,7 @@ ALL_FAULTS = [
 MIXTURES = {
     "alerts": [lose_store_quorum, isolate_server, cut_one_link, drop_store_replies, delay_packets, kill_owner],
     "health": [
+        fail_controller_group,
         disturb_frontend_clock,
         cut_frontend_links,
         slow_down_cpu,
@@ -414,6 +434,7 @@ MIXTURES = {
         delay_packets,
     ],
     "leadership": [
+        fail_controller_group,
         overload_controllers,
         open_window_before_control_outage,
         pause_controller_and_kill_owner,

@@ -7,8 +7,10 @@ from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import patch
 
+from runctl.controller.processes.trigger_readiness import TriggerReadiness
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.health import compute_health
+from runctl.model.live_time import ReadinessSummary
 from runctl.protocol.queries import GetHealth
 from runctl.transport.errors import TransportError
 from tests.simulation import scenario
@@ -60,3 +62,8 @@ def read_alarms(cluster):
 
 def restart_active_controllers(cluster, cells=CONTROLLER_KINDS):
     restart_nodes(cluster, [cluster.read_term(cell).node for cell in cells])
+
+
+def ignore_triggers(monkeypatch):
+    """Let only the slots decide the live time. The simulation has no API server, so no tick would be live."""
+    monkeypatch.setattr(TriggerReadiness, "build_summary", lambda _, present_tick: ReadinessSummary(present_tick, []))

@@ -31,7 +31,7 @@ from tests.simulation.clients import RecordingClients
 from tests.simulation.commands import Operator
 from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS, WINDOW_OPENING_FAULTS
 from tests.simulation.oracle import Oracle
-from tests.simulation.virtual_cluster import VirtualCluster, build_spec, scale_spec
+from tests.simulation.virtual_cluster import VirtualCluster, build_spec, replicate_cell, scale_spec
 from tests.simulation.virtual_loop import CURRENT_PROCESS, VirtualLoop
 from tests.support.headroom import assert_ring_headroom
 
@@ -45,6 +45,8 @@ MAX_TOLERATED_AGE_S = 5.0
 # A fragment's length, the wait for the owner's next flush, the standby delay, and a retry on the spare storage node.
 MAX_FAILOVER_AGE_S = 0.4
 LARGE_SLOT_COUNT = 300
+# Consecutive seeds cycle through these. The length is coprime with the periods of the other choices.
+CELL_COUNTS = (1, 2, 1, 2, 1, 3, 1)
 
 
 class Result(NamedTuple):
@@ -84,6 +86,12 @@ async def inject_overlapping_faults(cluster, faults):
             group.create_task(
                 hold_fault(cluster, random.choice(faults), random.choice([0.1, 1, 2.5, 5]) * random.random())
             )
+
+
+async def wait_until(is_done, timeout_s=SETTLE_TIMEOUT_S):
+    async with asyncio.timeout(timeout_s):
+        while not is_done():
+            await asyncio.sleep(0.02)
 
 
 async def wait_until_capturing(cluster, operator):
@@ -193,11 +201,14 @@ def run_seed(seed, faults=None, is_tolerated=None, mutate=None, headroom_exempti
 
 
 def run_random_seed(seed, **options):
-    """A third of the seeds archive and trim their logs, and 2 in 1,000 have hundreds of slots."""
+    """A third of the seeds archive and trim their logs, 3 in 7 have several cells, and 2 in 1,000 have 300 slots."""
 
     def edit_spec(spec):
         spec = replace(spec, archive=ArchiveSpec(file_duration_s=1.0)) if seed % 3 == 0 else spec
-        return scale_spec(spec, LARGE_SLOT_COUNT, LARGE_SLOT_COUNT * 2 // 3) if seed % 1000 in (996, 997) else spec
+        cell_count = CELL_COUNTS[seed % len(CELL_COUNTS)]
+        if seed % 1000 in (996, 997):
+            spec = scale_spec(spec, LARGE_SLOT_COUNT // cell_count, LARGE_SLOT_COUNT // cell_count * 2 // 3)
+        return replicate_cell(spec, cell_count)
 
     return run_seed(seed, edit_spec=edit_spec, **options)
 
