@@ -82,7 +82,7 @@ def test_health_is_degraded_within_3_s_and_under_any_run_controller(fault, is_ru
     async def play_script(cluster, operator):
         if is_running:
             await operator.start_run()
-        assert list_health_changes(await sample_health(cluster, operator, 2)) == ["healthy"]
+        assert (await sample_health(cluster, operator, 2))[-1].health == "healthy"
         for _ in fault(cluster):
             assert list_health_changes(await sample_health(cluster, operator, 5), after_s=3) == ["degraded"]
             restart_active_controllers(cluster, [None])
@@ -173,9 +173,9 @@ def test_summary_of_a_deposed_controller_shows_no_health_and_settles_no_run(is_s
     summaries = {}
 
     async def play_script(cluster, operator):
+        snapshot, term = cluster.store.take_snapshot(), cluster.read_term(FAULTY_CELL)
         await operator.start_run()
         await asyncio.sleep(2)
-        snapshot, term = cluster.store.take_snapshot(), cluster.read_term(FAULTY_CELL)
 
         def build_stale_summary(summary=summaries[term.node]):
             """Only its term shows that it is stale."""

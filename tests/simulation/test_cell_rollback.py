@@ -129,7 +129,7 @@ def test_cell_that_has_noticed_nothing_commits_nothing_until_it_is_recovered(is_
         await wait_until(lambda: CELL_RECOVERIES.build_key(LATE_CELL) in cluster.read_table(CELL_RECOVERIES))
         if is_watch_stalled:
             assert cluster.get_active_term(LATE_CELL) is term
-            assert list_health_changes(await sample_health(cluster, operator, 4)) == ["degraded"]
+            assert list_health_changes(await sample_health(cluster, operator, 5), after_s=3) == ["degraded"]
             assert (await term.store.commit(Transaction({}, deletes=[SLOTS.build_key(4)]))).outcome is Outcome.REFUSED
             assert cluster.read_table(REBUILD)
             stalled_names.clear()

@@ -116,6 +116,10 @@ class AlarmReconciler:
         confirmed = {key: condition for key, condition in conditions.items() if key not in doubtful_keys}
         retained = self._retain_raised_conditions(conditions)
         retained.pop(CELL_UNAVAILABLE_KEY, None)
+        for key in retained.keys() & confirmed.keys():
+            # Cells share keys, so another cell's slots must not replace those of the unknown cell in an alarm.
+            if retained[key].exceeds_condition(confirmed[key]):
+                [confirmed[key]] = merge_conditions([retained[key], confirmed[key]])
         return retained | confirmed
 
     def _retain_raised_conditions(self, conditions: dict[str, Condition]) -> dict[str, Condition]:
