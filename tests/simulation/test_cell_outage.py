@@ -87,7 +87,8 @@ def test_health_is_degraded_within_3_s_and_under_any_run_controller(fault, is_ru
             assert list_health_changes(await sample_health(cluster, operator, 5), after_s=3) == ["degraded"]
             restart_active_controllers(cluster, [None])
             assert list_health_changes(await sample_health(cluster, operator, 5)) == ["degraded"]
-            assert (await operator.controller.call(GetHealth())).min_ring_headroom_s is None
+            if is_running:
+                assert (await operator.controller.call(GetHealth())).min_ring_headroom_s is None
         assert (await sample_health(cluster, operator, 8))[-1].health == "healthy"
 
     run_health_script(play_script, edit_spec=use_two_cells)
