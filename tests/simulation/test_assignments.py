@@ -21,9 +21,9 @@ async def omit_lease(cluster, operator, duration_s):
     owner = cluster.daemons[record.owner.node]
     assignment = owner._assignment
     assert [slot.spec.slot for slot in assignment.slots[:2]] == [0, 1]
-    owner._set_assignment(None, replace(assignment, slots=assignment.slots[:1]))
+    owner._set_assignment(replace(assignment, slots=assignment.slots[:1]))
     await asyncio.sleep(duration_s)
-    owner._set_assignment(None, assignment)
+    owner._set_assignment(assignment)
     await asyncio.sleep(STALL_TIMEOUT_S + cluster.spec.ring_depth_s)
     return cluster.read_slot_record(1).epoch - record.epoch
 

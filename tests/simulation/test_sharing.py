@@ -55,7 +55,7 @@ async def drop_packets_to_frontends(world):
     drop_packets(world, {get_host(world, owner)}, list_frontend_hosts(world), world.random.uniform(0.1, 0.15))
     peers, reports = world.daemons[owner].slots.peers, []
     relay_report = peers.relay_report
-    peers.relay_report = lambda report: (reports.append(report), relay_report(report))
+    peers.relay_report = lambda report, nodes: (reports.append(report), relay_report(report, nodes))
     await pause_until_dump_end(world, FAULT_TIME_S)
     return reports
 

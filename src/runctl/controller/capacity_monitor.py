@@ -112,7 +112,7 @@ class CapacityMonitor:
         spec = self._membership.spec
         margins = list_drill_margins(spec, self._saturated_bytes_per_s)
         for name, samples in self._samples.items():
-            if node := spec.nodes_by_name.get(name):
+            if node := self._membership.home_spec.nodes_by_name.get(name):
                 margins += iterate_node_margins(node, samples, self._requirements)
         self.margins = merge_margins(margins)
         self.conditions = list_capacity_conditions(self.margins)
@@ -140,7 +140,9 @@ class CapacityMonitor:
         }
         min_bytes_per_s = min(MIN_MEASURED_BYTES_PER_S, max(rates.values(), default=0.0))
         for name, bytes_per_s in rates.items():
-            if bytes_per_s >= min_bytes_per_s and members[name].is_reachable:
+            # Two cells that measured the same node would overwrite each other's samples.
+            is_own_node = name in self._membership.home_spec.nodes_by_name
+            if is_own_node and bytes_per_s >= min_bytes_per_s and members[name].is_reachable:
                 member, samples = members[name], self._samples.get(name, [])
                 rank = rank_measurement(member.node, member.incarnation, samples, self._requirements, now)
                 if rank and name not in self._failed_nodes:

@@ -316,7 +316,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
     async def _serve_term(self, term: int) -> None:
         logger.info("became the active controller with term=%d", term)
         self._served_term = term
-        await migrate_store(self._mirror, self._membership.spec)
+        await migrate_store(self._mirror, self._membership.cluster_spec)
 
         def record_message() -> None:
             if self.active:

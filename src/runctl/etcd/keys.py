@@ -17,6 +17,7 @@ from runctl.model.events import Event
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Incarnation, SlotId, Stream
 from runctl.model.leases import SlotRecord
+from runctl.model.loans import Loans
 from runctl.model.slot_ranges import SlotRanges
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick
@@ -75,6 +76,7 @@ RECOVERY = Table(STATE_PREFIX + "recovery", str)
 CELL_RECOVERIES = Table(STATE_PREFIX + "cell_recoveries/", str)
 SPEC = Table(STATE_PREFIX + "spec", ClusterSpec)
 DIRECTIVES = Table(STATE_PREFIX + "directives", Directives)
+LOANS = Table(LIVE_PREFIX + "loans", Loans)
 # Keyed by slot.
 SLOTS = Table(LIVE_PREFIX + "leases/", SlotRecord)
 # Pages of committed extents and the loss index, both keyed by slot, stream and start tick.

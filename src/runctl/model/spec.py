@@ -333,13 +333,26 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         """Return the cell whose controllers `node` reports to, or None if it reports to the run controllers."""
         return self.cells_by_server.get(node.server.name, FIRST_CELL) if node.kind in CELL_KINDS else None
 
-    def select_cell(self, cell: CellId) -> "ClusterSpec":
-        """Return the cluster as the controller of `cell` sees it: only that cell's slots, writers and storage nodes."""
+    def find_slot_cell(self, slot: SlotId) -> CellId:
+        return self.cells_by_slot.get(slot, FIRST_CELL)
+
+    def select_cell(self, cell: CellId, foreign_nodes: Iterable[NodeSpec] = ()) -> "ClusterSpec":
+        """Return the cluster as the controller of `cell` sees it: only that cell's slots, writers and storage nodes.
+
+        Each of `foreign_nodes` adds the daemons of its kind on its server, which belongs to another cell.
+        """
+        kinds = {name: set(CELL_KINDS) for name, home_cell in self.cells_by_server.items() if home_cell == cell}
+        for node in foreign_nodes:
+            kinds.setdefault(node.server.name, set()).add(node.kind)
         # Placement reads the etcd role, to keep a slot's two writers off servers whose loss also ends the quorum.
         servers = [
-            replace(server, roles=tuple(role for role in server.roles if role in (*CELL_KINDS, NodeKind.ETCD)))
+            replace(
+                server,
+                roles=tuple(role for role in server.roles if role in (*kinds[server.name], NodeKind.ETCD)),
+                slot_capacity=server.slot_capacity if NodeKind.READOUT in kinds[server.name] else 0,
+            )
             for server in self.servers
-            if self.cells_by_server.get(server.name) == cell
+            if server.name in kinds
         ]
         slots = [slot for slot in self.slots if self.cells_by_slot[slot.slot] == cell]
         return replace(self, servers=tuple(servers), slots=tuple(slots), assigned_cells=self.cells)

@@ -43,7 +43,8 @@ class ControllerLink(Router):
         super().__init__()
         self._context = context
         self._router = router
-        self._addresses = [
+        self.heartbeat_sequences = itertools.count(1)
+        self.addresses = [
             node.address for node in context.spec.list_controllers(context.spec.find_node_cell(context.node))
         ]
         self._connections: dict[Address, Connection] = {}
@@ -70,16 +71,19 @@ class ControllerLink(Router):
     def is_connected(self) -> bool:
         return self._active is not None and not self._active.is_closed
 
+    def is_active_connection(self, connection: Connection) -> bool:
+        return connection is self._active
+
     async def run(self) -> None:
         context = self._context
         dialers: dict[Address, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
-            for sequence in itertools.count(1):
-                for address in self._addresses:
+            for sequence in self.heartbeat_sequences:
+                for address in self.addresses:
                     if address not in dialers or dialers[address].done():
                         dialers[address] = group.create_task(self._maintain_connection(address))
                 context.network.send_datagram(
-                    self._addresses, Heartbeat(context.node.name, context.incarnation, sequence)
+                    self.addresses, Heartbeat(context.node.name, context.incarnation, sequence)
                 )
                 self._report_raised_marks()
                 await asyncio.sleep(self.get_phase_delay(self.timing.get_heartbeat_interval(context.node.kind)))
@@ -154,7 +158,7 @@ class ControllerLink(Router):
         if self._active and self._active is not connection:
             self._active.close(f"a controller took over with term={leadership.term}")
         self._active = connection
-        self._addresses = leadership.controllers
+        self.addresses = leadership.controllers
         self.timing = leadership.timing
         spec_generation = max(self.marks.spec_generation, leadership.spec_generation)
         self.marks = replace(self.marks, term=leadership.term, spec_generation=spec_generation)
@@ -166,7 +170,7 @@ class ControllerLink(Router):
         connection.send(Register(context.node.name, context.incarnation, context.pid, self.marks))
 
     async def _maintain_connection(self, address: Address) -> None:
-        while address in self._addresses:
+        while address in self.addresses:
             try:
                 connection = await self._context.network.connect(address, self)
             except AuthenticationError as error:

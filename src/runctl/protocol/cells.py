@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from runctl.model.followers import Checkpoint
 from runctl.model.health import Condition
-from runctl.model.identifiers import Address, Incarnation
+from runctl.model.identifiers import Address, Incarnation, SlotId
 from runctl.model.live_time import ReadinessSummary
 from runctl.model.losses import LossSummary
 from runctl.model.slot_ranges import SlotRanges
@@ -65,7 +65,12 @@ class CellSummary(Message, kw_only=True):
     conditions: list[Condition]
     # These raise alarms but do not affect health.
     loss_conditions: list[Condition]
+    # The cell's own daemons.
     members: list[DaemonState]
+    # By server of another cell: the number of this cell's slots that it owns.
+    borrowed_slot_counts: dict[str, int] = {}
+    # The nodes that are declared lost, and whose declaration this cell no longer needs.
+    readmissible_nodes: list[str] = []
     # If False, the cell's controller was recently cut off or stalled, and members that it does not hear may work.
     is_silence_conclusive: bool
     # Every slot has reported in this term.
@@ -74,7 +79,7 @@ class CellSummary(Message, kw_only=True):
     is_rebuilding: bool
     settlements: list[Settlement]
     losses: list[LossSummary]
-    # For each of the cell's draining servers: why it cannot be rebooted yet.
+    # For each draining server: why this cell still needs it.
     drain_blockers: dict[str, list[str]]
     # Whether the cell's reconcilers run. Until then it checks or recovers the store, and decides nothing.
     is_reconciling: bool
@@ -106,11 +111,24 @@ class Obstacles(Message):
     causes: list[str]
 
 
-class GetDrainHazards(Request[Obstacles]):
-    """What would fail in the receiver's cell without `server`, given that `other_servers` are drained too."""
+class DrainCapacity(Message, kw_only=True):
+    """What one cell would lack and what it would have left without some servers."""
 
-    server: str
-    other_servers: list[str]
+    # Of its own slots and of the request's `foreign_slots`.
+    unplaced_slots: list[SlotId]
+    # The removed servers that own some of its slots, and those that have one of its working storage nodes.
+    owner_servers: list[str]
+    storage_servers: list[str]
+    # The rest is about the cell's own storage nodes: where they would take run data, and what must be copied.
+    storage_racks: list[str]
+    moved_bytes: int
+    spare_bytes: int
+
+
+class GetDrainCapacity(Request[DrainCapacity]):
+    removed_servers: list[str]
+    # Slots for which their own cells would have no capacity.
+    foreign_slots: list[SlotId] = []
 
 
 class GetMissingRedundancy(Request[Obstacles]):

@@ -7,9 +7,9 @@ from msgspec import Struct
 from runctl.model.extents import Extent
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap
-from runctl.model.identifiers import Address, Epoch, SlotId, Stream
+from runctl.model.identifiers import Address, CellId, Epoch, SlotId, Stream
 from runctl.model.leases import Lease, Writer
-from runctl.model.spec import SlotSpec
+from runctl.model.spec import FIRST_CELL, SlotSpec
 from runctl.model.ticks import MAX_TICK, Tick, TickRange
 from runctl.protocol.base import Done, Message, Request
 
@@ -132,3 +132,5 @@ class ReportProgress(Request[Done]):
     backlog_s: float = 0.0
     # None while the process saves what it reads in time.
     bottleneck: Bottleneck | None = None
+    # The cell of the slots. A process that serves several cells sends each of them its own report.
+    cell: CellId = FIRST_CELL

@@ -7,12 +7,12 @@ from msgspec.structs import astuple
 
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
-from runctl.model.identifiers import Address, Incarnation
+from runctl.model.identifiers import Address, CellId, Incarnation
 from runctl.model.run_state_cache import RunStateCache
 from runctl.model.schedule import Schedule
 from runctl.model.ticks import Tick
 from runctl.model.timing import Timing
-from runctl.protocol.base import Message, Request
+from runctl.protocol.base import Done, Message, Request
 from runctl.protocol.storage import Priority
 
 # The code of the refusal with which a standby answers requests.
@@ -62,6 +62,17 @@ class Leadership(Message):
     controllers: list[Address]
     # For the receiver's marks. It may have started before this generation, or before any, was applied.
     spec_generation: int = 0
+
+
+class JoinCell(Request[Done]):
+    """From a controller of `cell` to a readout process or storage node of another cell, which then connects to it."""
+
+    cell: CellId
+    controllers: list[Address]
+
+
+class LeaveCell(Message):
+    """The active controller's answer to Register from a daemon of another cell that its cell no longer uses."""
 
 
 class GetLeadership(Request[Leadership]):

@@ -1,7 +1,6 @@
 """The readout process: it is the owner or standby of the slots that it is assigned, with or without a controller."""
 
 import asyncio
-import contextlib
 import itertools
 from collections.abc import Awaitable
 
@@ -11,20 +10,21 @@ from runctl.frontend.clock import POLL_TIMEOUT_S, ProcessClock
 from runctl.frontend.replies import RingGeometry
 from runctl.model.identifiers import Address
 from runctl.model.schedule import Schedule, Window
+from runctl.node.cell_links import CellLinks
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.clock import PollFrontend
 from runctl.protocol.frontend import ReadRings
 from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, PeerReport, ReportProgress, WakePeer
-from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport, ScheduleUpdate
+from runctl.protocol.membership import GetRunStateCache, JoinCell, RunStateCacheReport, ScheduleUpdate
 from runctl.protocol.windows import HeldSlots, SetWindows
+from runctl.readout.cells import CellMultiplexer
 from runctl.readout.confirmation import confirm_leases
 from runctl.readout.following import FollowerService
 from runctl.readout.slots import CaptureSet
 from runctl.runs.exclusions import add_alert_windows
 from runctl.transport.connection import Connection, Router
-from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
 # A read that takes this many flush intervals is repeated on a new connection.
@@ -42,12 +42,13 @@ class Readout:
         self._schedule: Schedule | None = None
         self._alert_windows: list[Window] = []
         self._assignment: Assignment | None = None
-        self._is_report_acknowledged = False
         self.slots = CaptureSet(context, self._link, self._create_frontend)
         self._followers = FollowerService(context.frontend_network, self._clock, lambda: self.slots.captures)
         self._link.on_leadership = self.slots.changed.notify
         self._link.on_schedule = self._set_schedule
-        router.add(Assignment, self._set_assignment)
+        self._cells = CellLinks(context, self._link, router)
+        self._multiplexer = CellMultiplexer(self._cells, self.slots.peers, self._set_assignment)
+        router.add(Assignment, self._multiplexer.set_assignment)
         add_probe_handlers(router, context)
 
     async def run(self) -> None:
@@ -57,13 +58,14 @@ class Readout:
         router.add(PeerReport, self.slots.peers.handle_report)
         router.add(GetRunStateCache, lambda *_: RunStateCacheReport(self._link.run_state_cache))
         router.add(WakePeer, self.slots.peers.handle_wake)
-        router.add(ReportProgress, lambda _, report: self._link.send(report) if self._is_report_acknowledged else None)
+        router.add(ReportProgress, self._multiplexer.forward_report)
+        router.add(JoinCell, self._cells.join_cell)
         router.add(PollFrontend, lambda _, poll: self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S))
         self._followers.add_handlers(router)
         listener = await self._context.network.listen(self._context.node.address, router)
         try:
             async with self._group:
-                self._group.create_task(self._link.run())
+                self._group.create_task(self._cells.run())
                 self._group.create_task(self.slots.scheduler.run())
                 self._group.create_task(self._clock.follow_controller(self._link.call))
                 await self._report_progress()
@@ -73,7 +75,7 @@ class Readout:
             self._followers.close()
             self._frontend_peers.close()
 
-    def _set_assignment(self, _: Connection, assignment: Assignment) -> None:
+    def _set_assignment(self, assignment: Assignment) -> None:
         self._assignment = assignment
         self._reconcile_slots()
 
@@ -95,7 +97,7 @@ class Readout:
     async def _confirm_slots(self) -> HeldSlots:
         failed_states = {CaptureState.STORAGE_UNREACHABLE}
         # A front-end's failure is recorded as a loss. If this process is cut off instead, the other writers must know.
-        if not self._is_report_acknowledged:
+        if self._cells.home_cell not in self._multiplexer.answering_cells:
             failed_states.add(CaptureState.FRONTEND_UNREACHABLE)
         captures = self.slots.captures
         leases = {slot: capture.lease for slot, capture in captures.items() if capture.state not in failed_states}
@@ -124,26 +126,13 @@ class Readout:
 
     async def _report_progress(self) -> None:
         loop, link = asyncio.get_running_loop(), self._link
-        report_time, call = loop.time(), None
+        report_time = loop.time()
         for sequence in itertools.count():
             await self.slots.changed.wait(link.get_phase_delay(link.timing.progress_interval_s))
             elapsed_s, report_time = loop.time() - report_time, loop.time()
             if self._schedule:
                 report = self.slots.build_report(sequence, self._schedule.version, elapsed_s)
-                # With one report in flight, a slow controller gets fewer reports instead of a backlog.
-                if call is None or call.done():
-                    call = self._group.create_task(self._send_report(report))
-                    await asyncio.wait([call], timeout=link.timing.progress_interval_s)
-                self._is_report_acknowledged = call.done() and call.result()
-                if not self._is_report_acknowledged:
-                    self.slots.peers.relay_report(report)
-
-    async def _send_report(self, report: ReportProgress) -> bool:
-        if self._link.is_connected:
-            with contextlib.suppress(TransportError):
-                await self._link.call(report, self._link.timing.eviction_timeout_s)
-                return True
-        return False
+                await self._multiplexer.send_report(report)
 
 
 async def run_daemon(context: NodeContext) -> None:

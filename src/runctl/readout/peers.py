@@ -14,7 +14,7 @@ import asyncio
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 
 from runctl.model.identifiers import Address
 from runctl.model.jitter import JitterEstimator
@@ -97,9 +97,10 @@ class PeerExchange:
         self._wake_time = self._loop.time()
         self.request_report()
 
-    def relay_report(self, report: ReportProgress) -> None:
-        """Ask one peer, each in turn, to pass `report` on to the controller."""
-        if connections := list(filter(None, map(self._connections.get_connection, self._addresses))):
+    def relay_report(self, report: ReportProgress, nodes: Container[str]) -> None:
+        """Ask one peer among `nodes`, each in turn, to pass `report` on to the controller."""
+        names = [name for name in self._addresses if name in nodes]
+        if connections := list(filter(None, map(self._connections.get_connection, names))):
             connections[report.sequence % len(connections)].send(report)
 
     def request_report(self, min_interval_s: float = 0.0) -> None:

@@ -5,10 +5,11 @@ from contextlib import closing, suppress
 
 from runctl.capacity.probes import add_probe_handlers
 from runctl.model.timing import SCAN_INTERVAL_S, derive_commit_interval, derive_scrub_read_interval
+from runctl.node.cell_links import CellLinks
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
-from runctl.protocol.membership import DataLinkPeers, StorageReport
+from runctl.protocol.membership import DataLinkPeers, JoinCell, StorageReport
 from runctl.protocol.storage import (
     Append,
     CopyRanges,
@@ -58,6 +59,8 @@ class StorageDaemon:
         self._router = self._build_router(RangeCopier(self.service, self._peers))
         self._link = ControllerLink(context, self._router)
         self._link.on_connect = lambda connection: connection.send(self.build_report())
+        self._cells = CellLinks(context, self._link, self._router)
+        self._router.add(JoinCell, self._cells.join_cell)
         self.service.committer.commit_interval_s = derive_commit_interval(context.spec)
         self.service.committer.on_commit = self._report_state_change
         self._reported_state = (space.min_priority, False, False, False)
@@ -69,7 +72,7 @@ class StorageDaemon:
         with closing(self._peers), closing(await context.network.listen(context.node.address, self._router)):
             async with asyncio.TaskGroup() as group:
                 group.create_task(service.committer.run())
-                group.create_task(self._link.run())
+                group.create_task(self._cells.run())
                 if context.node.server.data_host:
                     group.create_task(self._data_link.run())
                 group.create_task(self._send_reports())
@@ -113,7 +116,7 @@ class StorageDaemon:
         state = (self.service.log.space.min_priority, committer.is_disk_failed, is_slow, self._data_link.is_link_down)
         if state != self._reported_state:
             self._reported_state = state
-            self._link.broadcast(self.build_report())
+            self._cells.broadcast(self.build_report())
 
     async def _send_reports(self) -> None:
         loop = asyncio.get_running_loop()
@@ -122,7 +125,7 @@ class StorageDaemon:
             await asyncio.sleep(REPORT_INTERVAL_S)
             bytes_per_s = (self.service.log.written_bytes - start_bytes) / (loop.time() - start_time)
             self._write_bytes_per_s += RATE_SMOOTHING * (bytes_per_s - self._write_bytes_per_s)
-            self._link.broadcast(self.build_report())
+            self._cells.broadcast(self.build_report())
 
     async def _poll_settings(self) -> None:
         space = self.service.log.space

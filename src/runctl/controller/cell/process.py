@@ -3,7 +3,9 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from functools import cached_property
 
+from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.term import CellTerm
 from runctl.controller.cell.witness import CellWitness
 from runctl.controller.process import Controller
@@ -19,7 +21,7 @@ from runctl.model.spec import FIRST_CELL, ClusterSpec
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.protocol.cells import STANDBY_HOLD_S, CellSummary, GetCellSummary
-from runctl.protocol.membership import NOT_ACTIVE, HighWaterMarks, NodeExit, StorageReport
+from runctl.protocol.membership import NOT_ACTIVE, HighWaterMarks, LeaveCell, NodeExit, Register, StorageReport
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
@@ -40,12 +42,44 @@ class CellController(Controller[CellWitness]):
 
     def _create_term(self, term: int, record_message: Callable[[], None]) -> ActiveTerm:
         store = TermStore(self._mirror, term, self._node.node.name, self._cell)
-        return CellTerm(self._node, store, self._membership, self._clock, record_message, self.rollback_detector)
+        self._foreign_members.become_active()
+        return CellTerm(
+            self._node,
+            store,
+            self._membership,
+            self._clock,
+            record_message,
+            self.rollback_detector,
+            self._foreign_members,
+        )
+
+    @cached_property
+    def _foreign_members(self) -> ForeignMembers:
+        return ForeignMembers(self._cell, self._mirror, self._membership, self._node.network)
+
+    def _reset_listeners(self) -> None:
+        super()._reset_listeners()
+        self._foreign_members.become_standby()
+
+    def _register_member(self, connection: Connection, registration: Register) -> None:
+        membership, active = self._membership, self.active
+        is_unknown = (
+            registration.node not in membership.members and registration.node in membership.cluster_spec.nodes_by_name
+        )
+        # An older store may have forgotten the daemon's leases, so it goes on saving until the store has been checked.
+        if is_unknown and active and active.router.is_complete and registration.marks.term <= active.store.term:
+            connection.send(active.publisher.build_leadership())
+            connection.send(LeaveCell())
+            return
+        if is_unknown:
+            self._foreign_members.admit_node(registration.node)
+        super()._register_member(connection, registration)
 
     async def _run_background_tasks(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._link.run())
             group.create_task(self._announce_commits())
+            group.create_task(self._foreign_members.run())
             # The spec that this process started with can be older than the store's, and name other slots.
             await self._mirror.wait_for_revision(1)
             self._mirror_own_slots()

@@ -1,7 +1,7 @@
 """Repairs a cell's part of a store that is older than the cluster, before any reconciler of the term acts on it.
 
 Invariant: no epoch is used twice, and every stored tick ends up in a log. The run controller restores the schedule.
-Each slot then gets one retired lease on all storage nodes, and the log reconciler rebuilds its logs as after any
+Each slot then gets one retired lease on all storage nodes of all cells, and its logs are rebuilt as after any
 failover. The cell's key in CELL_RECOVERIES exists until the last write, so a successor repeats an interrupted recovery.
 """
 
@@ -42,7 +42,7 @@ from runctl.model.ticks import MAX_TICK
 from runctl.node.signals import Signal
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
-from runctl.protocol.storage import GetInventory
+from runctl.protocol.storage import GetInventory, Inventory
 from runctl.runs.coverage import derive_schedule, get_group_slots, list_record_modules
 from runctl.runs.tables import DUMPS, RUNS
 from runctl.transport.connection import Connection, Router
@@ -171,10 +171,15 @@ class CellRecovery:
     async def _find_unrecorded_epoch(self, members: Iterable[Member]) -> str | None:
         """Name an epoch that one of `members` has seen and the store has not granted."""
         for node, inventory in (await call_members(members, GetInventory([]))).items():
-            for slot, epoch in inventory.epochs.items():
+            for slot, epoch in self._list_own_epochs(inventory):
                 if epoch > (stored_epoch := self._table.get_record(slot).last_epoch):
                     return f"it has epoch {stored_epoch} of slot {slot}, but {node} has seen {epoch}"
         return None
+
+    def _list_own_epochs(self, inventory: Inventory) -> list[tuple[SlotId, Epoch]]:
+        """A disk can also have slots of other cells, whose records this controller does not see."""
+        spec = self._membership.cluster_spec
+        return [(slot, epoch) for slot, epoch in inventory.epochs.items() if spec.find_slot_cell(slot) == self._cell]
 
     def _list_storage_members(self) -> list[Member]:
         return self._membership.list_members(NodeKind.STORAGE)
@@ -200,7 +205,7 @@ class CellRecovery:
         epochs = dict.fromkeys(spec.slots_by_id, Epoch(0))
         epochs |= {slot: record.last_epoch for slot, record in slots.records.items()}
         for inventory in inventories.values():
-            epochs |= {slot: max(epoch, epochs.get(slot, epoch)) for slot, epoch in inventory.epochs.items()}
+            epochs |= {slot: max(epoch, epochs.get(slot, epoch)) for slot, epoch in self._list_own_epochs(inventory)}
         if not self._intersects_every_copyset(inventories) or any(map(slots.is_busy, epochs)):
             return False
         version_deficit = seen.marks.slot_version - sum(record.version for record in slots.records.values())

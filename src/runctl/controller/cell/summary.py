@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -59,6 +60,8 @@ class SummaryBuilder:
         self._losses = LossReporter(self._store, self._table)
         self._start_time = get_monotonic_time()
         self._readiness_time = -math.inf
+        # Replaced when the reconcilers start.
+        self.list_readmissible_nodes: Callable[[], list[str]] = list
         # Set when something has happened that a command may be waiting for.
         self._urgent = asyncio.Event()
         self._settlement.listeners.append(self._urgent.set)
@@ -97,7 +100,11 @@ class SummaryBuilder:
             directives_revision=mirror.get_view(DIRECTIVES).get_revision(),
             conditions=self._limit_to_own_modules(conditions),
             loss_conditions=list(self._losses.list_conditions()),
-            members=[self._describe_member(member) for kind in CELL_KINDS for member in membership.list_members(kind)],
+            members=[
+                self._describe_member(member) for kind in CELL_KINDS for member in membership.list_home_members(kind)
+            ],
+            borrowed_slot_counts=self._count_borrowed_slots(),
+            readmissible_nodes=self.list_readmissible_nodes(),
             is_silence_conclusive=membership.is_silence_conclusive(),
             has_all_reports=self._progress.reports.keys() >= spec.slots_by_id.keys(),
             is_rebuilding=mirror.get_view(REBUILD).get() is not None
@@ -105,7 +112,8 @@ class SummaryBuilder:
             settlements=self._settlement.list_settlements() if self._router.is_complete else [],
             losses=self._losses.list_summaries(),
             drain_blockers={
-                name: self._list_drain_blockers(name) for name in draining_servers if name in spec.servers_by_name
+                name: self._list_drain_blockers(name) if name in spec.servers_by_name else []
+                for name in draining_servers
             },
             is_reconciling=self._router.is_complete,
             unreachable_frontends=self._list_unreachable_frontends(),
@@ -115,6 +123,13 @@ class SummaryBuilder:
             lowest_headroom_s=self._headroom.take_lowest_headroom(),
             readiness=self._build_readiness(),
         )
+
+    def _count_borrowed_slots(self) -> dict[str, int]:
+        counts: Counter[str] = Counter()
+        for member in filter(None, map(self._membership.members.get, self._membership.shares)):
+            if self._membership.is_foreign(member.node):
+                counts[member.node.server.name] += len(self._table.slots_by_owner.get(member.writer, ()))
+        return dict(counts)
 
     def _limit_to_own_modules(self, conditions: list[Condition]) -> list[Condition]:
         """What affects this whole cell, such as a lack of storage, must not stop a partition that has no slot in it."""

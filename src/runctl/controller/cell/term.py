@@ -6,9 +6,11 @@ from collections.abc import Callable
 from runctl.controller.capacity_monitor import CapacityMonitor
 from runctl.controller.cell.archive_planner import ArchivePlanner
 from runctl.controller.cell.follower_backlogs import FollowerBacklogs
+from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.hazards import CellDrainHazards
 from runctl.controller.cell.headroom import HeadroomRecorder
 from runctl.controller.cell.health import list_capacity_shortages
+from runctl.controller.cell.loans import LoanReconciler
 from runctl.controller.cell.queries import SlotQueries
 from runctl.controller.cell.recovery import CellRecovery
 from runctl.controller.cell.summary import SummaryBuilder
@@ -42,7 +44,12 @@ from runctl.model.outcomes import OutcomeTracker
 from runctl.model.schedule import Schedule
 from runctl.node.context import NodeContext
 from runctl.protocol.capacity import GetMargins, MarginList
-from runctl.protocol.cells import GetDrainHazards, GetMissingRedundancy, MeasureFollowerLags, Obstacles
+from runctl.protocol.cells import (
+    GetDrainCapacity,
+    GetMissingRedundancy,
+    MeasureFollowerLags,
+    Obstacles,
+)
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.storage import GetStorageSettings
@@ -57,9 +64,11 @@ class CellTerm(ActiveTerm):
         clock: DetectorClock,
         record_message: Callable[[], None],
         witness: CellWitness,
+        foreign_members: ForeignMembers,
     ) -> None:
         super().__init__(node, store, membership, clock, record_message)
         assert membership.cell is not None
+        self._cell, self._foreign_members = membership.cell, foreign_members
         self.slots = slots = SlotTable(store.mirror, store.batches)
         self._progress = progress = ProgressTable(slots, membership, self.work)
         self._requests = requests = RequestIndex(Schedule(), membership.spec)
@@ -126,10 +135,7 @@ class CellTerm(ActiveTerm):
 
     def _add_maintenance_handlers(self) -> None:
         store, membership, slots, progress = self.store, self.membership, self.slots, self._progress
-        hazards = CellDrainHazards(store, membership, slots, progress)
         redundancy = RedundancyChecker(store, membership, slots, progress, self._list_conditions)
-        self._drain_blocker_sources.append(hazards.list_drain_blockers)
-        self.router.add(GetDrainHazards, hazards.list_hazards)
         self.router.add(
             GetMissingRedundancy, lambda *_: Obstacles([*filter(None, [redundancy.find_missing_redundancy()])])
         )
@@ -164,7 +170,11 @@ class CellTerm(ActiveTerm):
             leases.list_conditions,
             logs.list_conditions,
         ]
-        return [leases, logs]
+        loans = LoanReconciler(self._cell, self.store, membership, leases, self._foreign_members)
+        hazards = CellDrainHazards(self.store, membership, table, progress, loans)
+        self._drain_blocker_sources.append(hazards.list_drain_blockers)
+        self.router.add(GetDrainCapacity, hazards.assess_capacity)
+        return [leases, logs, loans]
 
     def _create_repair_reconciler(self, archive: ArchivePlanner) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots
@@ -173,9 +183,12 @@ class CellTerm(ActiveTerm):
         )
         self._condition_sources.append(repair.list_conditions)
         self._drain_blocker_sources.append(repair.list_drain_blockers)
-        self.publisher.senders.append(lambda member: send_data_link_peers(membership.spec, member))
+        self.publisher.senders.append(lambda member: send_data_link_peers(membership.home_spec, member))
+        self.summaries.list_readmissible_nodes = repair.lost_nodes.list_readmissible_nodes
         self.router.add(CheckDeclareLost, repair.lost_nodes.check_declaration)
-        self.router.add(GetStorageSettings, lambda _, request: build_storage_settings(membership.spec, slots, request))
+        self.router.add(
+            GetStorageSettings, lambda _, request: build_storage_settings(membership.home_spec, slots, request)
+        )
         return repair
 
     def _create_capacity_monitor(self) -> Reconciler:

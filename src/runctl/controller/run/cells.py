@@ -161,7 +161,10 @@ class CellMonitor:
         summaries = self.list_current_summaries()
         if any(self._received[cell].sender.server.name == server for cell in summaries):
             yield "it runs the active controller of a cell"
-        if (cell := self._membership.spec.cells_by_server.get(server)) is not None:
+        if server not in self._membership.spec.cells_by_server:
+            return
+        # Only a cell's own controller knows whether its leases or extents name the server.
+        for cell in self.cell_ids:
             blockers = summaries[cell].drain_blockers if cell in summaries else {}
             yield from blockers.get(server, [f"the controller of cell {cell} has not confirmed the drain"])
 

@@ -13,6 +13,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import RUN_CONTROLLER_KEYS
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Store
+from runctl.model.identifiers import NodeKind
 from runctl.node.context import NodeContext
 from runctl.protocol.membership import NodeExit
 from runctl.transport.connection import Connection
@@ -51,9 +52,10 @@ class RunController(Controller[RunWitness]):
         """Agents know only the run controllers. Without this relay, a cell notices an exit when the daemon restarts."""
         spec = self._membership.spec
         node = spec.nodes_by_name.get(report.node)
-        if node is None or (cell := spec.find_node_cell(node)) is None:
+        if node is None or spec.find_node_cell(node) is None:
             self._membership.record_exit(connection, report)
         elif self.active:
-            for controller in spec.list_controllers(cell):
-                if cell_connection := self._membership.members[controller.name].connection:
-                    cell_connection.send(report)
+            # Any cell may have borrowed the daemon.
+            for member in self._membership.list_members(NodeKind.CONTROLLER):
+                if member.connection and member.node.controlled_cell is not None:
+                    member.connection.send(report)

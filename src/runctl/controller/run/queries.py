@@ -67,6 +67,9 @@ class ServerQueries:
         await self._cells.wait_for_summaries()
         spec, live_servers = self._membership.spec, self._membership.list_live_servers()
         servers = [self._describe_server(server, server.name in live_servers) for server in spec.servers]
+        summaries = self._cells.list_current_summaries()
+        for server in servers:
+            server.slot_count += sum(summary.borrowed_slot_counts.get(server.name, 0) for summary in summaries.values())
         busy_servers = {server.name for server in servers if server.slot_count > 1}
         # A server can take slots from another of its cell if some front-end is cabled to both.
         cablings = set(spec.cabled_servers.values())
@@ -74,6 +77,9 @@ class ServerQueries:
             cablings.add(frozenset(spec.servers_by_name))
         groups = [cabled.intersection(cell.servers) for cabled in cablings for cell in spec.cells]
         targets = {name for group in groups if group & busy_servers for name in group}
+        for cell, summary in summaries.items():
+            if any(summary.borrowed_slot_counts.values()):
+                targets.update(spec.cells[cell].servers)
         for server in servers:
             is_idle = server.state is ServerState.READY and server.slot_capacity > 0 and not server.slot_count
             server.is_rebalance_target = is_idle and server.name in targets

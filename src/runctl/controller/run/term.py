@@ -24,6 +24,7 @@ from runctl.controller.rejected_keys import RejectedKeyMonitor
 from runctl.controller.run.alarms import AlarmReconciler
 from runctl.controller.run.cell_readiness import CellReadiness
 from runctl.controller.run.cells import CellMonitor
+from runctl.controller.run.declarations import DeclarationReconciler
 from runctl.controller.run.health import ServerHealth
 from runctl.controller.run.live_time import LiveTimeRecorder
 from runctl.controller.run.queries import HealthQueries, ServerQueries
@@ -48,10 +49,9 @@ from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.frontend.clock import DetectorClock
 from runctl.model.alarms import ISOLATION_KEY
 from runctl.model.health import Condition, merge_conditions
-from runctl.model.spec import FIRST_CELL, parse_storage_node
 from runctl.node.context import NodeContext
 from runctl.protocol.capacity import GetMargins, MarginList
-from runctl.protocol.maintenance import CheckDeclareLost, DiskStatus, DiskStatusList, GetDisks, LossEstimate
+from runctl.protocol.maintenance import CheckDeclareLost, DiskStatus, DiskStatusList, GetDisks
 from runctl.protocol.membership import GetMarks, MarksReport
 from runctl.transport.connection import Connection
 from runctl.transport.peers import PeerPool
@@ -100,7 +100,8 @@ class RunTerm(ActiveTerm):
         self.router.add(GetMarks, lambda *_: MarksReport(witness.state.marks))
         self.router.add(GetDisks, self._list_disks)
         self.router.add(GetMargins, self._list_margins)
-        self.router.add(CheckDeclareLost, self._check_declaration)
+        self._declarations = DeclarationReconciler(store, membership, cells)
+        self.router.add(CheckDeclareLost, self._declarations.check_declaration)
 
     async def run_reconcilers(self, activate: Callable[[], None]) -> None:
         with contextlib.closing(self._peers):
@@ -137,6 +138,7 @@ class RunTerm(ActiveTerm):
             runs,
             closer,
             drain,
+            self._declarations,
             self._schedule_lag,
             *self._create_process_reconcilers(),
             self._create_archive_reconciler(),
@@ -159,10 +161,6 @@ class RunTerm(ActiveTerm):
     async def _list_margins(self, _: Connection, request: GetMargins) -> MarginList:
         replies = await self.cells.client.call_all_cells(request)
         return MarginList(sorted((margin for reply in replies for margin in reply.margins), key=attrgetter("margin")))
-
-    async def _check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
-        server, _disk = parse_storage_node(request.server)
-        return await self.cells.call_cell(self.membership.spec.cells_by_server.get(server, FIRST_CELL), request)
 
     def _create_process_reconcilers(self) -> list[Reconciler]:
         store, membership, cells = self.store, self.membership, self.cells

@@ -1,7 +1,8 @@
 """Says what would fail if servers were drained, and what redundancy would be lost."""
 
+import asyncio
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -10,11 +11,12 @@ from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.process_tables import REPLICAS
-from runctl.model.formatting import format_count
+from runctl.model.formatting import format_bytes, format_count
+from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord
 from runctl.model.spec import compute_quorum
-from runctl.protocol.cells import GetDrainHazards
+from runctl.protocol.cells import DrainCapacity, GetDrainCapacity
 from runctl.transport.errors import TransportError
 
 
@@ -27,6 +29,18 @@ class _Service(NamedTuple):
 
     def describe_remainder(self) -> str:
         return f"{len(self.remaining_racks)} of {self.server_count} {self.kind} servers would remain"
+
+
+def _list_storage_hazards(cells: Sequence[DrainCapacity], replica_count: int) -> Iterator[str]:
+    racks = {rack for cell in cells for rack in cell.storage_racks}
+    if len(racks) < replica_count:
+        yield f"storage would remain in {format_count(len(racks), 'rack')}, and replica_count is {replica_count}"
+    moved_bytes, spare_bytes = sum(cell.moved_bytes for cell in cells), sum(cell.spare_bytes for cell in cells)
+    if moved_bytes > spare_bytes:
+        yield (
+            f"{format_bytes(moved_bytes)} must be copied, "
+            f"and the other storage nodes have {format_bytes(spare_bytes)} available"
+        )
 
 
 @dataclass(eq=False)
@@ -42,13 +56,29 @@ class DrainHazards:
         for process, names in list_pinned_replicas(spec, self.list_live_replicas(server_name), removed_servers):
             if process.required:
                 hazards.append(describe_pinned_replicas(names))
-        if (cell := spec.cells_by_server.get(server_name)) is None:
+        if server_name not in spec.cells_by_server:
             return hazards
         try:
-            reply = await self._cells.call_cell(cell, GetDrainHazards(server_name, list(other_servers)))
+            return [*await self._list_capacity_hazards(server_name, sorted(removed_servers)), *hazards]
         except TransportError as error:
             return [str(error), *hazards]
-        return [*reply.causes, *hazards]
+
+    async def _list_capacity_hazards(self, server_name: str, removed_servers: list[str]) -> list[str]:
+        """Any cell may use the server, and a cell that it leaves short borrows, so all cells count."""
+        spec, hazards = self._membership.spec, []
+        replies = await asyncio.gather(
+            *(self._cells.call_cell(cell, GetDrainCapacity(removed_servers)) for cell in spec.cell_ids)
+        )
+        if any(server_name in reply.owner_servers for reply in replies):
+            slots = [slot for reply in replies for slot in reply.unplaced_slots]
+            for cell, reply in zip(spec.cell_ids, replies, strict=True):
+                if slots and not reply.unplaced_slots:
+                    slots = (await self._cells.call_cell(cell, GetDrainCapacity(removed_servers, slots))).unplaced_slots
+            if slots:
+                hazards.append(f"no other server has capacity for slots {format_slots(slots)}")
+        if any(server_name in reply.storage_servers for reply in replies):
+            hazards += _list_storage_hazards(replies, spec.replica_count)
+        return hazards
 
     def list_live_replicas(self, server_name: str) -> list[ReplicaRecord]:
         is_live = server_name in self._membership.list_live_servers()

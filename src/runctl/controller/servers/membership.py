@@ -2,14 +2,17 @@
 
 import logging
 from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Set
 from dataclasses import dataclass, field
 from operator import attrgetter
+
+from msgspec.structs import replace
 
 from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
 from runctl.controller.servers.visibility import Visibility, is_silence_widespread
 from runctl.model.identifiers import CellId, Incarnation, NodeKind
 from runctl.model.leases import Writer
+from runctl.model.loans import CapacityShare
 from runctl.model.spec import CELL_KINDS, ClusterSpec, NodeSpec
 from runctl.model.timing import CAPTURE_KINDS, derive_timing
 from runctl.protocol.base import ReplyT, Request
@@ -75,11 +78,19 @@ class Membership:
         self._lag_times: dict[str, float] = {}
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
         self._members_by_connection: dict[Connection, Member] = {}
+        # cell/foreign_members.py keeps these three current. They are the daemons of other cells that are members too,
+        # the storage nodes among them that may take new data, and this cell's part of each shared readout process.
+        self.foreign_nodes: Set[str] = frozenset()
+        self.borrowed_storage_nodes: Set[str] = frozenset()
+        self.shares: dict[str, CapacityShare] = {}
         self.set_spec(spec)
 
     def set_spec(self, spec: ClusterSpec) -> None:
         self.cluster_spec = spec
-        self.spec = spec if self.cell is None else spec.select_cell(self.cell)
+        # Unlike `spec`, `home_spec` never has servers of other cells.
+        self.spec = self.home_spec = spec if self.cell is None else spec.select_cell(self.cell)
+        if self.cell is not None and self.foreign_nodes:
+            self.spec = spec.select_cell(self.cell, filter(None, map(spec.nodes_by_name.get, self.foreign_nodes)))
         self.timing = derive_timing(spec)
         nodes = spec.nodes_by_name
         if self.cell is not None:
@@ -93,6 +104,8 @@ class Membership:
             self._members_by_kind[member.node.kind].append(member)
             self._members_by_server[member.node.server.name].append(member)
         data_members = [*self.list_members(NodeKind.READOUT), *self.list_members(NodeKind.STORAGE)]
+        # The names of `foreign_nodes`, and of the daemons of the same kind on their servers.
+        self.foreign_members = {member.node.name for member in data_members if self.is_foreign(member.node)}
         self._data_server_racks = {member.node.server.name: member.node.server.rack for member in data_members}
         # The server of each member whose heartbeats this controller hears, by the member's name.
         self.alive_nodes = {
@@ -105,10 +118,18 @@ class Membership:
 
     @property
     def alive_count(self) -> int:
-        return len(self.alive_nodes)
+        """Elections compare it. Foreign members do not count, because each controller releases them at another time."""
+        return len(self.alive_nodes) - sum(name in self.alive_nodes for name in self.foreign_members)
 
     def list_members(self, kind: NodeKind) -> list[Member]:
         return self._members_by_kind[kind]
+
+    def is_foreign(self, node: NodeSpec) -> bool:
+        """Return whether `node`, a readout process or storage node, belongs to another cell."""
+        return node.server.name not in self.home_spec.servers_by_name
+
+    def list_home_members(self, kind: NodeKind) -> list[Member]:
+        return [member for member in self._members_by_kind[kind] if not self.is_foreign(member.node)]
 
     def list_live_servers(self) -> set[str]:
         return {member.node.server.name for member in self.members.values() if member.is_alive}
@@ -196,7 +217,7 @@ class Membership:
             connection.close(f"node={registration.node} is not in the spec, or has been restarted")
             return None
         if member.connection and member.connection is not connection:
-            self._disconnect(member)
+            self.disconnect_member(member)
         member.connection, member.pid, member.marks = connection, registration.pid, registration.marks
         self._members_by_connection[connection] = member
         connection.keepalive_interval_s = self.timing.keepalive_interval_s
@@ -220,6 +241,10 @@ class Membership:
 
     def record_storage_report(self, connection: Connection, report: StorageReport) -> None:
         if member := self.find_member(connection):
+            # A disk can have logs of several cells, and each repairs its own.
+            if report.damaged_logs:
+                own_logs = [log for log in report.damaged_logs if self.cluster_spec.find_slot_cell(log[0]) == self.cell]
+                report = replace(report, damaged_logs=own_logs)
             old, member.storage_report = member.storage_report, report
             if old is None or _get_disk_state(old) != _get_disk_state(report):
                 self.notify_change(member)
@@ -262,13 +287,13 @@ class Membership:
             return False
         if member.is_alive:
             self._mark_failed(member)
-        self._disconnect(member)
+        self.disconnect_member(member)
         member.past_incarnations.append(member.incarnation)
         member.incarnation, member.has_exited = incarnation, False
         member.pid = member.heartbeat = member.storage_report = None
         return True
 
-    def _disconnect(self, member: Member) -> None:
+    def disconnect_member(self, member: Member) -> None:
         if member.connection:
             del self._members_by_connection[member.connection]
             member.connection.close()

@@ -28,6 +28,8 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
             not (member.has_exited or (report and report.is_disk_failed)) and member.last_heartbeat_time > eviction_time
         )
         is_working = member.is_serving_storage and node.name not in unreachable_nodes
+        # Another cell's node that is not on loan is treated like a draining one, so that this cell's use of it ends.
+        is_released = membership.is_foreign(node) and node.name not in membership.borrowed_storage_nodes
         nodes.append(
             StorageNode(
                 node.name,
@@ -36,7 +38,7 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
                 node.server.row,
                 boot_id=member.incarnation if is_working else None,
                 min_priority=report.min_priority if report else Priority.RUN,
-                is_draining=node.server.name in directives.draining_servers,
+                is_draining=is_released or node.server.name in directives.draining_servers,
                 is_declared_lost=node.name in directives.lost_nodes,
                 silent_boot_id=member.incarnation if may_return and not member.is_serving_storage else None,
             )

@@ -14,6 +14,7 @@ from runctl.controller.slots.standbys import CapacityLedger, SlotNodes
 from runctl.controller.slots.table import SlotTable
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.leases import SlotRecord
+from runctl.model.loans import CapacityShare
 from runctl.model.spec import NodeSpec
 
 # The weight that the mean rate adds to a slot's fixed weight of 1.
@@ -35,6 +36,15 @@ def compute_bandwidth(node: NodeSpec) -> float:
     return (node.server.bandwidth_bytes_per_s or math.inf) / node.server.readout_process_count
 
 
+def compute_full_share(node: NodeSpec) -> CapacityShare:
+    return CapacityShare(compute_slot_capacity(node), compute_bandwidth(node))
+
+
+def get_share(membership: Membership, node: NodeSpec) -> CapacityShare:
+    """Return the part of the readout process `node` that the cell of `membership` may fill with owners."""
+    return membership.shares.get(node.name) or compute_full_share(node)
+
+
 def list_owned_slots(table: SlotTable, member: Member) -> list[SlotId]:
     """Return the slots that the running incarnation of `member` owns."""
     return sorted(table.slots_by_owner.get(member.writer, ()))
@@ -45,14 +55,14 @@ def _compute_weights(rates: Mapping[SlotId, float]) -> dict[SlotId, float]:
     return {slot: 1.0 + rate * weight_per_rate for slot, rate in rates.items()}
 
 
-def _build_process(node: NodeSpec) -> Candidate:
+def _build_process(node: NodeSpec, share: CapacityShare) -> Candidate:
     server = node.server
     return Candidate(
         node.name,
         server.name,
         server.rack,
-        compute_slot_capacity(node),
-        compute_bandwidth(node),
+        share.slot_count,
+        share.bytes_per_s,
         row=server.row,
         has_etcd_member=NodeKind.ETCD in server.roles,
     )
@@ -71,7 +81,9 @@ class CapacityTracker:
         self._weights = _compute_weights({slot.slot: slot.dump_bytes_per_s for slot in self.spec.slots})
         members = membership.list_members(NodeKind.READOUT)
         self._refresh_times = {member.node.name: membership.clock.time for member in members}
-        self.ledger = CapacityLedger(_build_process(member.node) for member in members)
+        self.ledger = CapacityLedger(
+            _build_process(member.node, get_share(membership, member.node)) for member in members
+        )
         for member in members:
             self.refresh_process(member)
         for slot in self.spec.slots_by_id:

@@ -111,6 +111,8 @@ class LeaseReconciler:
         # The slots without a working standby or a spare storage node, and those without spare capacity.
         self._unprotected_slots: set[SlotId] = set()
         self.unreserved_slots: set[SlotId] = set()
+        # The slots that wait for a new owner, or none of whose writers works. Another cell may lend them capacity.
+        self.unserved_slots: set[SlotId] = set()
         self._arrival_time = self._clock.time
         # `_refresh_cluster` keeps these three current.
         self._can_place = self._is_hearing_most_writers = False
@@ -238,7 +240,7 @@ class LeaseReconciler:
             for rack in sorted({process.rack for process in ledger.processes.values()}):
                 self._work.add_delayed_item(self._spread_standbys, rack, WorkPriority.NODESETS, SPREAD_DELAY_S)
         # A controller that hears too few daemons may be the one that is cut off, and then no change could help.
-        self._can_place = bool(ledger.list_candidates()) and not membership.is_isolated() and not self._is_booting()
+        self._can_place = bool(ledger.list_candidates()) and not membership.is_isolated() and not self.is_booting()
         self._is_hearing_most_writers = self._writers.is_hearing_most_writers()
         self._refresh_storage_nodes()
         for node in self._writers.list_overdue_nodes():
@@ -266,7 +268,7 @@ class LeaseReconciler:
             is_urgent = not selector.has_spare_node(leases[slot].nodeset)
             self._queue_slots([slot], WorkPriority.LEASES if is_urgent else WorkPriority.NODESETS)
 
-    def _is_booting(self) -> bool:
+    def is_booting(self) -> bool:
         """Return whether no owner is running and more readout processes or storage nodes are about to arrive."""
         membership = self._membership
         return (
@@ -321,8 +323,8 @@ class LeaseReconciler:
         new_record = retire_leases(record, [lease.epoch for lease in outgoing if history.can_retire(lease)])
         planner.unplaced_loads.pop(slot, None)
         can_plan = self._can_place and self._can_commit()
+        needs_auxiliary = self._is_hearing_most_writers and history.needs_auxiliary()
         if can_plan:
-            needs_auxiliary = self._is_hearing_most_writers and history.needs_auxiliary()
             reviews_standby = slot in self._review_slots
             needs = SlotNeeds(statuses, causes, needs_auxiliary, history.is_auxiliary_too_slow(), reviews_standby)
             new_record = planner.plan_leases(new_record, needs)
@@ -349,6 +351,8 @@ class LeaseReconciler:
         _update_set(self.unreserved_slots, slot, needs_standby and not planner.capacity.ledger.is_reserved(slot))
         needs_owner = is_declared and (expected.owner is None or expected.owner in causes)
         _update_set(self._waiting_slots, slot, not can_plan or needs_owner or slot in self.unreserved_slots)
+        is_stalled = needs_auxiliary and not any(status.is_ready for status in statuses.values())
+        _update_set(self.unserved_slots, slot, needs_owner or (is_stalled and expected.owner == record.owner))
 
     def _set_blocked(self, slot: SlotId, is_blocked: bool) -> None:
         if is_blocked != (slot in self._blocked_slots):

@@ -77,8 +77,20 @@ class MoveService:
 
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
         async with self._lock:
-            placement = plan_rebalance(self._leases.get_planner().capacity.list_measured_candidates())
+            placement = self._plan_rebalance()
             return SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
+
+    def _plan_rebalance(self) -> dict[SlotId, str]:
+        """Move the slots on borrowed servers to the cell's own as far as they fit, and then balance those servers."""
+        candidates = self._leases.get_planner().capacity.list_measured_candidates()
+        home_servers = self._membership.home_spec.servers_by_name
+        home_processes = {process.node: process for process in candidates if process.server in home_servers}
+        loads = [load for process in candidates if process.node not in home_processes for load in process.slot_loads]
+        placement = place_slots(loads, [process for process in home_processes.values() if not process.is_in_backoff])
+        for load in loads:
+            if load.slot in placement:
+                home_processes[placement[load.slot]].slot_loads.append(load)
+        return placement | plan_rebalance(list(home_processes.values()))
 
     async def _commit_moves(
         self, placement: Mapping[SlotId, str], operator: str, resets_nodesets: bool = False

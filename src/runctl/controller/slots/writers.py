@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection
 
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.slots.capacity import MAX_BACKLOG_S, compute_slot_capacity
+from runctl.controller.slots.capacity import MAX_BACKLOG_S, get_share
 from runctl.controller.slots.eviction import WriterStatus
 from runctl.controller.slots.nodesets import NodesetSelector
 from runctl.controller.slots.progress import REPORT_LIFETIME_INTERVALS, ProgressTable, WriterReport
@@ -115,8 +115,9 @@ class WriterMonitor:
         return sum(report.slots[owned].saved_share for owned in owned_slots if owned in report.slots) / len(owned_slots)
 
     def _can_hold_slot(self, member: Member, writer: Writer, slot: SlotId) -> bool:
-        owned_slots, capacity = self._table.slots_by_owner.get(writer, ()), compute_slot_capacity(member.node)
-        if len(owned_slots) > capacity and slot in sorted(owned_slots)[capacity:]:
+        owned_slots = self._table.slots_by_owner.get(writer, ())
+        capacity = get_share(self._membership, member.node).slot_count
+        if capacity == 0 or (len(owned_slots) > capacity and slot in sorted(owned_slots)[capacity:]):
             return False
         return self._membership.spec.is_cabled(slot, member.node.server.name)
 

@@ -87,7 +87,7 @@ def list_disks(membership: Membership, directives: Directives) -> list[DiskStatu
 
 
 def list_disk_conditions(membership: Membership, directives: Directives) -> Iterator[Condition]:
-    spec, members = membership.spec, membership.list_members(NodeKind.STORAGE)
+    spec, members = membership.home_spec, membership.list_home_members(NodeKind.STORAGE)
     domain_count = count_writable_domains(list_storage_nodes(membership, directives))
     if spec.slots and domain_count < spec.replica_count:
         yield Condition(

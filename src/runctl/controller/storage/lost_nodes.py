@@ -4,15 +4,13 @@ import asyncio
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.storage.inventory import InventoryTracker
 from runctl.controller.storage.replication import StorageSnapshot, count_writable_domains
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
-from runctl.etcd.store import Outcome, Transaction
+from runctl.etcd.store import Outcome
 from runctl.log.commit import limit_extent_changes
 from runctl.model.blocks import LogId
 from runctl.model.extents import (
@@ -48,6 +46,11 @@ class LostNodeHandler:
     _list_archived_ranges: ArchiveLookup
     _list_leased_slots: LeaseLookup
 
+    def __post_init__(self) -> None:
+        # The declared nodes that worked again at the latest pass, and whose losses are all recorded.
+        self._applied_declarations: set[str] = set()
+        self._store.mirror.get_view(DIRECTIVES).listeners.append(self._forget_ended_declarations)
+
     def check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
         nodes = self._membership.spec.list_nodes(NodeKind.STORAGE)
         names = [node.name for node in nodes if request.server in parse_storage_node(node.name)]
@@ -82,8 +85,22 @@ class LostNodeHandler:
         """
         lost_nodes = [node for node in assessed_nodes if node in self._store.directives.lost_nodes]
         are_losses_recorded = lost_nodes and await self._record_losses(lost_nodes, expired_tick)
-        if are_losses_recorded and (nodes := list(filter(self._can_readmit, lost_nodes))):
-            await self._readmit_nodes(nodes)
+        self._applied_declarations = set(filter(self._can_readmit, lost_nodes)) if are_losses_recorded else set()
+        self._forget_ended_declarations()
+
+    def list_readmissible_nodes(self) -> list[str]:
+        """Return the nodes whose declarations this cell no longer needs. The run controller ends them."""
+        membership = self._membership
+        return [
+            node
+            for node in self._store.directives.lost_nodes
+            if (node in membership.cluster_spec.nodes_by_name and node not in membership.members)
+            or (node in self._applied_declarations and self._can_readmit(node))
+        ]
+
+    def _forget_ended_declarations(self, *_: object) -> None:
+        """If a node is declared lost a second time, its losses must be recorded again."""
+        self._applied_declarations.intersection_update(self._store.directives.lost_nodes)
 
     async def _record_losses(self, lost_nodes: list[str], expired_tick: Tick) -> bool:
         """Return whether every loss was in the loss index already."""
@@ -149,13 +166,3 @@ class LostNodeHandler:
         # With too few other nodes, what a fence has found cannot be copied (F7), so its lease would never be decided.
         is_needed = count_writable_domains(self._tracker.snapshot.nodes.values()) < self._membership.spec.replica_count
         return is_needed or not self._list_undecided_slots(node)
-
-    async def _readmit_nodes(self, nodes: list[str]) -> None:
-        """A declaration ends when its node works again, so that it never applies to a later, ordinary outage."""
-        key, revision = DIRECTIVES.build_key(), self._store.mirror.get_view(DIRECTIVES).get_revision()
-        remaining = tuple(node for node in self._store.directives.lost_nodes if node not in nodes)
-        puts = {key: DIRECTIVES.encode(replace(self._store.directives, lost_nodes=remaining))}
-        if (await self._store.commit(Transaction({key: revision}, puts))).outcome is Outcome.APPLIED:
-            servers = tuple(sorted({name for node in nodes for name in parse_storage_node(node)}))
-            message = f"{format_names(nodes)} works and is no longer declared lost"
-            self._store.record_event("storage_readmitted", message, servers=servers)

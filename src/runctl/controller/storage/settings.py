@@ -18,5 +18,6 @@ def build_storage_settings(spec: ClusterSpec, slots: SlotTable, request: GetStor
 
 
 def send_data_link_peers(spec: ClusterSpec, member: Member) -> None:
-    if member.connection and member.node.kind is NodeKind.STORAGE and member.node.server.data_host:
+    is_own_storage = member.node.kind is NodeKind.STORAGE and member.node.name in spec.nodes_by_name
+    if member.connection and is_own_storage and member.node.server.data_host:
         member.connection.send(DataLinkPeers(spec.data_link_peers[member.node.server.rack]))

@@ -1,0 +1,237 @@
+"""The loan reconciler: requests the capacity that the cell lacks, lends what it can spare, and returns what is unused.
+
+Each of these is one compare-and-swap of the record in model/loans.py. A loan only changes which daemons are members and
+how much capacity they have, and the lease reconciler then places slots as it always does.
+"""
+
+import asyncio
+import dataclasses
+import math
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from runctl.controller.cell.foreign_members import ForeignMembers
+from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.slots.eviction import DurationTracker
+from runctl.controller.slots.leases import LeaseReconciler
+from runctl.controller.slots.nodesets import StorageNode
+from runctl.controller.slots.placement import Candidate, SlotLoad, place_slots
+from runctl.controller.storage.replication import can_receive_copies
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import LOANS, SPEC
+from runctl.etcd.store import STORE_RETRY_INTERVAL_S, Outcome, Transaction
+from runctl.model.health import format_names
+from runctl.model.identifiers import CellId, NodeKind, SlotId
+from runctl.model.loans import Borrower, CapacityShare, Loans, set_borrower
+from runctl.node.signals import Signal
+
+# Each cell answers a request this much later than the previous one, so that they seldom race for it.
+LENDING_STAGGER_S = 0.1
+
+
+def _sum_loads(loads: Collection[SlotLoad]) -> CapacityShare:
+    """Rates are rounded up, so that `loads` fit the result in whatever order placement adds them."""
+    return CapacityShare(len(loads), sum(math.ceil(load.dump_bytes_per_s) for load in loads))
+
+
+def _fill_processes(processes: Mapping[str, Candidate], loads: Sequence[SlotLoad]) -> dict[SlotId, str]:
+    """Add those of `loads` that fit to `processes`, and return their nodes."""
+    placement = place_slots(loads, [process for process in processes.values() if process.is_available])
+    for load in loads:
+        if load.slot in placement:
+            processes[placement[load.slot]].slot_loads.append(load)
+    return placement
+
+
+class Forecast(NamedTuple):
+    """The cell after each slot whose owner has failed or must leave has been placed again."""
+
+    # By node. These are copies, which the caller may change.
+    processes: dict[str, Candidate]
+    unplaced_slots: tuple[SlotId, ...]
+
+
+@dataclass(eq=False)
+class LoanReconciler:
+    _cell: CellId
+    _store: TermStore
+    _membership: Membership
+    _leases: LeaseReconciler
+    _foreign_members: ForeignMembers
+
+    def __post_init__(self) -> None:
+        self._view = self._store.mirror.get_view(LOANS)
+        self._clock = self._membership.clock
+        self._changed = Signal()
+        self._grant_time = -math.inf
+        # The other cells that request something, and the borrowed nodes of which this cell has more than it needs.
+        self._requests = DurationTracker()
+        self._surpluses = DurationTracker()
+        self._view.listeners.append(self._observe_loans)
+        self._store.mirror.get_view(SPEC).listeners.append(self._changed.notify)
+
+    async def run(self) -> None:
+        while True:
+            if len(self._membership.cluster_spec.cells) == 1:
+                await self._changed.wait()
+                continue
+            await self._changed.wait(self._membership.timing.progress_interval_s / 2)
+            if self._leases.is_booting() or self._store.mirror.get_view(SPEC).get() is None:
+                continue
+            stored = self._view.get() or {}
+            loans = set_borrower(stored, self._cell, self._plan_borrowing(stored.get(self._cell, Borrower())))
+            if (loans := self._plan_lending(loans)) != stored:
+                await self._commit_loans(loans)
+
+    def _observe_loans(self, _key: str, old_loans: Loans | None, new_loans: Loans | None) -> None:
+        old, new = ((loans or {}).get(self._cell, Borrower()) for loans in (old_loans, new_loans))
+        granted_nodes = set(new.storage_nodes).difference(old.storage_nodes)
+        for node, share in new.shares.items():
+            if share.slot_count > old.shares.get(node, CapacityShare()).slot_count:
+                granted_nodes.add(node)
+        if granted_nodes:
+            self._grant_time = self._clock.time
+            message = f"cell {self._cell} lacks capacity, and borrows {format_names(sorted(granted_nodes))}"
+            self._store.record_event("capacity_borrowed", message)
+        if returned_nodes := {*old.shares, *old.storage_nodes}.difference(new.shares, new.storage_nodes):
+            message = f"cell {self._cell} no longer borrows {format_names(sorted(returned_nodes))}"
+            self._store.record_event("capacity_returned", message)
+        self._leases.queue_refresh()
+        self._changed.notify()
+
+    async def _commit_loans(self, loans: Loans) -> None:
+        transaction = Transaction({LOANS.prefix: self._view.get_revision()}, {LOANS.prefix: LOANS.encode(loans)})
+        self._foreign_members.set_proposed_loans(loans)
+        # A commit without an answer can still apply, until a repetition has been applied or refused.
+        while (await self._store.commit(transaction)).outcome is Outcome.UNKNOWN:
+            await asyncio.sleep(STORE_RETRY_INTERVAL_S)
+        self._foreign_members.set_proposed_loans(None)
+
+    def _forecast_placement(self, removed_nodes: Collection[str] = ()) -> Forecast:
+        """An owner counts as failed once it is down, so that a loan is ready long before its eviction."""
+        planner = self._leases.get_planner()
+        capacity = planner.capacity
+        loads = {
+            slot: capacity.build_load(slot)
+            for slot in self._leases.unserved_slots
+            if slot in capacity.spec.slots_by_id and not planner.targets.get(slot)
+        }
+        processes = {}
+        for node, process in capacity.ledger.processes.items():
+            is_available = process.is_available and node not in removed_nodes
+            processes[node] = dataclasses.replace(
+                process, slot_loads=list(process.slot_loads), is_available=is_available
+            )
+            for load in process.slot_loads:
+                if not is_available or load.slot in loads:
+                    loads[load.slot] = capacity.build_load(load.slot, excluded_servers=(process.server,))
+        placement = _fill_processes(processes, list(loads.values()))
+        return Forecast(processes, tuple(sorted(loads.keys() - placement.keys())))
+
+    def _has_displaced_slots(self) -> bool:
+        processes = self._leases.get_planner().capacity.ledger.processes.values()
+        has_failed_owner = any(process.slot_loads and not process.is_available for process in processes)
+        return has_failed_owner or bool(self._leases.unserved_slots)
+
+    def _list_writable_nodes(self) -> list[StorageNode]:
+        return list(filter(can_receive_copies, list_storage_nodes(self._membership, self._store.directives)))
+
+    def _plan_borrowing(self, borrower: Borrower) -> Borrower:
+        """Return the cell's entry with its present request, and without what it has not needed for a while."""
+        membership, timing = self._membership, self._membership.timing
+        # Daemons that have just been lent are still connecting, and must not be requested a second time.
+        if self._clock.time - self._grant_time < timing.failure_timeout_s:
+            return borrower
+        forecast = self._forecast_placement() if borrower.shares or self._has_displaced_slots() else Forecast({}, ())
+        used_shares = {
+            node: self._measure_use(forecast.processes.get(node)).limit_to_share(share)
+            for node, share in borrower.shares.items()
+        }
+        surplus_nodes = [node for node, share in borrower.shares.items() if used_shares[node] != share]
+        storage_nodes = self._list_writable_nodes()
+        racks = {node.rack for node in storage_nodes}
+        home_racks = {node.rack for node in storage_nodes if node.name in membership.home_spec.nodes_by_name}
+        if len(home_racks) > membership.spec.replica_count:
+            surplus_nodes += borrower.storage_nodes
+        self._surpluses.observe_keys(surplus_nodes, self._clock.time)
+        returned = {node for node in surplus_nodes if self._surpluses.get_duration(node) > timing.eviction_timeout_s}
+        shares = borrower.shares | {node: share for node, share in used_shares.items() if node in returned}
+        return Borrower(
+            unplaced_slots=forecast.unplaced_slots,
+            # With one rack to spare, the writers bypass the next failure without waiting for a loan.
+            storage_racks=None if len(racks) > membership.spec.replica_count else tuple(sorted(racks)),
+            shares={node: share for node, share in shares.items() if share.slot_count},
+            storage_nodes=tuple(node for node in borrower.storage_nodes if node not in returned),
+        )
+
+    def _measure_use(self, process: Candidate | None) -> CapacityShare:
+        """`process` is None if it has left the configuration."""
+        if process is None:
+            return CapacityShare()
+        capacity = self._leases.get_planner().capacity
+        slots = {load.slot for load in process.slot_loads}.union(process.saving_slots)
+        return _sum_loads([capacity.build_load(slot) for slot in slots if slot in capacity.spec.slots_by_id])
+
+    def _plan_lending(self, loans: Loans) -> Loans:
+        """Return `loans` with a grant to at most one other cell."""
+        cells = [
+            cell
+            for cell, borrower in loans.items()
+            if cell != self._cell and (borrower.unplaced_slots or borrower.storage_racks is not None)
+        ]
+        self._requests.observe_keys(cells, self._clock.time)
+        for cell in cells:
+            rank = (self._cell - cell - 1) % len(self._membership.cluster_spec.cells)
+            if self._requests.get_duration(cell) >= rank * LENDING_STAGGER_S:
+                borrower = self._grant_storage(self._grant_shares(loans[cell]))
+                if borrower != loans[cell]:
+                    return set_borrower(loans, cell, borrower)
+        return loans
+
+    def _grant_shares(self, borrower: Borrower, removed_servers: Collection[str] = ()) -> Borrower:
+        """Room that is only reserved for standbys is lent too, just as one of this cell's own slots would get it."""
+        spec, home_nodes = self._membership.cluster_spec, self._membership.home_spec.nodes_by_name
+        loads = [
+            SlotLoad(slot, spec.slots_by_id[slot].dump_bytes_per_s, cabled_servers=spec.cabled_servers.get(slot))
+            for slot in borrower.unplaced_slots
+            if slot in spec.slots_by_id
+        ]
+        if not loads:
+            return borrower
+        # A failed rack has servers of every cell, and the borrower may have been the first to count them as down.
+        members = [
+            member
+            for member in self._membership.list_members(NodeKind.READOUT)
+            if self._membership.is_suspected(member) or member.node.server.name in removed_servers
+        ]
+        processes = self._forecast_placement({member.node.name for member in members}).processes
+        placement = _fill_processes({node: processes[node] for node in processes if node in home_nodes}, loads)
+        shares = dict(borrower.shares)
+        for load in loads:
+            if node := placement.get(load.slot):
+                shares[node] = shares.get(node, CapacityShare()).add_share(_sum_loads([load]))
+        unplaced_slots = tuple(slot for slot in borrower.unplaced_slots if slot not in placement)
+        return replace(borrower, unplaced_slots=unplaced_slots, shares=shares)
+
+    def list_unplaceable_slots(self, slots: Iterable[SlotId], removed_servers: Collection[str]) -> list[SlotId]:
+        """Return those of other cells' `slots` for which this cell could lend nothing without `removed_servers`."""
+        return list(self._grant_shares(Borrower(unplaced_slots=tuple(slots)), removed_servers).unplaced_slots)
+
+    def _grant_storage(self, borrower: Borrower) -> Borrower:
+        """All suitable nodes are lent, because a few could not take the data rate of a whole cell."""
+        if borrower.storage_racks is None:
+            return borrower
+        home_nodes = self._membership.home_spec.nodes_by_name
+        added_nodes = [
+            node.name
+            for node in self._list_writable_nodes()
+            if node.name in home_nodes and node.name not in borrower.storage_nodes
+            if node.rack not in borrower.storage_racks
+        ]
+        if not added_nodes:
+            return borrower
+        return replace(borrower, storage_racks=None, storage_nodes=(*borrower.storage_nodes, *added_nodes))

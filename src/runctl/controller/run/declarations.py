@@ -1,0 +1,80 @@
+"""The start and the end of `declare-lost`. A disk can hold data of any cell, so both need the answers of all cells."""
+
+import asyncio
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from runctl.controller.run.cells import CellMonitor
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import DIRECTIVES
+from runctl.etcd.store import Outcome, Transaction
+from runctl.model.health import format_names
+from runctl.model.identifiers import CellId
+from runctl.model.spec import FIRST_CELL, parse_storage_node
+from runctl.node.signals import Signal
+from runctl.protocol.cells import CellSummary
+from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
+from runctl.transport.connection import INTERNAL_ERROR, Connection
+from runctl.transport.errors import RefusedError
+
+
+@dataclass(eq=False)
+class DeclarationReconciler:
+    _store: TermStore
+    _membership: Membership
+    _cells: CellMonitor
+
+    def __post_init__(self) -> None:
+        self._readmission_offered = Signal()
+        self._cells.listeners.append(self._observe_summary)
+
+    async def check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
+        """A cell refuses if the declaration would change nothing for it. One that does not answer fails the check."""
+        spec, refusals = self._membership.spec, dict[CellId, RefusedError]()
+
+        async def check_cell(cell: CellId) -> LossEstimate:
+            try:
+                return await self._cells.call_cell(cell, request)
+            except RefusedError as error:
+                if error.code in ("unavailable", INTERNAL_ERROR):
+                    raise
+                refusals[cell] = error
+                return LossEstimate([], [])
+
+        estimates = await asyncio.gather(*map(check_cell, spec.cell_ids))
+        if len(refusals) == len(estimates):
+            server, _disk = parse_storage_node(request.server)
+            raise refusals[spec.cells_by_server.get(server, FIRST_CELL)]
+        nodes = {node for estimate in estimates for node in estimate.nodes}
+        return LossEstimate(sorted(nodes), sorted(slot for estimate in estimates for slot in estimate.slots))
+
+    async def run(self) -> None:
+        while True:
+            await self._readmission_offered.wait()
+            if nodes := self._list_readmissible_nodes():
+                await self._readmit_nodes(nodes)
+
+    def _observe_summary(self, _cell: CellId, summary: CellSummary) -> None:
+        if summary.readmissible_nodes:
+            self._readmission_offered.notify()
+
+    def _list_readmissible_nodes(self) -> list[str]:
+        summaries, nodes = self._cells.list_current_summaries(), set(self._store.directives.lost_nodes)
+        revision = self._store.mirror.get_view(DIRECTIVES).get_revision()
+        for cell in self._cells.cell_ids:
+            if cell not in summaries or summaries[cell].directives_revision != revision:
+                return []
+            nodes.intersection_update(summaries[cell].readmissible_nodes)
+        return sorted(nodes)
+
+    async def _readmit_nodes(self, nodes: list[str]) -> None:
+        """A declaration ends when its node works again, so that it never applies to a later, ordinary outage."""
+        key, revision = DIRECTIVES.build_key(), self._store.mirror.get_view(DIRECTIVES).get_revision()
+        remaining = tuple(node for node in self._store.directives.lost_nodes if node not in nodes)
+        puts = {key: DIRECTIVES.encode(replace(self._store.directives, lost_nodes=remaining))}
+        if (await self._store.commit(Transaction({key: revision}, puts))).outcome is Outcome.APPLIED:
+            servers = tuple(sorted({name for node in nodes for name in parse_storage_node(node)}))
+            message = f"{format_names(nodes)} works and is no longer declared lost"
+            self._store.record_event("storage_readmitted", message, servers=servers)

@@ -1,0 +1,82 @@
+"""Lets one readout process serve several cells: their assignments become one, and its report is divided among them."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from runctl.model.identifiers import CellId, SlotId
+from runctl.node.cell_links import CellLinks
+from runctl.node.link import ControllerLink
+from runctl.protocol.leases import Assignment, ReportProgress
+from runctl.readout.peers import PeerExchange
+from runctl.transport.connection import Connection
+from runctl.transport.errors import TransportError
+
+
+class CellMultiplexer:
+    def __init__(self, cells: CellLinks, peers: PeerExchange, on_assignment: Callable[[Assignment], None]) -> None:
+        self._cells = cells
+        self._peers = peers
+        self._on_assignment = on_assignment
+        self._assignments: dict[CellId, Assignment] = {}
+        # A slot is still reported for a moment after its assignment has ended, so entries are not removed.
+        self._cells_by_slot: dict[SlotId, CellId] = {}
+        # The latest report to each cell.
+        self._calls: dict[CellId, asyncio.Task[bool]] = {}
+        # The cells whose controllers answer this process's reports.
+        self.answering_cells: set[CellId] = set()
+        cells.on_leave = self._remove_assignment
+
+    def set_assignment(self, connection: Connection, assignment: Assignment) -> None:
+        if (cell := self._cells.find_cell(connection)) is not None:
+            self._assignments[cell] = assignment
+            self._cells_by_slot |= {slot.spec.slot: cell for slot in assignment.slots}
+            self._merge_assignments(assignment)
+
+    def forward_report(self, _: Connection, report: ReportProgress) -> None:
+        """Pass on the report of a peer that its controller does not answer."""
+        if report.cell in self.answering_cells and report.cell in self._cells.links:
+            self._cells.links[report.cell].send(report)
+
+    async def send_report(self, report: ReportProgress) -> None:
+        """Send each cell its part of `report`. Return when all have answered, or after a progress interval."""
+        links = self._cells.links
+        parts = {cell: self._select_part(report, cell) for cell in links}
+        # With one report in flight, a slow controller gets fewer reports instead of a backlog.
+        new_calls = {
+            cell: asyncio.create_task(_call_controller(links[cell], part))
+            for cell, part in parts.items()
+            if cell not in self._calls or self._calls[cell].done()
+        }
+        if new_calls:
+            self._calls |= new_calls
+            await asyncio.wait(new_calls.values(), timeout=links[self._cells.home_cell].timing.progress_interval_s)
+        self.answering_cells = {cell for cell in parts if self._calls[cell].done() and self._calls[cell].result()}
+        for cell, part in parts.items():
+            if cell not in self.answering_cells and cell in self._assignments:
+                self._peers.relay_report(part, self._assignments[cell].addresses)
+
+    def _select_part(self, report: ReportProgress, cell: CellId) -> ReportProgress:
+        slots = [progress for progress in report.slots if self._cells_by_slot[progress.slot] == cell]
+        idle_epochs = {slot: epoch for slot, epoch in report.idle_epochs.items() if self._cells_by_slot[slot] == cell}
+        return replace(report, slots=slots, idle_epochs=idle_epochs, cell=cell)
+
+    def _remove_assignment(self, cell: CellId) -> None:
+        if assignment := self._assignments.pop(cell, None):
+            self._merge_assignments(self._assignments.get(self._cells.home_cell, assignment))
+
+    def _merge_assignments(self, latest: Assignment) -> None:
+        """Every cell states the whole capacity of the process and the same ring, so those are taken from `latest`."""
+        slots = [slot for assignment in self._assignments.values() for slot in assignment.slots]
+        addresses = dict(item for assignment in self._assignments.values() for item in assignment.addresses.items())
+        self._on_assignment(replace(latest, slots=slots, addresses=addresses))
+
+
+async def _call_controller(link: ControllerLink, report: ReportProgress) -> bool:
+    if link.is_connected:
+        with contextlib.suppress(TransportError):
+            await link.call(report, link.timing.eviction_timeout_s)
+            return True
+    return False
