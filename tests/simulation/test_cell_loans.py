@@ -9,9 +9,10 @@ from runctl.etcd.keys import LOANS, SLOTS
 from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import PlacementSpec
+from runctl.model.timing import MAX_EVICTION_TIMEOUT_S
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.maintenance import CheckDrain, DrainState, GetDrainStatus
-from runctl.protocol.queries import GetHealth, GetServers, GetSlots
+from runctl.protocol.queries import GetHealth, GetServers, GetSlots, MoveSlots
 from runctl.transport.errors import RefusedError
 from tests.simulation.commands import update_directives
 from tests.simulation.faults import cut_links, kill_nodes, pause_nodes
@@ -27,8 +28,8 @@ from tests.simulation.lending import (
 from tests.simulation.scenario import wait_until_capturing
 from tests.simulation.store import STORE_HOST
 
-# The failure timeout, the loan, and an auxiliary lease on the borrowed server. It is less than the eviction timeout.
-MAX_RESUME_AGE_S = 2.0
+# A loan is requested when a server counts as down, so saving resumes before that server is evicted.
+MAX_RESUME_AGE_S = MAX_EVICTION_TIMEOUT_S
 
 
 def list_controller_names(cluster, cell):
@@ -229,6 +230,27 @@ def test_lender_that_fails_too_does_not_use_what_it_has_lent(delay_s):
                 await wait_until_capturing(cluster, operator)
 
     run_lending_script(play_script, slot_capacities=(1, 2, 2))
+
+
+def test_lender_does_not_use_the_room_that_a_commit_in_flight_lends():
+    async def play_script(cluster, operator):
+        commit, grant_sent, grant_released = cluster.store.commit, asyncio.Event(), asyncio.Event()
+
+        async def delay_grant(transaction):
+            if any(borrower.shares for borrower in LOANS.decode(transaction.puts.get(LOANS.prefix, b"{}")).values()):
+                grant_sent.set()
+                await grant_released.wait()
+            return await commit(transaction)
+
+        cluster.store.commit = delay_grant
+        update_directives(cluster, draining_servers=("r00", "r01", "r02"))
+        await grant_sent.wait()
+        with pytest.raises(RefusedError, match="no other server has capacity"):
+            await operator.controller.call(MoveSlots([3], None, "operator"))
+        grant_released.set()
+        await wait_until(lambda: all(server.startswith("r1") for server in read_owner_servers(cluster)))
+
+    run_lending_script(play_script)
 
 
 def test_drain_counts_the_room_and_the_slots_of_every_cell():
