@@ -4,7 +4,6 @@ A refusal is stored under the request ID like a success. Otherwise a delayed att
 applied after its client has been told that nothing changed.
 """
 
-import contextlib
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -124,11 +123,14 @@ async def read_control_for_change(context: ApiContext, needs_alerts: bool = True
 async def fetch_present_tick(context: ApiContext) -> Tick | None:
     """Return the detector time. If no front-end has answered anyone, the highest saved tick is the best known."""
     present_tick = context.clock.get_present_tick()
-    if present_tick is None:
-        with contextlib.suppress(TransportError):
-            progress = await context.controller.call(GetLogProgress(MIN_TICK), 0.5)
-            return progress.present_tick or max((log.saved_tick for log in progress.logs), default=None) or None
-    return present_tick
+    if present_tick is not None:
+        return present_tick
+    replies = await context.controller.cells.call_available_cells(context.spec.cell_ids, GetLogProgress(MIN_TICK), 0.5)
+    present_ticks = [reply.present_tick for reply in replies.values() if reply.present_tick]
+    saved_ticks = [log.saved_tick for reply in replies.values() for log in reply.logs if log.saved_tick]
+    # A cell that did not answer may have saved later ticks.
+    has_all_cells = len(replies) == len(context.spec.cells)
+    return max(present_ticks or (saved_ticks if has_all_cells else []), default=None)
 
 
 def get_mirrored_control(context: ApiContext) -> ControlRecord:

@@ -179,15 +179,15 @@ class MetricSet:
             self._add_gauge(f"disk_{name}", description, ["server", "kind", "disk"], rows)
 
     def add_slots(self, slots: Sequence[SlotStatus]) -> None:
-        counts = Counter((slot.module, slot.state) for slot in slots)
+        counts = Counter((slot.module, slot.state or "unknown") for slot in slots)
         modules = dict.fromkeys(slot.module for slot in slots)
-        rows = ((module, state, counts[module, state]) for module in modules for state in CaptureState)
+        rows = ((module, state, counts[module, state]) for module in modules for state in (*CaptureState, "unknown"))
         self._add_gauge("slots", "Slots by module and capture state.", ["module", "state"], rows)
         self._add_gauge(
             "slot_bytes_per_second",
             "The rate of saved payload.",
             ["slot", "module"],
-            ((slot.slot, slot.module, sum(slot.bytes_per_s.values())) for slot in slots),
+            ((slot.slot, slot.module, sum(slot.bytes_per_s.values())) for slot in slots if slot.state),
         )
         self._add_gauge(
             "slot_ring_headroom_seconds",

@@ -8,7 +8,8 @@ from typing import Generic
 from runctl.api.errors import NotFoundError
 from runctl.api_server.context import ApiContext
 from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
-from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, SLOTS, TERM, Table, parse_log_key
+from runctl.api_server.slot_statuses import read_slot_records
+from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, TERM, Table, parse_log_key
 from runctl.etcd.store import LIST_TIMEOUT_S, Store
 from runctl.model.archive import ArchiveLoss
 from runctl.model.blocks import LogId
@@ -18,11 +19,12 @@ from runctl.model.identifiers import Stream
 from runctl.model.leases import LogState
 from runctl.model.run_state_cache import RecordT
 from runctl.model.slot_ranges import SlotRanges, expand_slots
-from runctl.model.ticks import MAX_TICK, Tick
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MAX_TICK
 from runctl.protocol.runs import GetLogProgress, LogProgress
 from runctl.runs.accounting import CaptureSnapshot
+from runctl.runs.coverage import get_group_slots
 from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
-from runctl.transport.errors import TransportError
 
 PROGRESS_TIMEOUT_S = 1.5
 
@@ -87,7 +89,7 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
     rebuild_tick, _ = await context.read_record(REBUILD)
     rebuild_tick = MAX_TICK if rebuild_tick is None else rebuild_tick
     undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]
-    progress = await _fetch_progress(context, min(record.start_tick for record in undecided)) if undecided else []
+    progress = await _fetch_progress(context, undecided) if undecided else []
     present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
     (entries, _), (archive_entries, _) = await asyncio.gather(
         context.store.get_range(LOSSES.prefix, LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S),
@@ -100,20 +102,25 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
     return CaptureSnapshot(losses, progress, present_tick, latest_records, rebuild_tick)
 
 
-async def _fetch_progress(context: ApiContext, start_tick: Tick) -> list[LogProgress]:
-    try:
-        return (await context.controller.call(GetLogProgress(start_tick), PROGRESS_TIMEOUT_S)).logs
-    except TransportError:
-        return await _read_committed_progress(context)
+async def _fetch_progress(context: ApiContext, records: Sequence[CaptureRecord]) -> list[LogProgress]:
+    """Ask only the cells of `records`, so that a cell without a controller delays no other partition's command."""
+    client, request = context.controller.cells, GetLogProgress(min(record.start_tick for record in records))
+    groups = {group for record in records for group in record.slot_groups}
+    cells = {client.find_cell(slot) for group in groups for slot in get_group_slots(group)}
+    replies = await client.call_available_cells(cells, request, PROGRESS_TIMEOUT_S)
+    logs = [log for reply in replies.values() for log in reply.logs]
+    if silent_cells := cells - replies.keys():
+        slots = [slot for slot in context.spec.slots if client.find_cell(slot.slot) in silent_cells]
+        logs += await _read_committed_progress(context, slots)
+    return logs
 
 
-async def _read_committed_progress(context: ApiContext) -> list[LogProgress]:
+async def _read_committed_progress(context: ApiContext, slots: Iterable[SlotSpec]) -> list[LogProgress]:
     """Without a controller, etcd still proves what is saved before each log's final tick."""
-    entries, _ = await context.store.get_range(SLOTS.prefix, SLOTS.prefix_end, timeout_s=LIST_TIMEOUT_S)
-    records = [SLOTS.decode(value) for _, value, _ in entries if value]
+    records = (await read_slot_records(context)).values()
     states = {(record.slot, stream): state for record in records for stream, state in record.logs.items()}
     logs = []
-    for slot in context.spec.slots:
+    for slot in slots:
         for stream in slot.streams:
             state = states.get((slot.slot, stream), LogState())
             skipped = [Gap(*tick_range, GapReason.PENDING) for tick_range in state.skipped]

@@ -9,11 +9,14 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import Any
 
-from runctl.archive.source import ControllerCaller, DataSource, SavedLog
+from runctl.archive.source import DataSource, SavedLog
 from runctl.archive.writer_directory import WriterDirectory
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.extents import accumulate_epochs, list_extent_ranges, select_extents
+from runctl.model.identifiers import CellId
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import (
     MAX_TICK,
@@ -25,6 +28,7 @@ from runctl.model.ticks import (
     merge_ranges,
     subtract_ranges,
 )
+from runctl.node.cell_client import ControllerCall, ControlPlaneClient
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.following import LogTail
 from runctl.protocol.membership import GetLeadership
@@ -42,8 +46,8 @@ _RECOVERY_TIMEOUT_S = 2.0
 class ControllerCircuitBreaker:
     """Fails calls at once while no controller answers, so that an outage delays one batch and not every batch."""
 
-    def __init__(self, controller: ControllerCaller) -> None:
-        self._controller = controller
+    def __init__(self, call_controller: ControllerCall) -> None:
+        self._call_controller = call_controller
         self._is_down = False
         self._probe: asyncio.Task[None] | None = None
 
@@ -51,7 +55,7 @@ class ControllerCircuitBreaker:
         if self._is_down:
             self._start_probe()
             raise UnreachableError("no active controller answers")
-        call = asyncio.create_task(self._controller.call(request, timeout_s))
+        call: asyncio.Task[ReplyT] = asyncio.create_task(self._call_controller(request, timeout_s))
         try:
             # A large query can take long, so the controller is judged by probes that cost it nothing.
             while not (await asyncio.wait([call], timeout=PROBE_TIMEOUT_S))[0]:
@@ -71,15 +75,36 @@ class ControllerCircuitBreaker:
 
     async def _probe_controller(self) -> None:
         with contextlib.suppress(TransportError):
-            await self._controller.call(GetLeadership(), _RECOVERY_TIMEOUT_S)
+            await self._call_controller(GetLeadership(), _RECOVERY_TIMEOUT_S)
             self._is_down = False
+
+
+class ControlPlaneCircuitBreakers:
+    """One circuit breaker for the run controller and one for each cell. A request may name slots of only one cell."""
+
+    def __init__(self, client: ControlPlaneClient) -> None:
+        self._cells = client.cells
+        self._run_breaker = ControllerCircuitBreaker(client.call)
+        self._cell_breakers: dict[CellId, ControllerCircuitBreaker] = {}
+
+    async def call(self, request: Request[ReplyT], timeout_s: float) -> ReplyT:
+        return await self._select_breaker(request).call(request, timeout_s)
+
+    def _select_breaker(self, request: Request[Any]) -> ControllerCircuitBreaker:
+        if not (isinstance(request, GetLogLayouts) and request.slots):
+            return self._run_breaker
+        cell = self._cells.find_cell(request.slots[0])
+        if cell not in self._cell_breakers:
+            self._cell_breakers[cell] = ControllerCircuitBreaker(partial(self._cells.call_cell, cell))
+        return self._cell_breakers[cell]
 
 
 class FollowerSource(DataSource):
     def __init__(
-        self, get_spec: Callable[[], ClusterSpec], controller: ControllerCaller, network: Network, peers: PeerPool
+        self, get_spec: Callable[[], ClusterSpec], controller: ControlPlaneClient, network: Network, peers: PeerPool
     ) -> None:
-        super().__init__(ControllerCircuitBreaker(controller), peers)
+        super().__init__(ControlPlaneCircuitBreakers(controller), peers)
+        self._cells = controller.cells
         self.log_reader.failover_timeout_s = REPLICA_TIMEOUT_S
         self._get_spec = get_spec
         self._writers = WriterDirectory(get_spec, network, peers)
@@ -101,7 +126,7 @@ class FollowerSource(DataSource):
             if log_id not in logs or intersect_ranges(tick_ranges, logs[log_id].unlocated_ranges)
         ]
         try:
-            controller_logs = await super().open_logs(unlocated) if unlocated else {}
+            controller_logs = await self._open_logs_by_cell(unlocated)
         except TransportError:
             if not logs:
                 raise
@@ -109,6 +134,25 @@ class FollowerSource(DataSource):
         for log_id in controller_logs.keys() & logs.keys():
             controller_logs[log_id].unrequested_ranges = logs[log_id].unrequested_ranges
         return logs | controller_logs
+
+    async def _open_logs_by_cell(self, ranges: Sequence[LogRange]) -> dict[LogId, SavedLog]:
+        """Leave out the logs of a cell whose controller does not answer. Raise TransportError if none answers."""
+        ranges_by_cell: defaultdict[CellId, list[LogRange]] = defaultdict(list)
+        for log_range in ranges:
+            ranges_by_cell[self._cells.find_cell(log_range.slot)].append(log_range)
+        logs: dict[LogId, SavedLog] = {}
+        errors: list[TransportError] = []
+
+        async def open_cell_logs(cell_ranges: list[LogRange]) -> None:
+            try:
+                logs.update(await DataSource.open_logs(self, cell_ranges))
+            except TransportError as error:
+                errors.append(error)
+
+        await asyncio.gather(*map(open_cell_logs, ranges_by_cell.values()))
+        if errors and not logs:
+            raise errors[0]
+        return logs
 
     async def find_backlogged_logs(self, log_ids: Iterable[LogId], backlog_tick: Tick) -> set[LogId]:
         """Return the logs whose writers have yet to save a requested tick before `backlog_tick`."""

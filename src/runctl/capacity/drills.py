@@ -38,13 +38,14 @@ class DrillObserver:
 
 
 def list_drill_margins(spec: ClusterSpec, saturated_bytes_per_s: float | None) -> list[ResourceMargin]:
+    """`spec` has the slots of one cell."""
     required_bytes_per_s = compute_rate_factor(spec) * sum(slot.dump_bytes_per_s for slot in spec.slots)
     if not (saturated_bytes_per_s and required_bytes_per_s):
         return []
     return [
         ResourceMargin(
             resource=Resource.THROUGHPUT,
-            name=spec.name,
+            name=spec.name if len(spec.cells) == 1 else f"cell {spec.cells_by_slot[spec.slots[0].slot]}",
             required_bytes_per_s=required_bytes_per_s,
             measured_bytes_per_s=saturated_bytes_per_s,
         )

@@ -27,7 +27,7 @@ from runctl.model.capacity import DrillReport, RateSample, Resource, ResourceMar
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition
 from runctl.model.identifiers import DumpNumber, NodeKind
-from runctl.model.spec import ClusterSpec, select_spread_nodes
+from runctl.model.spec import FIRST_CELL, ClusterSpec, select_spread_nodes
 from runctl.protocol.capacity import MeasureRates
 from runctl.protocol.leases import CaptureState
 from runctl.transport.errors import TransportError
@@ -54,6 +54,7 @@ class CapacityMonitor:
         get_control: Callable[[], ControlRecord],
         read_wall_clock: Callable[[], datetime],
     ) -> None:
+        self._cell = membership.cell or FIRST_CELL
         self._table = table
         self._progress = progress
         self._membership = membership
@@ -102,11 +103,19 @@ class CapacityMonitor:
         with suppress(StoreUnavailableError):
             rates = await self._store.get_range(RATES.prefix, RATES.prefix_end)
             self._samples = {RATES.split_key(key)[0]: RATES.decode(value) for key, value, _ in rates.entries if value}
-            drills = await self._store.get_range(DRILLS.prefix, DRILLS.prefix_end, limit=1, descending=True)
-            for value in filter(None, (entry.value for entry in drills.entries)):
-                self._saturated_bytes_per_s = DRILLS.decode(value).saturated_bytes_per_s
+            if drill := await self._read_latest_drill():
+                self._saturated_bytes_per_s = drill.saturated_bytes_per_s
             return True
         return False
+
+    async def _read_latest_drill(self) -> DrillReport | None:
+        cell_count = len(self._membership.spec.cells)
+        entries, _ = await self._store.get_range(DRILLS.prefix, DRILLS.prefix_end, limit=cell_count, descending=True)
+        for key, value, _ in entries:
+            _number, *cells = map(int, DRILLS.split_key(key))
+            if value and (cell_count == 1 or cells == [self._cell]):
+                return DRILLS.decode(value)
+        return None
 
     def _update_margins(self) -> None:
         spec = self._membership.spec
@@ -188,7 +197,8 @@ class CapacityMonitor:
             while number is not None and number == self._find_open_drill():
                 if (report := self._build_drill_report(observer)) != stored_report:
                     stored_report = report
-                    await self._batches.submit(Transaction({}, {DRILLS.build_key(number): DRILLS.encode(report)}))
+                    key = DRILLS.build_key(number, self._cell)
+                    await self._batches.submit(Transaction({}, {key: DRILLS.encode(report)}))
                 await self._wait_for_reports()
             await self._wait_for_reports()
 

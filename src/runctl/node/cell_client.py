@@ -4,8 +4,9 @@ So a caller sees one cluster, and a cell without a controller fails only the req
 """
 
 import asyncio
+import contextlib
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from operator import attrgetter
 from typing import Any
 
@@ -18,7 +19,6 @@ from runctl.model.spec import FIRST_CELL, ClusterSpec
 from runctl.node.controller_client import DEFAULT_CALL_TIMEOUT_S, ControllerClient
 from runctl.protocol.base import Message, ReplyT, Request
 from runctl.protocol.cells import CellDirectory, CellRoute
-from runctl.protocol.membership import GetLeadership
 from runctl.protocol.queries import (
     GetLogLayouts,
     GetSlots,
@@ -29,12 +29,11 @@ from runctl.protocol.queries import (
     SlotMoveList,
     SlotStatusList,
 )
-from runctl.protocol.runs import GetLogProgress, LogProgressList
 from runctl.transport.connection import INTERNAL_ERROR
 from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.peers import PeerPool
 
-RunControllerCall = Callable[[Request[Any], float], Awaitable[Any]]
+ControllerCall = Callable[[Request[Any], float], Coroutine[Any, Any, Any]]
 
 
 def build_cell_directory(spec: ClusterSpec) -> CellDirectory:
@@ -69,16 +68,22 @@ class CellClient:
     async def call_all_cells(self, request: Request[ReplyT], timeout_s: float = DEFAULT_CALL_TIMEOUT_S) -> list[ReplyT]:
         return await asyncio.gather(*(self.call_cell(cell, request, timeout_s) for cell in self._controllers))
 
+    async def call_available_cells(
+        self, cells: Iterable[CellId], request: Request[ReplyT], timeout_s: float = DEFAULT_CALL_TIMEOUT_S
+    ) -> dict[CellId, ReplyT]:
+        """Return the replies of those `cells` that answer. The caller must treat the others' slots as unknown."""
+        replies: dict[CellId, ReplyT] = {}
+
+        async def fetch_reply(cell: CellId) -> None:
+            with contextlib.suppress(TransportError):
+                replies[cell] = await self.call_cell(cell, request, timeout_s)
+
+        await asyncio.gather(*map(fetch_reply, cells))
+        return replies
+
     async def get_slots(self, request: GetSlots, timeout_s: float) -> SlotStatusList:
-        if request.slot is not None:
-            return await self.call_cell(self._find_cell(request.slot), request, timeout_s)
         slots = [status for reply in await self.call_all_cells(request, timeout_s) for status in reply.slots]
         return SlotStatusList(sorted(slots, key=attrgetter("slot")))
-
-    async def get_log_progress(self, request: GetLogProgress, timeout_s: float) -> LogProgressList:
-        replies = await self.call_all_cells(request, timeout_s)
-        present_tick = max(filter(None, (reply.present_tick for reply in replies)), default=None)
-        return LogProgressList(present_tick, [log for reply in replies for log in reply.logs])
 
     async def get_log_layouts(self, request: GetLogLayouts, timeout_s: float) -> LogLayoutList:
         if request.slots is None:
@@ -121,26 +126,24 @@ class CellClient:
             raise errors[0]
         return SlotMoveList(sorted(moves, key=attrgetter("slot")))
 
-    def _find_cell(self, slot: SlotId) -> CellId:
+    def find_cell(self, slot: SlotId) -> CellId:
         return self._cells_by_slot.get(slot, FIRST_CELL)
 
     def _group_slots(self, slots: Iterable[SlotId]) -> dict[CellId, list[SlotId]]:
         groups: defaultdict[CellId, list[SlotId]] = defaultdict(list)
         for slot in slots:
-            groups[self._find_cell(slot)].append(slot)
+            groups[self.find_cell(slot)].append(slot)
         return groups
 
 
 class ControlPlaneClient:
     """Requests about slots go to their cells, and all others to the run controller."""
 
-    def __init__(self, call_run_controller: RunControllerCall, cells: CellClient) -> None:
+    def __init__(self, call_run_controller: ControllerCall, cells: CellClient) -> None:
         self._call_run_controller = call_run_controller
         self.cells = cells
         self._cell_calls: dict[type[Message], Callable[[Any, float], Awaitable[Any]]] = {
-            GetLeadership: self._probe_controllers,
             GetSlots: cells.get_slots,
-            GetLogProgress: cells.get_log_progress,
             GetLogLayouts: cells.get_log_layouts,
             MoveSlots: cells.move_slots,
             RebalanceSlots: cells.move_slots,
@@ -149,8 +152,3 @@ class ControlPlaneClient:
     async def call(self, request: Request[ReplyT], timeout_s: float = DEFAULT_CALL_TIMEOUT_S) -> ReplyT:
         reply: ReplyT = await self._cell_calls.get(type(request), self._call_run_controller)(request, timeout_s)
         return reply
-
-    async def _probe_controllers(self, request: GetLeadership, timeout_s: float) -> Any:
-        """Return only if the run controller and the controller of every cell answer."""
-        calls = self._call_run_controller(request, timeout_s), self.cells.call_all_cells(request, timeout_s)
-        return (await asyncio.gather(*calls))[0]

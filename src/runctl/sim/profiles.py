@@ -6,7 +6,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from runctl.api.errors import BadInputError
+from runctl.model.cells import MAX_CELL_SLOT_COUNT
 from runctl.model.health import format_slots
+from runctl.model.ticks import to_ticks
 from runctl.sim.documents import Document, apply_overrides
 
 BUSY_SLOT_FRACTION = 0.02
@@ -39,8 +41,9 @@ class Profile:
     run_bytes_per_s: float
     trigger_replica_count: int = 0
     monitor_replica_count: int = 0
-    # Longer than the default only so that many servers fit on one machine.
+    # Both are longer than the default only so that many servers or slots fit on one machine.
     flush_interval_s: float | None = None
+    grid_s: float | None = None
     seed: int = 1
 
 
@@ -102,6 +105,20 @@ PROFILES = {
             archiver_count=30,
             run_bytes_per_s=5e6,
         ),
+        # The cheapest cluster that has two cells. Each gets one module, and one server of each rack.
+        Profile(
+            name="two-cells",
+            rack_sizes=(2,) * 8,
+            racks_per_row=2,
+            flush_interval_s=0.25,
+            grid_s=0.25,
+            surface_server_count=2,
+            slot_capacity=96,
+            slot_count=MAX_CELL_SLOT_COUNT + 2,
+            module_count=2,
+            archiver_count=2,
+            run_bytes_per_s=0.25e6,
+        ),
         Profile(
             name="peer",
             rack_sizes=(4,) * 3,
@@ -138,6 +155,7 @@ def build_profile(profile: str | Profile, overrides: Mapping[str, Any] | None = 
         "name": profile.name,
         "ring_depth_s": 10,
         **({"flush_interval_s": profile.flush_interval_s} if profile.flush_interval_s else {}),
+        **({"grid_ticks": to_ticks(profile.grid_s)} if profile.grid_s else {}),
         "replica_count": 2,
         "dump": {"pretrigger_s": 5, "duration_s": 100},
         "sites": [{"name": name, "racks": racks} for name, racks in sites.items() if racks],

@@ -29,6 +29,7 @@ from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.spec import ClusterSpec, ServerSpec
+from runctl.model.ticks import to_ticks
 from runctl.protocol.archive import CopyState, CopyTask, FileCopy, FileSelection, MarkFilesCopied, ReleaseArchiveFiles
 from runctl.transport.connection import Router
 from runctl.transport.errors import RefusedError
@@ -307,7 +308,7 @@ async def test_new_controller_keeps_the_archive_alarms_until_its_first_pass():
     await surface.store.commit(Transaction(dict.fromkeys(puts, 0), puts))
     list_conditions = surface.health.list_conditions
     assert list_conditions() == conditions
-    surface.health.set_backlog(0, 0)
+    surface.health.set_backlog(0, 0, 0)
     assert list_conditions() == []
 
 
@@ -356,3 +357,11 @@ async def test_dump_without_a_record_is_released_only_if_marked_or_forced(is_for
     assert surface.catalogue.files[FILE.name].state is FileState.STORED
     await router.dispatch_message(None, ReleaseArchiveFiles(selection, "admin", "test", is_forced=is_forced))
     assert surface.catalogue.files[FILE.name].state is FileState.RELEASED
+
+
+@run_in_loop
+async def test_backlog_of_a_cell_that_no_longer_reports_is_kept():
+    health = Surface().health
+    health.set_backlog(1, 5000, to_ticks(86400))
+    health.set_backlog(0, 0, 0)
+    assert [condition.key for condition in health.list_conditions()] == ["archive_backlog"]

@@ -23,6 +23,8 @@ from runctl.api_server.run_views import (
 )
 from runctl.api_server.search import RecordQuery
 from runctl.capacity.tables import DRILLS
+from runctl.etcd.store import Store, compute_prefix_end
+from runctl.model.capacity import DrillReport
 from runctl.model.control import DumpRecord
 from runctl.model.health import Condition
 from runctl.model.identifiers import DumpNumber
@@ -68,8 +70,9 @@ async def describe_dump(context: Context, _: Viewer, number: RecordNumber) -> Du
     dump = await read_numbered_record(context, DUMPS, number)
     snapshot = await read_snapshot(context, [dump])
     missing = list(snapshot.iterate_missing(dump))
-    drill = (await context.read_record(DRILLS, number))[0] if dump.is_drill else None
-    bottleneck = drill.bottleneck if drill else None
+    drills = await _read_drill_reports(context.store, number) if dump.is_drill else []
+    bottlenecks = [drill.bottleneck for drill in drills if drill.bottleneck]
+    bottleneck = min(bottlenecks, key=lambda entry: entry.margin, default=None)
     return DumpDescription(
         **dict(build_dump_info(context.spec, dump, missing, snapshot.present_tick)),
         exclusions=list(map(build_exclusion_info, dump.exclusions)),
@@ -77,7 +80,7 @@ async def describe_dump(context: Context, _: Viewer, number: RecordNumber) -> Du
         losses=list_slot_losses(missing),
         margin=bottleneck.margin if bottleneck else None,
         bottleneck=bottleneck.description if bottleneck else None,
-        min_ring_headroom_s=drill.min_ring_headroom_s if drill else None,
+        min_ring_headroom_s=min((drill.min_ring_headroom_s for drill in drills), default=None),
     )
 
 
@@ -85,3 +88,9 @@ async def describe_dump(context: Context, _: Viewer, number: RecordNumber) -> Du
 async def get_dump_record(context: Context, _: Viewer, number: RecordNumber) -> StoredRecord:
     """Return a dump's stored record."""
     return StoredRecord(record=DUMPS.encode(await read_numbered_record(context, DUMPS, number)).decode())
+
+
+async def _read_drill_reports(store: Store, number: int) -> list[DrillReport]:
+    """Return the report of each cell."""
+    entries, _ = await store.get_range(DRILLS.build_key(number), compute_prefix_end(DRILLS.build_key(number)))
+    return [DRILLS.decode(value) for _, value, _ in entries if value]

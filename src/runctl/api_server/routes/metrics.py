@@ -12,6 +12,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.live_time import read_recent_segments
 from runctl.api_server.metrics import MetricSet
 from runctl.api_server.run_registry import RunRegistry, read_snapshot
+from runctl.api_server.slot_statuses import fetch_slot_statuses
 from runctl.api_server.status_cache import StatusCache
 from runctl.etcd.replica_tables import REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import StoreUnavailableError
@@ -19,7 +20,7 @@ from runctl.model.processes import format_replica_name
 from runctl.model.replica_alarms import ReplicaAlarm
 from runctl.protocol.maintenance import GetDisks
 from runctl.protocol.processes import GetProcesses
-from runctl.protocol.queries import GetServers, GetSlots
+from runctl.protocol.queries import GetServers
 from runctl.transport.errors import TransportError
 
 router = APIRouter()
@@ -36,12 +37,12 @@ async def get_metrics(context: Context, _: Viewer) -> Response:
     metrics.add_followers(context.spec, status)
     processes = None
     if status.active_controller:
-        with contextlib.suppress(TransportError):
+        with contextlib.suppress(TransportError, StoreUnavailableError):
             metrics.add_servers((await context.controller.call(GetServers())).servers)
             metrics.add_disks((await context.controller.call(GetDisks())).disks)
-            metrics.add_slots((await context.controller.call(GetSlots())).slots)
             processes = (await context.controller.call(GetProcesses())).processes
             metrics.add_processes(context.spec, processes)
+            metrics.add_slots(await fetch_slot_statuses(context))
     if status.is_store_available:
         with contextlib.suppress(StoreUnavailableError):
             registry = context.get_service(RunRegistry)

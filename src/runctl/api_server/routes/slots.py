@@ -15,10 +15,11 @@ from runctl.api_server.commands import SLOW_COMMAND_TIMEOUT_S, Decision, commit_
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.history import HistoryRange, read_history
 from runctl.api_server.locks import check_control_lock
+from runctl.api_server.slot_statuses import fetch_slot_statuses
 from runctl.etcd.keys import EVENTS, SLOTS
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import MIN_TICK
-from runctl.protocol.queries import GetServers, GetSlots, MoveSlots, RebalanceSlots, SlotOrigin, SlotStatus
+from runctl.protocol.queries import GetServers, MoveSlots, RebalanceSlots, SlotOrigin, SlotStatus
 
 router = APIRouter()
 
@@ -44,24 +45,24 @@ async def list_servers(context: Context, _: Viewer) -> list[ServerInfo]:
 @router.get("/slots")
 async def list_slots(context: Context, _: Viewer) -> list[SlotInfo]:
     """List the slots with their owners, progress and rates."""
-    return list(map(_build_slot_info, (await context.controller.call(GetSlots())).slots))
+    return list(map(_build_slot_info, await fetch_slot_statuses(context)))
 
 
 @router.get("/servers/{name}")
 async def describe_server(context: Context, _: Viewer, name: str) -> ServerDescription:
     """Return a server with its slots and its latest events."""
     server = resolve_server(context.spec, name)
-    server_list, slot_list, events = await asyncio.gather(
+    server_list, slots, events = await asyncio.gather(
         context.controller.call(GetServers()),
-        context.controller.call(GetSlots()),
+        fetch_slot_statuses(context),
         read_history(context.store, EVENTS, _DESCRIBED_EVENTS, lambda event: server.name in event.servers),
     )
     status = next((status for status in server_list.servers if status.name == server.name), None)
     if status is None:
         raise UnavailableError(f"the controller has not observed server {server.name} yet")
     details = {
-        "owned_slots": [slot.slot for slot in slot_list.slots if slot.server == server.name],
-        "stored_slots": [slot.slot for slot in slot_list.slots if server.name in slot.storage_servers],
+        "owned_slots": [slot.slot for slot in slots if slot.server == server.name],
+        "stored_slots": [slot.slot for slot in slots if server.name in slot.storage_servers],
         "events": events,
     }
     return ServerDescription.model_validate(asdict(server) | asdict(status) | details)
@@ -72,11 +73,11 @@ async def describe_slot(context: Context, _: Viewer, slot: SlotId) -> SlotDescri
     """Return a slot with the latest decisions about it and their reasons."""
     spec = context.spec
     check_slots_exist(spec, [slot])
-    slot_list, events = await asyncio.gather(
-        context.controller.call(GetSlots(slot)),
+    slots, events = await asyncio.gather(
+        fetch_slot_statuses(context, slot),
         read_history(context.store, EVENTS, _DESCRIBED_EVENTS, lambda event: slot in event.slots),
     )
-    status = next((status for status in slot_list.slots if status.slot == slot), None)
+    status = next((status for status in slots if status.slot == slot), None)
     if status is None:
         raise UnavailableError(f"the controller has not observed slot {slot} yet")
     details = {"frontend": str(spec.slots_by_id[slot].frontend), "events": events}

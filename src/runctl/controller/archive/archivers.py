@@ -164,7 +164,7 @@ class ArchiverPool:
             return False
         max_age_s = self._membership.timing.flush_interval_s + _MAX_CAPTURE_LAG_S
         ages_s = [summary.max_unsaved_age_s for summary in self._cells.list_current_summaries().values()]
-        return all(age_s is not None and age_s <= max_age_s for age_s in ages_s)
+        return sum(age_s is not None and age_s <= max_age_s for age_s in ages_s) == len(self._membership.spec.cells)
 
     def _build_poll(self, view: ArchiverView, session: str) -> PollArchiver:
         busy_count = sum(other.task is not None for other in self.views.values())

@@ -1,7 +1,9 @@
 """The archive's part of `get storage`, and its conditions. None of them is `degraded`, so none refuses a run."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.archive.copies import CopyReconciler
@@ -10,9 +12,10 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.storage.health import classify_silent_disk
 from runctl.controller.term_store import TermStore
 from runctl.etcd.shift_tables import ALARMS
+from runctl.frontend.clock import get_monotonic_time
 from runctl.model.formatting import format_bytes, format_count, format_duration
 from runctl.model.health import Condition, Health, format_names
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import CellId, NodeKind
 from runctl.model.ticks import to_seconds
 from runctl.protocol.maintenance import DiskState, DiskStatus
 
@@ -24,6 +27,12 @@ _MAX_SUBJECT_COUNT = 1000
 _INVENTORY_CONDITION_KEYS = ("surface_filling", "archive_file_lost", "archive_copy_missing")
 
 
+class _Backlog(NamedTuple):
+    byte_count: int
+    # When its oldest tick was captured, on the monotonic clock. It is infinite if nothing waits.
+    start_time: float
+
+
 @dataclass(eq=False)
 class ArchiveHealth:
     _store: TermStore
@@ -33,13 +42,22 @@ class ArchiveHealth:
     _copies: CopyReconciler
 
     def __post_init__(self) -> None:
-        self._backlog_bytes = 0
-        self._backlog_age_s = 0.0
-        self._is_backlog_known = self._are_inventories_assessed = False
+        # Each cell's latest report. Nothing of a cell is archived while it has no controller, so its backlog stays.
+        self._backlogs: dict[CellId, _Backlog] = {}
+        self._are_inventories_assessed = False
 
-    def set_backlog(self, byte_count: float, age_ticks: int) -> None:
-        self._backlog_bytes, self._backlog_age_s = round(byte_count), to_seconds(max(0, age_ticks))
-        self._is_backlog_known, self._are_inventories_assessed = True, self._pool.has_all_inventories()
+    @property
+    def _backlog_bytes(self) -> int:
+        return sum(backlog.byte_count for backlog in self._backlogs.values())
+
+    @property
+    def _backlog_age_s(self) -> float:
+        return max([0.0, *(get_monotonic_time() - backlog.start_time for backlog in self._backlogs.values())])
+
+    def set_backlog(self, cell: CellId, byte_count: float, age_ticks: int) -> None:
+        start_time = get_monotonic_time() - to_seconds(age_ticks) if age_ticks > 0 else math.inf
+        self._backlogs[cell] = _Backlog(round(byte_count), start_time)
+        self._are_inventories_assessed = self._pool.has_all_inventories()
 
     def list_disks(self) -> Iterator[DiskStatus]:
         members = self._membership.list_members(NodeKind.ARCHIVER)
@@ -65,7 +83,7 @@ class ArchiveHealth:
     def list_conditions(self) -> list[Condition]:
         """A new controller keeps each alarm of its predecessor until it can assess that condition itself."""
         conditions = {condition.key: condition for condition in self._assess_conditions()}
-        unknown_keys = [] if self._is_backlog_known else ["archive_backlog"]
+        unknown_keys = [] if len(self._backlogs) == len(self._membership.spec.cells) else ["archive_backlog"]
         unknown_keys += () if self._are_inventories_assessed else _INVENTORY_CONDITION_KEYS
         for alarm in map(self._store.mirror.get_view(ALARMS).get, unknown_keys):
             if alarm and alarm.cleared_time is None:

@@ -127,15 +127,14 @@ class ArchiveReconciler:
 
         async def fetch_plan(cell: CellId) -> None:
             with contextlib.suppress(TransportError):
-                plans.append(await self._cells.client.call_cell(cell, request, _PLAN_TIMEOUT_S))
+                plan = await self._cells.client.call_cell(cell, request, _PLAN_TIMEOUT_S)
+                plans.append(plan)
+                self.health.set_backlog(cell, plan.backlog_bytes, plan.backlog_age_ticks)
 
         summaries = self._cells.list_current_summaries()
         await asyncio.gather(*(fetch_plan(cell) for cell, summary in summaries.items() if summary.is_reconciling))
         files = [file for plan in plans for file in plan.files]
         self._assigner.planned_files = sorted(files, key=lambda file: (not file.key.dump_numbers, file.key.stop_tick))
-        if plans:
-            age_ticks = max(plan.backlog_age_ticks for plan in plans)
-            self.health.set_backlog(sum(plan.backlog_bytes for plan in plans), age_ticks)
         return {(slot, stream): tick for plan in plans for slot, stream, tick in map(astuple, plan.trims)}
 
     def _build_plan_request(self) -> PlanArchive:

@@ -159,7 +159,7 @@ class RunTerm(ActiveTerm):
         return DiskStatusList([disk for source in self._disk_sources for disk in source()])
 
     async def _list_margins(self, _: Connection, request: GetMargins) -> MarginList:
-        replies = await self.cells.client.call_all_cells(request)
+        replies = await asyncio.gather(*(self.cells.call_cell(cell, request) for cell in self.cells.cell_ids))
         return MarginList(sorted((margin for reply in replies for margin in reply.margins), key=attrgetter("margin")))
 
     def _create_process_reconcilers(self) -> list[Reconciler]:

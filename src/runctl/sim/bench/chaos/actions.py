@@ -61,11 +61,12 @@ def _inject_fault(cluster: SimulatedCluster, action: Action) -> None:
 
 def _stop_control_plane(cluster: SimulatedCluster, action: Action) -> None:
     """Agents restart a killed process at once, so `kill` pauses the processes for the outage and then kills them."""
-    method, _, roles = action.target.partition("/")
-    if roles in cluster.spec.nodes_by_name:
-        kinds, targets = [], [f"process/{roles}"]
+    method, _, selection = action.target.partition("/")
+    names = selection.split(",")
+    if names[0] in cluster.spec.nodes_by_name:
+        kinds, targets = [], [f"process/{name}" for name in names]
     else:
-        kinds = list(map(NodeKind, roles.split(",")))
+        kinds = list(map(NodeKind, names))
         targets = list_process_targets(cluster.spec, *kinds)
     if method == FaultKind.NETWORK_PARTITION:
         peers = [f"role/{kind}" for kind in kinds]

@@ -77,7 +77,7 @@ RESTARTING_KINDS = (
 @dataclass(frozen=True, eq=False)
 class Action:
     kind: ActionKind
-    # As for `sim fault`, "slots/N,N,...", or for a control outage "FAULT_KIND/ROLE,ROLE" or "slow-cpu/NODE".
+    # As for `sim fault`, "slots/N,N,...", or for a control outage "FAULT_KIND/ROLE,ROLE" or "FAULT_KIND/NODE,NODE".
     target: str
     impact: Impact = field(default_factory=Impact)
     duration_s: float = 0.0
@@ -151,6 +151,8 @@ class Scheduler:
                 targets = [
                     f"{method}/{roles}" for method in methods for roles in ("controller", "etcd", "controller,etcd")
                 ]
+                group = ",".join(node.name for node in spec.list_controllers(generator.choice([None, *spec.cell_ids])))
+                targets += [f"{method}/{group}" for method in (FaultKind.PAUSE, FaultKind.KILL)] * 3
                 active_nodes = [name for name in leader_nodes if spec.nodes_by_name[name].kind is NodeKind.CONTROLLER]
                 targets += [f"{FaultKind.SLOW_CPU}/{name}" for name in (NodeKind.CONTROLLER, *active_nodes)] * 2
             case "first-rack":
