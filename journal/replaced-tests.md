@@ -250,3 +250,16 @@ Not reviewed yet. [The reason](second-failure.md) is that a missing copy no long
 | `test_ticks_of_a_failed_copyset_can_be_read_1_5_s_later` | It cuts the same links, so that repair cannot stand in for the ring. |
 | `test_declare_lost.py` | The fault waits until the two nodes alone hold expired ticks. It required one gap of any size, and now requires exactly the ticks that no other disk holds. |
 | The promise check's earlier alert | Finding 34. From 1.5 s after the first alert, one slot's progress is enough, and the second trigger moves with the delay, so that 2 s of headroom remain. |
+
+## Real clusters after the split into run controllers and cell controllers
+
+No limit, workload or seed changed.
+
+| Test | Change |
+|---|---|
+| Every test and promise check step that killed, paused, throttled or cut off "the active controller" | It hits the active run controller and the active cell controller together. `test_safe_changes.py` still kills only the run controller, which has all rollouts. |
+| Those that failed or drained its server or rack: the fault matrix, `test_failover.py`, `test_drain.py`, `test_hardware.py`, `fail_controller_rack` | An election first puts both on one server. |
+| `test_chaos_control_outages.py` | It starves each kind in turn, so it has five outages instead of four. |
+| `test_sim_commands.py` | It expects six controller processes. |
+| `test_detection.py` | The assertion on `size_factor` went with that parameter. |
+| Chaos | It also pauses or kills all controllers of one cell, or all run controllers, and checks its limits for each cell. So a seed draws other faults than before. |
