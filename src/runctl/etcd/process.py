@@ -36,7 +36,7 @@ class EtcdSettings:
     min_unused_bytes: int = 16 * 2**20
     receipt_retention_s: float = 3600.0
     # Raft keeps up to this many entries in memory, and 5,000 more for followers that lag.
-    snapshot_entry_count: int = 5000
+    snapshot_entry_count: int = 1000
 
 
 class EtcdProcess:
