@@ -106,3 +106,7 @@ are all the evidence. The front-end is wrong or unreachable for 5 s, and an aler
 So the clock explains 5 s. When it is right again, the look-back has 30% of its headroom and goes before all run data, which waits
 in the writers' memory. A contended disk thus gives a negative headroom without loss, as was seen. The check's figure also includes
 the time that a slow controller takes to answer `get slots`, which probably accounts for the rest. That last part is not proven.
+
+The figure has a third part, which is no fault of the product. It counts from the injection, and the fault lasts until `sim restore` has started
+an interpreter and done its work. In two runs of the step on `small`, at a load average of about 200, the restore was requested after 3.0 s and
+finished after 5.5 and 7.3 s. Clients saw progress after 6.2 and 7.8 s, so within 0.7 s of it. The record of the 10.8 s was not kept, so its shares of these three are unknown.

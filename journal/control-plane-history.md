@@ -67,6 +67,9 @@ status during a transition. Comparing in the API cannot tell for how long the co
 Two trials of that seed ran on `lab` afterwards, on an overloaded machine. One with `--faults 10` had no violation and no loss. One
 with `--faults 30` had 13 terms, and was stopped before its verdict.
 
+At commit fa5aa5b, the whole trial of 100 faults passed on `lab`, at a load average of up to 54: nothing was lost, and the peak unsaved age was 2.45 s.
+No slot was stalled for 3 s in it, so it does not confirm the inference either.
+
 ## Replaced tests
 
 - `test_lost_servers.py` required that an isolated controller takes servers for lost after 4 s, which is the fault of row 66. It now

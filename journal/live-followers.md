@@ -128,3 +128,10 @@ slots on 14 servers and no run, the two replicas used 0.24 cores, the API server
 | `check_every_fragment_was_seen` | It compared the trigger's totals with the saved logs. A live trigger also counts unsaved ticks, so it now compares them, still exactly, with what the front-ends' ledgers generate between two checkpoints. |
 | `check_dump_of_burst` | It allowed the look-back to be 0.2 s short, and now does not. |
 | `test_state_that_cannot_be_restored_is_refused_before_the_next_batch` | `defaultdict(int)` and a shared list moved to the tests that require them to return. A lambda factory and a named tuple are refused instead. |
+
+## Replicas that share a server
+
+A lost replica goes beside the other if no further server is reachable, and nothing moved it afterwards. Now one replica moves if all are on one
+server or in one rack, and the placement allows better. Evening out all counts was rejected: each return of a server would restart working
+processes, and a required one's restart is an absence in the run's record. Slots' probation would protect against a flapping target, but only
+readout servers have it. So a flapping server can cost one restart at each return, while the other replica keeps running.

@@ -263,3 +263,29 @@ No limit, workload or seed changed.
 | `test_sim_commands.py` | It expects six controller processes. |
 | `test_detection.py` | The assertion on `size_factor` went with that parameter. |
 | Chaos | It also pauses or kills all controllers of one cell, or all run controllers, and checks its limits for each cell. So a seed draws other faults than before. |
+
+## A seventh review
+
+This is a model's review. It wrote none of what the first table judges. Nobody has reviewed its own changes, which are in the second.
+
+| Change | Verdict |
+|---|---|
+| The script of a follower's epochs (257f7ee) | Only an addition. It requires two epochs in the log, and equality for every followed fragment. |
+| Chaos: only a readout process's restart postpones a move (d342a02) | Stricter. The set of faults that explain a move is unchanged, and the new case has a unit test. |
+| Hypothesis's time limits (abc9cfb) | As strict for results. Every `max_examples` is unchanged. A slow function no longer fails a property test, and `test_large_logs.py` counts lines for that. |
+| The queue's digest in `test_run_types.py` (7a5ab53) | As strict. The module's cluster has had a queued run before, so the bare start is rightly refused. The assertions are unchanged. |
+
+| Check | Change | As strict as in 53c6a88? |
+|---|---|---|
+| Followers' epochs | Every followed fragment's epoch is compared with the export's. A difference passes only if the writers' traces show that this epoch saved the tick, or is higher than one that did and saved an earlier tick. | Yes for final ticks, which must be equal. Otherwise as far as two writers allow. |
+| A discarded concurrent read | The fault log has each fault's start and end. A later fault excuses the discard only until the log has data from one ring depth after the reply. | Yes, outside that interval. Within it, any kind of fault on either server still counts. |
+| `wait_for_moves` after a rack's long outage | It came after 4 s of capture, and so was judged late. It now comes first. | Yes, the eviction timeout plus 1 s |
+| `wait_for_moves` for a live owner that cannot capture | None: 5 s from the fault. A new script requires 4.5 s and an unsaved age of 1.5 s. | **No.** See below. |
+
+In one run of the promise check on `small`, 64,181 followed epochs equalled the export's, and the traces explained the other 2,761. Four
+mutations of the followers' epochs in that record, a minimum of 2, one more, one less and always 1, gave 2,233 to 64,709 violations each.
+
+A live owner is replaced when another writer has done its work for 3 s, and that begins only once the owner's claim is overdue or it reports
+its fault. On virtual time, with no CPU cost, the move came after 4.08 to 4.19 s without a front-end (seven seeds), and after 3.83 to 3.99 s without storage (six).
+So a limit of 4 s needs less evidence than the design requires. Counting the second before the report was rejected: writers recover from a shared
+outage at different times, and a lead of 2 s would then move a healthy slot.
