@@ -12,9 +12,7 @@ from tests.simulation.virtual_cluster import CONTROLLER_KINDS
 
 
 @pytest.mark.parametrize("cell", CONTROLLER_KINDS)
-def test_end_of_a_term_frees_the_earlier_terms(cell):
-    """Timers and replies can still refer to the term that has just ended, so only the next collection frees that."""
-
+def test_end_of_a_term_frees_it(cell):
     async def play_script(cluster, _operator):
         def collect_garbage():
             # Unlike a real loop, the virtual one keeps finished tasks. It numbers new ones by the length of this list.
@@ -32,7 +30,7 @@ def test_end_of_a_term_frees_the_earlier_terms(cell):
             await asyncio.sleep(2)
             cluster.processes[node].resume()
             await asyncio.sleep(6)
-        survivors = [reference() for references in committers.values() for reference in references[:-1]]
-        assert len(survivors) >= 3 and not any(survivors)
+        survivors = [reference() for references in committers.values() for reference in references]
+        assert len(survivors) == 6 and not any(survivors)
 
     run_script(play_script)

@@ -337,5 +337,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
             if stalled := active.watchdog.list_stalled_reconcilers():
                 logger.error("ending term=%d, because reconcilers=%s have stalled", term, stalled)
             self._stop_reconcilers()
+        # The cancelled task's traceback refers to the term, and would keep it in memory until the next one ends.
+        self._reconcilers = None
         self._election.record_deposition(self._membership.clock.time)
         logger.info("term=%d has ended", term)
