@@ -97,3 +97,28 @@ def test_large_dump_is_divided_among_the_archivers():
         return len(planner.list_due_files(archiver_count=4))
 
     assert [count_files(True, 10**8), count_files(True, 10**6), count_files(False, 10**8)] == [4, 1, 1]
+
+
+@given(
+    st.lists(st.tuples(st.integers(0, 300), st.integers(1, 300), st.booleans()), max_size=3),
+    st.integers(0, 400),
+    st.integers(0, 400),
+    st.integers(1, 500),
+)
+def test_due_files_of_growing_logs_stay_the_same_until_the_expiry_tick(windows, first_tick, settled_tick, file_bytes):
+    spans = [
+        build_span(start_tick, start_tick + tick_count, number, is_dump)
+        for number, (start_tick, tick_count, is_dump) in enumerate(windows)
+    ]
+
+    def plan_files(tick):
+        return run_planner(spans, [(min(first_tick, settled_tick), tick + 5)], tick, file_bytes)
+
+    planner = plan_files(settled_tick)
+    for tick in range(settled_tick, min(planner.find_expiry_tick(), 700)):
+        assert plan_files(tick).list_due_files() == planner.list_due_files()
+
+
+def test_plan_of_an_open_run_expires_at_the_end_or_the_size_of_its_file():
+    assert run_planner([build_span(1000)], [(0, 1015)], 1010).find_expiry_tick() == 1100
+    assert run_planner([build_span(1000)], [(0, 1015)], 1010, file_bytes=200).find_expiry_tick() == 1050

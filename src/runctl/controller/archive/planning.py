@@ -26,6 +26,7 @@ from runctl.model.ticks import (
     merge_ranges,
     subtract_ranges,
     to_seconds,
+    to_ticks,
 )
 from runctl.protocol.archive import FileKey, PlannedFile, StreamRanges
 from runctl.runs.coverage import get_group_slots, list_group_streams
@@ -120,6 +121,10 @@ class FilePlanner:
         self._file_ticks = file_ticks
         self._file_bytes = file_bytes
         self._pieces: dict[FileKey, dict[SlotId, tuple[LogRange, float]]] = defaultdict(dict)
+        # For each file that has not reached its end, the rate of the logs that are still adding to it.
+        self._growth_rates: dict[FileKey, float] = defaultdict(float)
+        # From this settled tick on, a log has a piece that `_growth_rates` does not describe.
+        self._boundary_tick = MAX_TICK
         self.backlog_bytes = 0.0
         self.oldest_backlog_tick = MAX_TICK
 
@@ -159,6 +164,20 @@ class FilePlanner:
                 files += _split_pieces(key, pieces, total_bytes / file_count)
         return files
 
+    def find_expiry_tick(self) -> Tick:
+        """Return the settled tick from which the due files can differ, if the logs only grow at their rates."""
+        settled_tick, ticks = self._settled_tick, [self._boundary_tick]
+        for span in self._spans[bisect_right(self._spans, settled_tick, key=lambda span: span.stop_tick) :]:
+            ticks.append(span.start_tick if span.start_tick >= settled_tick else span.stop_tick)
+        ticks += [key.stop_tick for key in self._pieces if key.stop_tick > settled_tick]
+        for key, bytes_per_s in self._growth_rates.items():
+            missing_bytes = self._file_bytes - sum(byte_count for _, byte_count in self._pieces[key].values())
+            if missing_bytes <= 0:
+                return settled_tick
+            if bytes_per_s:
+                ticks.append(Tick(settled_tick + to_ticks(missing_bytes / bytes_per_s)))
+        return min(ticks)
+
     def _add_piece(self, log: LogBacklog, spans: list[Span], start_tick: Tick, end_tick: Tick) -> Tick:
         """Add the prefix of [start_tick, end_tick) that belongs in one file, and return its end."""
         first_tick = _skip_unrequested(log, start_tick)
@@ -169,6 +188,8 @@ class FilePlanner:
             stop_tick = ceil_to_grid(start_tick + self._file_ticks, self._file_ticks)
             log_range = LogRange(log.slot, log.stream, start_tick, end_tick)
             self._pieces[FileKey(log.stream, stop_tick, (), ())].setdefault(log.slot, (log_range, 0.0))
+            if stop_tick <= self._settled_tick < end_tick:
+                self._boundary_tick = self._settled_tick
             return end_tick
 
         current = [span for span in spans if span.start_tick <= data_tick]
@@ -186,7 +207,14 @@ class FilePlanner:
             dump_numbers = tuple(sorted(span.number for span in current if span.is_dump))
             byte_count = to_seconds(min(end_tick, stop_tick) - data_tick) * log.bytes_per_s
             piece = (LogRange(log.slot, log.stream, start_tick, end_tick), byte_count)
-            self._pieces[FileKey(log.stream, stop_tick, run_numbers, dump_numbers)].setdefault(log.slot, piece)
+            key = FileKey(log.stream, stop_tick, run_numbers, dump_numbers)
+            self._pieces[key].setdefault(log.slot, piece)
+            if end_tick == self._settled_tick < stop_tick:
+                self._growth_rates[key] += log.bytes_per_s
+            elif end_tick > self._settled_tick:
+                self._boundary_tick = self._settled_tick
+        else:
+            self._boundary_tick = min(self._boundary_tick, data_tick)
         return max(start_tick, end_tick)
 
 

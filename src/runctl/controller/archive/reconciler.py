@@ -49,8 +49,6 @@ _PASS_INTERVAL_S = 1.0
 _PLAN_TIMEOUT_S = 5.0
 # The first pass examines the whole catalogue.
 _PASS_TIMEOUT_S = 600.0
-# Files are due by time and span many logs, so each pass plans all logs with untrimmed data. This limits its cost.
-_PLANNED_LOGS_PER_S = 1200
 # A file is at most this fraction of the underground's or one archiver's capacity, so small disks are freed in time.
 _CAPACITY_FRACTION_PER_FILE = 1 / 32
 _MIN_FILE_BYTES = 2**18
@@ -109,9 +107,9 @@ class ArchiveReconciler:
                     await self._history.refresh_spans()
                     await self.copies.reconcile_copies()
                     await self._losses.reconcile_losses()
-                    if loop.time() >= next_planning_time:
-                        spec = self._membership.spec
-                        next_planning_time = loop.time() + 2 * len(spec.slots) / len(spec.cells) / _PLANNED_LOGS_PER_S
+                    # An archiver that has finished takes the next planned file, so only the last one needs a new plan.
+                    if loop.time() >= next_planning_time or not self._assigner.planned_files:
+                        next_planning_time = loop.time() + _PASS_INTERVAL_S
                         await self._commit_trims(await self._plan_files())
                         self._forget_trimmed_files()
                         self._pool.max_bytes_per_s = self._compute_rate_limit()

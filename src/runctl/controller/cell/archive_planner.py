@@ -2,35 +2,46 @@
 
 Only ticks before a log's final tick are archived or trimmed (F8). The run controller commits the trims itself, under
 the same lock as its decisions about the catalogue, so it never withdraws a file whose ticks are about to be trimmed.
+
+The run controller asks once a second, but a steady run completes a file only once a minute. So a plan is reused until
+the cell's files, the runs or the dumps change, or the settled tick reaches the next file's end or size. That prediction
+covers the logs that keep up with the detector. Any other log is watched, and a change of it also outdates the plan.
 """
 
+import asyncio
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from runctl.controller.archive.finality import FinalityGate
-from runctl.controller.archive.planning import FilePlanner, LogBacklog, collect_log_ranges
+from runctl.controller.archive.planning import FilePlanner, LogBacklog, Span, collect_log_ranges
 from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.table import SlotTable
 from runctl.controller.span_history import SpanHistory
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
-from runctl.etcd.keys import DIRECTIVES
+from runctl.etcd.keys import DIRECTIVES, TRIMS, parse_log_key
 from runctl.etcd.store import StoreUnavailableError
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
 from runctl.model.archive import find_file_range
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.leases import SlotRecord
+from runctl.model.slot_ranges import expand_slots
 from runctl.model.ticks import (
     MIN_TICK,
+    Tick,
     TickRange,
     ceil_to_grid,
     clip_ranges,
     floor_to_grid,
     merge_ranges,
     subtract_ranges,
+    to_seconds,
     to_ticks,
 )
-from runctl.protocol.archive import ArchivePlan, CheckArchived, PlanArchive
+from runctl.protocol.archive import ArchivePlan, CheckArchived, PlanArchive, PlannedFile, StreamRanges
+from runctl.protocol.leases import ReportProgress
 from runctl.protocol.storage import Trim
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
@@ -40,6 +51,33 @@ _HOLE_CLOSING_TIMEOUT_S = 5.0
 _MIRROR_TIMEOUT_S = 1.0
 # The run controller asks for a plan about once a second.
 _MAX_CATALOGUE_AGE_S = 3.0
+# A growing log may stall or change its rate, so its growth is predicted for at most this long.
+_MAX_PREDICTION_S = 10.0
+
+
+class _PlanInputs(NamedTuple):
+    spans: list[Span]
+    assigned: list[StreamRanges]
+    protected: list[StreamRanges]
+    file_ticks: int
+    file_bytes: float
+    archiver_count: int
+
+
+@dataclass
+class _Plan:
+    inputs: _PlanInputs
+    # It applies to the settled ticks in [settled_tick, expiry_tick).
+    settled_tick: Tick
+    expiry_tick: Tick
+    files: list[PlannedFile]
+    trims: list[Trim]
+    backlog_bytes: float
+    backlog_bytes_per_s: float
+    oldest_backlog_tick: Tick
+
+    def is_valid(self, inputs: _PlanInputs, settled_tick: Tick) -> bool:
+        return self.settled_tick <= settled_tick < self.expiry_tick and inputs == self.inputs
 
 
 @dataclass(eq=False)
@@ -58,6 +96,18 @@ class ArchivePlanner:
         self._measured_rates: dict[LogId, float] = {}
         self._latest_request: PlanArchive | None = None
         self._request_time = 0.0
+        self._plan: _Plan | None = None
+        self._has_log_changed = False
+        self._planning_lock = asyncio.Lock()
+        # Only these may have saved ticks that are not trimmed.
+        self._untrimmed_logs = {
+            (slot, stream) for slot, record in self._table.records.items() for stream in record.logs
+        }
+        # The saved tick and the final tick of each watched log, when it was last planned.
+        self._watched_logs: dict[LogId, tuple[Tick, Tick]] = {}
+        self._table.record_listeners.append(self._observe_record)
+        self._progress.listeners.append(self._observe_report)
+        self._store.mirror.get_view(TRIMS).listeners.append(self._observe_trim)
 
     def add_handlers(self, router: Router) -> None:
         router.add(PlanArchive, self._plan_files)
@@ -106,36 +156,113 @@ class ArchivePlanner:
         settled_tick = floor_to_grid(
             present_tick - to_ticks(1 + 2 * self._membership.timing.progress_interval_s), spec.grid_ticks
         )
-        settled_tick = self._gate.start_pass(settled_tick, to_ticks(spec.ring_depth_s + _HOLE_CLOSING_TIMEOUT_S))
-        file_ticks = ceil_to_grid(to_ticks(spec.archive.file_duration_s), spec.grid_ticks)
-        planner = FilePlanner(self._history.spans, settled_tick, file_ticks, request.file_bytes)
-        assigned = collect_log_ranges([*request.catalogued, *request.unfinished])
-        protected = collect_log_ranges(request.protected)
+        inputs = _PlanInputs(
+            self._history.spans,
+            self._select_own_files([*request.catalogued, *request.unfinished]),
+            self._select_own_files(request.protected),
+            ceil_to_grid(to_ticks(spec.archive.file_duration_s), spec.grid_ticks),
+            request.file_bytes,
+            request.archiver_count,
+        )
+        # A request that has timed out may still be planning.
+        async with self._planning_lock:
+            planned_tick = self._gate.start_pass(settled_tick, to_ticks(spec.ring_depth_s + _HOLE_CLOSING_TIMEOUT_S))
+            if self._plan is None or self._has_log_changed or not self._plan.is_valid(inputs, planned_tick):
+                self._plan, self._has_log_changed = None, False
+                self._plan = await self._build_plan(inputs, planned_tick)
+        plan = self._plan
+        return ArchivePlan(
+            files=plan.files,
+            trims=plan.trims,
+            backlog_bytes=plan.backlog_bytes + plan.backlog_bytes_per_s * to_seconds(planned_tick - plan.settled_tick),
+            backlog_age_ticks=max(0, present_tick - plan.oldest_backlog_tick),
+        )
+
+    def _select_own_files(self, files: list[StreamRanges]) -> list[StreamRanges]:
+        slots = self._table.records.keys()
+        return [
+            file for file in files if not all(slots.isdisjoint(expand_slots(part.slot_ranges)) for part in file.ranges)
+        ]
+
+    async def _build_plan(self, inputs: _PlanInputs, settled_tick: Tick) -> _Plan:
+        planner = FilePlanner(inputs.spans, settled_tick, inputs.file_ticks, inputs.file_bytes)
+        assigned, protected = collect_log_ranges(inputs.assigned), collect_log_ranges(inputs.protected)
         trims: list[Trim] = []
+        growth_rates: list[float] = []
 
         def plan_log(log: LogId) -> None:
             trimmed_tick, saved_tick = self._table.get_trimmed_tick(*log), self._progress.get_saved_tick(*log)
-            if saved_tick <= trimmed_tick:
+            if saved_tick <= trimmed_tick or log[0] not in self._table.records:
+                self._untrimmed_logs.discard(log)
+                self._watch_log(log)
                 return
-            state = self._table.get_log_state(*log)
+            state, bytes_per_s = self._table.get_log_state(*log), self._estimate_rate(*log)
             unprotected = subtract_ranges([(trimmed_tick, saved_tick)], protected.get(log, ()))
             protected_tick = min(state.final_tick, unprotected[0][0] if unprotected else saved_tick)
             if protected_tick > trimmed_tick:
                 trims.append(Trim(*log, protected_tick))
+            unassigned = subtract_ranges(unprotected, [*assigned.get(log, ()), *self._gate.list_stalled_ranges(log)])
             if unprotected:
-                unassigned = subtract_ranges(
-                    unprotected, [*assigned.get(log, ()), *self._gate.list_stalled_ranges(log)]
-                )
-                planner.add_log(LogBacklog(*log, self._estimate_rate(*log), unassigned, unprotected, state.skipped))
+                planner.add_log(LogBacklog(*log, bytes_per_s, unassigned, unprotected, state.skipped))
+            if unassigned and unassigned[-1][1] == saved_tick > settled_tick:
+                growth_rates.append(bytes_per_s)
+                self._watched_logs.pop(log, None)
+            else:
+                self._watch_log(log)
 
-        logs = [(slot, stream) for slot, record in self._table.records.items() for stream in record.logs]
-        await self._work.run_for_keys(plan_log, logs, WorkPriority.ARCHIVE)
-        due_files = planner.list_due_files(request.archiver_count)
-        files, awaited_ranges = self._gate.select_final_files(due_files)
+        await self._work.run_for_keys(plan_log, sorted(self._untrimmed_logs), WorkPriority.ARCHIVE)
+        files, awaited_ranges = self._gate.select_final_files(planner.list_due_files(inputs.archiver_count))
         for slot, stream, _start_tick, end_tick in awaited_ranges:
             self._table.await_ranges(slot, stream, [(MIN_TICK, end_tick)])
-        age_ticks = max(0, present_tick - planner.oldest_backlog_tick)
-        return ArchivePlan(files=files, trims=trims, backlog_bytes=planner.backlog_bytes, backlog_age_ticks=age_ticks)
+            self._watch_log((slot, stream))
+        expiry_tick: int = planner.find_expiry_tick()
+        if awaited_ranges:
+            # The gate holds the settled tick until they are final or it gives up on them.
+            expiry_tick = settled_tick
+        elif growth_rates:
+            expiry_tick = min(expiry_tick, settled_tick + to_ticks(_MAX_PREDICTION_S))
+        return _Plan(
+            inputs,
+            settled_tick,
+            Tick(max(expiry_tick, settled_tick + 1)),
+            files,
+            trims,
+            planner.backlog_bytes,
+            sum(growth_rates),
+            planner.oldest_backlog_tick,
+        )
+
+    def _get_log_ticks(self, log: LogId) -> tuple[Tick, Tick]:
+        return self._progress.get_saved_tick(*log), self._table.get_log_state(*log).final_tick
+
+    def _watch_log(self, log: LogId) -> None:
+        self._watched_logs[log] = self._get_log_ticks(log)
+
+    def _check_log(self, log: LogId) -> None:
+        if log in self._watched_logs and self._watched_logs[log] != self._get_log_ticks(log):
+            self._record_change(log)
+
+    def _record_change(self, log: LogId) -> None:
+        self._watched_logs.pop(log, None)
+        self._untrimmed_logs.add(log)
+        self._has_log_changed = True
+
+    def _observe_report(self, report: ReportProgress) -> None:
+        for progress in report.slots:
+            for stream_progress in progress.streams:
+                if stream_progress.extents:
+                    self._check_log((progress.slot, stream_progress.stream))
+
+    def _observe_record(self, old: SlotRecord, new: SlotRecord) -> None:
+        for stream in old.logs.keys() ^ new.logs.keys():
+            self._record_change((new.slot, stream))
+        for stream in new.logs:
+            self._check_log((new.slot, stream))
+
+    def _observe_trim(self, key: str, _old: Tick | None, _new: Tick | None) -> None:
+        log = parse_log_key(TRIMS, key)
+        if log[0] in self._table.records:
+            self._record_change(log)
 
     def _estimate_rate(self, slot: SlotId, stream: Stream) -> float:
         spec = self._membership.spec.slots_by_id.get(slot)
