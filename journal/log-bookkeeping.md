@@ -86,11 +86,20 @@ On 52dfffc, with the cluster on one core, the third trial failed. The controller
 list it within 60 s. `TermStore.record_event` never repeated a commit whose outcome was unknown. That is the likely cause. Events now go through
 [an outbox](control-plane-history.md#outages-and-events).
 
+## Archive plans that follow changes
+
+Each pass of the archive planned all logs, and `_PLANNED_LOGS_PER_S` spaced the passes. Planning only the logs that changed gains nothing: in a run, all
+of them change with every report. But that growth is predictable, so the planner computes the tick at which the next file reaches its end or its size, and
+a cell reuses its plan until then, for at most 10 s. Logs that do not keep up are watched instead. The run controller asks once a second, and at once
+when the archivers have taken the last planned file.
+
+`test_archive_plans.py` compares each answer with a new plan of all logs, through a stall, a dump and a stop. It allows 2 plans for 36 requests in a steady
+run, and none for 20 requests between runs. The gain in CPU time was not measured on a cluster.
+
 ## What is not in the work queue
 
-The archive's planner runs its logs as work items, but each pass still lists all of them, and `_PLANNED_LOGS_PER_S` spaces the passes: files are due by
-time and span many logs. The reconciler of archive copies and `release` yield to the event loop themselves, because they await etcd or raise a refusal.
-Repair polls twice a second, and scans the slots' leases when a storage node has changed.
+The reconciler of archive copies and `release` yield to the event loop themselves, because they await etcd or raise a refusal. [Repair](second-failure.md)
+and the archive's planner list all slots once, at the start of a term.
 
 ## Compatibility
 

@@ -14,7 +14,7 @@ found two more ways to the same failure, and scripts in `test_failed_copysets.py
 | Repair waited 5 s for a restart. A look-back's first ticks leave the ring 5 s after the alert, so after a second failure at 4.5 s, neither repair nor the ring had them. Older ticks were exposed for the whole 5 s. | Repair starts when the node counts as down. It waits only for a node that is starting, or while the controller cannot trust its own hearing. |
 | The controller remembered unavailable ticks as announced when any assignment listed them. If the standby's came first, for example for an auxiliary lease, the owner was not told. | Only the check that notifies all writers remembers them. |
 
-A restart now costs the copies that are made while the node is down. They end when it returns. A shorter delay for dumps alone was rejected: a run's
+With both, the test passed 20 times of 20, at load averages of 35 to 120. A restart now costs the copies that are made while the node is down. They end when it returns. A shorter delay for dumps alone was rejected: a run's
 older ticks have no other protection, and it would be a second rule.
 
 ## Repair follows changes
