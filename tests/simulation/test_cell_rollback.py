@@ -4,19 +4,21 @@ import asyncio
 
 import pytest
 
-from runctl.etcd.keys import CELL_RECOVERIES, EVENTS, RECOVERY, SLOTS
+from runctl.etcd.keys import CELL_RECOVERIES, EVENTS, RECOVERY, SLOTS, SPEC
 from runctl.etcd.store import Outcome, Snapshot, Transaction
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import FIRST_CELL
 from runctl.protocol.queries import MoveSlots
 from runctl.runs.tables import REBUILD, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
-from tests.simulation.faults import kill_nodes, pause_nodes
+from tests.simulation.faults import kill_nodes, pause_nodes, restart_nodes
 from tests.simulation.health_checks import list_health_changes, sample_health
 from tests.simulation.scenario import wait_until
 from tests.simulation.store import RemoteStore
+from tests.simulation.test_cell_growth import apply_spec
 from tests.simulation.test_store_rollback import play_rollback, read_epochs, roll_back_store
-from tests.simulation.virtual_cluster import use_two_cells
+from tests.simulation.virtual_cluster import replicate_cell, use_two_cells, use_two_replicas
 from tests.simulation.virtual_loop import CURRENT_PROCESS
 
 LATE_CELL = 1
@@ -52,7 +54,7 @@ async def start_second_run(cluster, operator, is_wiped):
 
 
 async def check_recovered_cluster(cluster, oracle, operator, old_epoch):
-    await wait_until(lambda: all(min(read_cell_epochs(cluster, cell), default=0) > old_epoch for cell in (0, 1)))
+    await wait_until(lambda: sum(epoch > old_epoch for epoch in read_epochs(cluster)) == len(cluster.spec.slots))
     await scenario.wait_until_capturing(cluster, operator)
     await scenario.settle_runs(cluster, operator)
     await operator.start_run()
@@ -136,4 +138,22 @@ def test_cell_that_has_noticed_nothing_commits_nothing_until_it_is_recovered(is_
         await check_recovered_cluster(cluster, oracle, operator, old_epoch)
 
     monkeypatch.setattr(RemoteStore, "get_ranges", get_ranges_unless_stalled)
+    run_rollback(monkeypatch, play_scenario)
+
+
+@pytest.mark.parametrize("are_controllers_restarted", [False, True])
+def test_cell_that_the_older_store_has_never_had_is_recovered(are_controllers_restarted, monkeypatch):
+    async def play_scenario(cluster, oracle, *_):
+        operator = Operator(cluster)
+        snapshot = await start_second_run(cluster, operator, is_wiped=False)
+        spec = replicate_cell(use_two_replicas(cluster.spec), 3)
+        await cluster.extend_cluster(await apply_spec(cluster, operator, spec, spec.cells))
+        await asyncio.sleep(3)
+        old_epoch = max(read_epochs(cluster))
+        roll_back_store(cluster, oracle, snapshot)
+        if are_controllers_restarted:
+            restart_nodes(cluster, cluster.list_names(NodeKind.CONTROLLER))
+        await check_recovered_cluster(cluster, oracle, operator, old_epoch)
+        assert cluster.read_table(SPEC)[SPEC.prefix] == cluster.spec
+
     run_rollback(monkeypatch, play_scenario)
