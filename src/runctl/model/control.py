@@ -108,6 +108,8 @@ class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     process_absences: tuple[ProcessAbsence, ...] = ()
     # The generations that were applied during the run, after `config_generation`.
     config_changes: tuple[ConfigChange, ...] = ()
+    # It has stopped, and each requested tick was reported as saved or is in the loss index.
+    is_saved: bool = False
     # No tick is pending, and the record is final.
     is_settled: bool = False
 

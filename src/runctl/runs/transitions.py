@@ -314,7 +314,7 @@ def apply_due_transitions(change: ControlChange, name: str, list_conditions: Cal
 def close_run(change: ControlChange, number: RunNumber, is_settled: bool, has_pending_ticks: bool = False) -> None:
     """Finish the stop of run `number`. Unless `is_settled`, its windows stay in the schedule."""
     run = change.control.runs[number]
-    change.put_record(replace(run, state=RunState.STOPPED, is_settled=is_settled))
+    change.put_record(replace(run, state=RunState.STOPPED, is_saved=not has_pending_ticks, is_settled=is_settled))
     if change.control.get_partition(run.partition).run_number == number:
         change.update_partition(run.partition, state=PartitionState.CONFIGURED, run_number=None)
     if run.state is not RunState.STOPPED:

@@ -353,6 +353,8 @@ async def _change_current_run(
     run = await read_numbered_record(context, RUNS, outcome.run.number)
     was_incomplete = outcome.run.state is RunState.STOPPING or outcome.run.deferred_action
     info = build_run_info(context.spec, run) if is_finished and was_incomplete else outcome.run
+    # The cells are now busy committing the run's logs. They need not be asked again what is pending.
+    run = replace(run, is_settled=run.is_settled or run.is_saved)
     counts = count_missing_ticks((await read_snapshot(context, [run])).iterate_missing(run))
     return RunResult.model_validate({**dict(info), **asdict(counts), "is_finished": is_finished})
 
