@@ -18,7 +18,7 @@ from runctl.model.identifiers import Address
 from runctl.model.spec import ClusterSpec, ServerSpec, iterate_server_nodes
 from runctl.sim.faults import FRONTEND_KIND, select_servers
 from runctl.sim.host import programs
-from runctl.sim.host.cores import has_control_role, select_cores, separate_controllers
+from runctl.sim.host.cores import has_control_role, select_cores
 from runctl.sim.host.forking import fork_process
 from runctl.sim.host.init import Init, InitSettings
 from runctl.sim.host.network import PrivateNetwork
@@ -109,7 +109,7 @@ class Machines:
             create_disk_directories(self.servers[server.name].directory, server)
         self._process_table = ProcessTable(machine.init_pid for machine in self.list_machines())
         # On the other cores, this process would take seconds to inject a fault.
-        os.sched_setaffinity(0, self._select_cores(True, None))
+        os.sched_setaffinity(0, self._select_cores(True))
         return [machine for machine in self.list_machines() if machine not in existing_machines]
 
     def resolve_target(self, target: str) -> list[Selection]:
@@ -165,9 +165,8 @@ class Machines:
             new_pids = self.list_pids(selections) - stopped_pids
         return stop_time
 
-    def _select_cores(self, is_control_plane: bool, server: ServerSpec | None) -> set[int]:
-        cores = select_cores(is_control_plane, len(self.spec.servers), self._cores)
-        return separate_controllers(cores, server, self.spec, self._cores)
+    def _select_cores(self, is_control_plane: bool) -> set[int]:
+        return select_cores(is_control_plane, len(self.spec.servers), self._cores)
 
     def _start_machine(
         self, name: str, host: str, directory: Path, server: ServerSpec | None, program: Callable[[], None]
@@ -176,7 +175,7 @@ class Machines:
             program_title=f"runctl agent agent-{name}" if server else f"runctl {FRONTEND_KIND} {name}",
             program=program,
             log_path=self.layout.logs_directory / f"{name}.log",
-            cores=self._select_cores(has_control_role(server), server),
+            cores=self._select_cores(has_control_role(server)),
             namespace_fd=self.network.namespace_fds[host] if self.network else None,
             disk_directory=directory if server and self._intercepts_disk_calls else None,
         )
