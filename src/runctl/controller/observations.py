@@ -32,6 +32,10 @@ from runctl.model.ticks import (
 )
 from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
 
+# A slot that keeps up, by its own report and by the previous measurement, is measured at most this often. A skipped
+# report only withholds a proof of progress, so it cannot hide a stall.
+STEADY_OBSERVATION_INTERVAL_S = 0.4
+
 _get_end_tick = itemgetter(1)
 
 
@@ -56,6 +60,7 @@ class SlotObserver:
 
     def __post_init__(self) -> None:
         self._positions: dict[SlotId, SlotPosition] = {}
+        self._next_times: dict[SlotId, float] = {}
         # The slots that had saved a later tick than the present at their latest report, and that tick.
         self.leading_slots: dict[SlotId, Tick] = {}
         self._progress.listeners.append(self._observe_reports)
@@ -72,12 +77,24 @@ class SlotObserver:
         # Without the detector time, a slot that saves nothing looks like one that has nothing to save.
         if present_tick is None:
             return
+        timing = self._membership.timing
+        steady_age_s = 2.5 * timing.flush_interval_s
         for report in message.slots:
             slot = self._membership.spec.slots_by_id.get(report.slot)
             if slot is None or self._progress.reports.get(report.slot) is not report:
                 continue
+            is_steady = report.state is CaptureState.CAPTURING and report.unsaved_age_s <= steady_age_s
+            if is_steady and now < self._next_times.get(report.slot, now):
+                continue
+            self._next_times[report.slot] = now
             if observation := self._build_observation(slot, report, now, present_tick):
-                self._tracker.record_observation(observation, now, self._membership.timing)
+                self._tracker.record_observation(observation, now, timing)
+                if (
+                    is_steady
+                    and observation.unsaved_age_s <= steady_age_s
+                    and self._lag.has_heard_all_writers(report.slot)
+                ):
+                    self._next_times[report.slot] = now + STEADY_OBSERVATION_INTERVAL_S
 
     def _build_observation(
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick

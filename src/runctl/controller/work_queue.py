@@ -25,7 +25,8 @@ from runctl.node.signals import Signal
 KeyT = TypeVar("KeyT", bound=Hashable)
 ResultT = TypeVar("ResultT")
 
-# Each iteration of the event loop runs items in order of priority for this long.
+# Each iteration of the event loop applies reports for this long, and then runs other items in order of priority for as
+# long again. Reports never end: with one budget for both, a busy controller would promote no standby for many seconds.
 PRIORITY_BUDGET_S = 0.004
 # It then runs the items that have waited longest, at least one, so that no priority starves.
 OLDEST_FIRST_BUDGET_S = 0.001
@@ -132,6 +133,7 @@ class WorkQueue:
         while True:
             self._expire_timers()
             if self._priorities:
+                self._run_items(lambda: self._ready[WorkPriority.REPORTS], PRIORITY_BUDGET_S)
                 self._run_items(self._select_most_urgent, PRIORITY_BUDGET_S)
                 self._run_items(self._select_oldest, OLDEST_FIRST_BUDGET_S)
             if self._priorities:
@@ -169,15 +171,15 @@ class WorkQueue:
                 self._make_ready(item, priority)
 
     def _select_most_urgent(self) -> OrderedDict[WorkItem, int]:
-        return next(filter(None, self._ready))
+        return next(filter(None, self._ready[WorkPriority.LEASES :]), self._ready[WorkPriority.LEASES])
 
     def _select_oldest(self) -> OrderedDict[WorkItem, int]:
         return min(filter(None, self._ready), key=lambda items: next(iter(items.values())))
 
     def _run_items(self, select_items: Callable[[], OrderedDict[WorkItem, int]], budget_s: float) -> None:
         deadline = self._read_clock() + budget_s
-        while self._priorities:
-            item, _ = select_items().popitem(last=False)
+        while self._priorities and (items := select_items()):
+            item, _ = items.popitem(last=False)
             priority = self._priorities.pop(item)
             if not self._call_handler(item):
                 self.add_delayed_item(item.handler, item.key, priority, FAILURE_RETRY_DELAY_S)

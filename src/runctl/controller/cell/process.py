@@ -8,6 +8,7 @@ from functools import cached_property
 from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.term import CellTerm
 from runctl.controller.cell.witness import CellWitness
+from runctl.controller.election import WARM_UP_S
 from runctl.controller.process import Controller
 from runctl.controller.store.rollback_detector import ObservedState
 from runctl.controller.term import ActiveTerm
@@ -134,7 +135,8 @@ class CellController(Controller[CellWitness]):
         record = self._terms.values.get(self._term_key)
         candidates = {peer.heartbeat.node for peer in self._list_peer_reports()} - {record.node if record else None}
         if rank := len(candidates.intersection(list(names)[: names.index(self._node.node.name)])):
-            await asyncio.sleep(rank * CAMPAIGN_STAGGER_S)
+            # At the first boot, the preferred controller may have started later than this one.
+            await asyncio.sleep(rank * (CAMPAIGN_STAGGER_S if record else WARM_UP_S))
         return self._should_campaign() and await super()._confirm_campaign()
 
     async def _get_summary(self, _: Connection, request: GetCellSummary) -> CellSummary:
