@@ -133,7 +133,10 @@ class CellController(Controller[CellWitness]):
         names = deque(member.node.name for member in self._membership.peers)
         names.rotate(-self._cell)
         record = self._terms.values.get(self._term_key)
-        candidates = {peer.heartbeat.node for peer in self._list_peer_reports()} - {record.node if record else None}
+        candidates = {
+            peer.heartbeat.node for peer in self._list_peer_reports() if not peer.heartbeat.was_recently_starved
+        }
+        candidates.discard(record.node if record else "")
         if rank := len(candidates.intersection(list(names)[: names.index(self._node.node.name)])):
             # At the first boot, the preferred controller may have started later than this one.
             await asyncio.sleep(rank * (CAMPAIGN_STAGGER_S if record else WARM_UP_S))
