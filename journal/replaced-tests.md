@@ -261,6 +261,8 @@ No limit, workload or seed changed.
 | Those that failed or drained its server or rack: the fault matrix, `test_failover.py`, `test_drain.py`, `test_hardware.py`, `fail_controller_rack` | An election first puts both on one server. |
 | `test_chaos_control_outages.py` | It starves each kind in turn, so it has five outages instead of four. |
 | `test_sim_commands.py` | It expects six controller processes. |
+| `test_upgrade.py` | Both tests also run with two cells. The setup now pauses the API servers too: the empty cluster's follower could replace the sample's checkpoint. With 7 s inserted after loading the keys, the old setup failed and the new one passed. |
+| `test_chaos.py` | Unchanged. It failed three times under load with no resource trend: in one trace, 25 faults left time for four samples, and a trend needs eight. A trial now takes the missing samples after its faults. |
 | `test_detection.py` | The assertion on `size_factor` went with that parameter. |
 | Chaos | It also pauses or kills all controllers of one cell, or all run controllers, and checks its limits for each cell. So a seed draws other faults than before. |
 

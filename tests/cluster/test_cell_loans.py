@@ -1,20 +1,17 @@
 """A cell that has lost half of its servers goes on with those of another cell."""
 
-from pathlib import Path
-
+from tests.support.cells import limit_cell_size
 from tests.support.progress import LONGER_THAN_RING_S, start_capturing, wait_for_capture
 from tests.support.promises import check_promises, count_moves, list_owned_slots
 from tests.support.waiting import wait_until
 
-SMALL_CELLS_DIRECTORY = Path(__file__).parents[1] / "support" / "small_cells"
 # Each of the two cells of `small` then has six servers, of which it needs four, and storage in four racks.
 CELL_SLOT_COUNT = 12
 
 
 def test_cell_borrows_readout_capacity_and_storage_until_a_rebalance(start_cluster, monkeypatch):
-    monkeypatch.setattr("runctl.model.cells.MAX_CELL_SLOT_COUNT", CELL_SLOT_COUNT)
-    environment = {"PYTHONPATH": str(SMALL_CELLS_DIRECTORY), "RUNCTL_TEST_CELL_SLOT_COUNT": str(CELL_SLOT_COUNT)}
-    cluster = start_cluster(environment=environment)
+    limit_cell_size(monkeypatch, CELL_SLOT_COUNT)
+    cluster = start_cluster()
     client, failed_servers = cluster.client, {"r1-s2", "r2-s2", "r4-s3"}
     lender_servers, borrower_servers = (set(cell.servers) for cell in cluster.spec.cells)
     assert failed_servers < borrower_servers

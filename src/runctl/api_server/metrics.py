@@ -47,7 +47,11 @@ class MetricSet:
         for name, description, value in (
             ("health", "0 healthy, 1 at_risk, 2 degraded.", status.health.level),
             ("store_available", "1 if this API server reaches a quorum of etcd.", status.is_store_available),
-            ("controller_available", "1 if it reaches an active controller.", bool(status.active_controller)),
+            (
+                "controller_available",
+                "1 if it reaches an active run controller, and every cell has an active controller.",
+                all([status.active_controller, *status.cell_controllers]),
+            ),
             ("controller_term", "Increases with each controller failover.", status.term),
             ("config_generation", "The generation of the applied configuration.", status.generation),
             ("capture_bytes_per_second", "The rate of saved payload.", status.bytes_per_s),

@@ -89,3 +89,26 @@ def test_move_drain_and_rolling_restart_cover_both_cells(start_cluster):
     assert not any(map(is_process_alive, old_pids))
     wait_for_capture(cluster)
     check_promises(cluster)
+
+
+def test_module_and_servers_that_are_added_in_a_run_become_a_second_cell(start_cluster):
+    partitions = [{"name": "a", "modules": ["m1"]}, {"name": "b", "modules": ["m2"]}]
+    config, initial_config = (build_two_cell_config({"partitions": partitions[:count]}) for count in (2, 1))
+    del initial_config["modules"][1]
+    for rack in initial_config["sites"][0]["racks"]:
+        server = rack["servers"][1]
+        server.update(slot_capacity=0, roles=[role for role in server["roles"] if role != "storage"])
+    cluster = start_cluster(initial_config)
+    client = cluster.client
+    client.start_run("a")
+    wait_for_capture(cluster)
+    initial_slots = client.list_slots()
+    assert len(client.get_status().cell_controllers) == 1
+
+    cluster.apply_config(config)
+    cluster.wait_until_healthy()
+    assert [server is not None for server in client.get_status().cell_controllers] == [True, True]
+    client.start_run("b")
+    wait_for_capture(cluster, 1)
+    assert {slot.server[-2:] for slot in client.list_slots() if slot.module == "m2"} == {"s2"}
+    check_promises(cluster, initial_slots)

@@ -8,6 +8,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import h5py
+import pytest
 import yaml
 from msgspec.structs import replace
 
@@ -15,12 +16,22 @@ from runctl.api.schemas.data import DataSelection
 from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.ticks import MAX_TICK, count_ticks, merge_ranges, subtract_ranges
+from runctl.sim.faults import list_process_targets
 from runctl.storage.offline import iterate_stored_chunks
 from tests.support.archive import read_records
+from tests.support.cells import limit_cell_size
 from tests.support.progress import wait_for_capture
 from tests.support.waiting import wait_until
 
 DIRECTORY = Path(__file__).parent
+SAMPLE_SLOT_COUNT = 4
+
+
+@pytest.fixture(params=[1, 2])
+def cell_count(request, monkeypatch):
+    """With two cells, the samples' leases and extents are on the servers of both, as on a large cluster."""
+    limit_cell_size(monkeypatch, SAMPLE_SLOT_COUNT // request.param)
+    return request.param
 
 
 def read_epochs(path):
@@ -37,7 +48,8 @@ def start_sample_cluster(start_cluster, name, sample_directory):
     with tarfile.open(DIRECTORY / name) as archive:
         archive.extractall(sample_directory, filter="data")
     cluster = start_cluster(yaml.safe_load((sample_directory / "cluster.yaml").read_text()))
-    cluster.inject_fault("pause", *(f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)))
+    # The empty cluster's follower has the epoch of the sample's, so an API server would let it replace that checkpoint.
+    cluster.inject_fault("pause", *list_process_targets(cluster.spec, NodeKind.CONTROLLER, NodeKind.API))
     command = [sys.executable, DIRECTORY / "load_keys.py", cluster.directory, sample_directory / "keys.json.gz"]
     cluster.run_command(command, check=True)
     cluster.inject_fault("power-loss", "all")
@@ -81,9 +93,10 @@ def check_exports(client, sample_directory, output_directory):
             ]
 
 
-def test_exports_are_equal_after_an_upgrade_from_version_1(start_cluster, tmp_path):
+def test_exports_are_equal_after_an_upgrade_from_version_1(start_cluster, tmp_path, cell_count):
     sample_directory = tmp_path / "sample"
     cluster = start_sample_cluster(start_cluster, "version_1.tar.xz", sample_directory)
+    assert len(cluster.spec.cells) == cell_count
     client = cluster.client
     for source in (sample_directory / "nodes").iterdir():
         replace_path(source, cluster.get_node_directory(source.name))
@@ -131,9 +144,10 @@ def check_follower(client, records):
             assert count_ticks(ranges) == count_ticks(merge_ranges(ranges))
 
 
-def test_data_and_records_are_equal_after_an_upgrade_from_version_2(start_cluster, tmp_path):
+def test_data_and_records_are_equal_after_an_upgrade_from_version_2(start_cluster, tmp_path, cell_count):
     sample_directory = tmp_path / "sample"
     cluster = start_sample_cluster(start_cluster, "version_2.tar.xz", sample_directory)
+    assert len(cluster.spec.cells) == cell_count
     client, expected = cluster.client, json.loads((sample_directory / "expected.json").read_text())
     for source in sample_directory.glob("servers/*/*"):
         replace_path(source, cluster.get_server_directory(source.parent.name) / source.name)

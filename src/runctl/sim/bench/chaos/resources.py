@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from typing import NamedTuple
 
 import psutil
@@ -67,6 +67,13 @@ class ResourceSampler:
                     # A process that is exiting has released both.
                     if all(usage):
                         self.samples[entry].append(usage)
+
+    def complete_samples(self, names: Set[str]) -> None:
+        """A short schedule can end before the processes with these `names` have enough samples for a trend."""
+        for _ in range(MIN_SAMPLE_COUNT + 1):
+            if names <= {process.name for process, usages in self.samples.items() if len(usages) >= MIN_SAMPLE_COUNT}:
+                return
+            self.sample_processes()
 
 
 def iterate_trends(samples: Mapping[SimulatedProcess, Sequence[Usage]]) -> Iterator[Trend]:

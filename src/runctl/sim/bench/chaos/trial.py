@@ -177,6 +177,7 @@ class ChaosTrial:
             self._start_periodic_task(self._probe_machine, min_interval_s=0.25, idle_ratio=0)
             self._inject_faults()
         self._raise_task_errors()
+        self._sampler.complete_samples(self._scheduler.long_lived_nodes)
 
     def _inject_faults(self) -> None:
         while len(self._list_faults()) < self._settings.fault_count:
