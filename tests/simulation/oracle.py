@@ -10,6 +10,7 @@ from runctl.log.reader import LogReader
 from runctl.log.writer import LogWriter
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import GapReason, intersect_gaps, list_gap_ranges, subtract_gaps
+from runctl.model.identifiers import NodeKind
 from runctl.model.leases import LogState, WriterRole
 from runctl.model.schedule import LATE_FRACTION
 from runctl.model.ticks import (
@@ -27,10 +28,10 @@ from runctl.protocol.queries import GetLogLayouts
 from runctl.protocol.storage import ReadLog
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
-from runctl.sim.frontend.faults import list_dropped_ranges
+from runctl.sim.frontend.faults import list_dropped_ranges, list_exposed_ranges, list_unreadable_periods
 from tests.simulation.archive import SimulatedArchive, read_fragments
 from tests.simulation.evidence import EvidenceRecorder
-from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
+from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
 
 
 def _decode_extents(values):
@@ -59,6 +60,8 @@ class Oracle:
         # For each table and log, every key that was ever written.
         self._log_keys = defaultdict(set)
         self.counts = cluster.counts
+        # The periods in which the front-end was unusable, besides those of its fault periods.
+        self.frontend_outages = []
         self.peak_age_s = 0.0
         self.recorder = EvidenceRecorder(cluster)
         record_sync, apply_transaction = LogWriter.record_sync, cluster.store.apply_transaction
@@ -189,6 +192,31 @@ class Oracle:
         for key, value in transaction.puts.items():
             if key.startswith(LOSSES.prefix) and (loss := LOSSES.decode(value)).reason is not GapReason.STORAGE_LOST:
                 assert not self._is_readable(parse_log_key(LOSSES, key)[0], loss), f"P1: {loss} is still in the ring"
+                if loss.reason is GapReason.FRONTEND_DOWN and transaction.compares:
+                    self._check_frontend_loss(parse_log_key(LOSSES, key)[0], loss)
+
+    def _check_frontend_loss(self, slot, loss):
+        cluster = self._cluster
+        periods = cluster.frontend_fault_periods[cluster.spec.slots_by_id[slot].frontend]
+        outages = [*list_unreadable_periods(periods), *self.frontend_outages]
+        explained = list_exposed_ranges(outages, to_ticks(cluster.spec.ring_depth_s))
+        explained += [(start - GRID_TICKS, end + GRID_TICKS) for start, end in list_dropped_ranges(periods, slot)]
+        unexplained = subtract_ranges(list_gap_ranges([loss]), explained)
+        assert not unexplained, f"P1: the ticks {unexplained} of slot={slot} are frontend_down, but it was not down"
+
+    async def record_frontend_outages(self):
+        """The front-end also counts as down while most readout servers are cut off from it, but not from each other."""
+        cluster, cut_counts = self._cluster, self._cluster.fabric.cut_counts
+        hosts = [cluster.nodes[name].address.host for name in cluster.list_names(NodeKind.READOUT)]
+
+        def is_cut(host, other_host):
+            return cut_counts.get((host, other_host)) or cut_counts.get((other_host, host))
+
+        while True:
+            cut_hosts = [host for host in hosts if is_cut(host, FRONTEND.host)]
+            if any(2 * sum(not is_cut(host, other) for other in cut_hosts) > len(hosts) for host in cut_hosts):
+                self.frontend_outages.append((cluster.get_present_tick(), cluster.get_present_tick()))
+            await asyncio.sleep(0.1)
 
     def _check_replaced_extents(self, extents):
         """Committed data stays until it is trimmed."""

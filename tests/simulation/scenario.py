@@ -152,6 +152,7 @@ async def play_scenario(cluster, oracle, faults, is_tolerated):
 async def play_and_check_properties(cluster, oracle, faults, is_tolerated, headroom_exemption):
     """These checks also apply to the tests that replace `play_scenario`."""
     start_service(cluster, RecordingClients(cluster, oracle.recorder).poll_health())
+    start_service(cluster, oracle.record_frontend_outages())
     await play_scenario(cluster, oracle, faults, is_tolerated)
     evidence = oracle.recorder.collect_evidence()
     oracle.recorder.check_replies(evidence, oracle.counts)

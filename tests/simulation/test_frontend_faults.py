@@ -186,6 +186,7 @@ def test_lasting_offset_of_all_frontends_is_adopted_with_an_alarm(monkeypatch):
         await asyncio.sleep(1)
         get_previous_tick = cluster.get_present_tick
         cluster.get_present_tick = lambda: get_previous_tick() + to_ticks(37)
+        oracle.frontend_outages.append((get_previous_tick(), get_previous_tick() + to_ticks(37 + 30)))
         await asyncio.sleep(3)
         # Outages are measured in ticks, so the step would count toward the 3 s that detection may take.
         oracle.recorder.claims.clear()

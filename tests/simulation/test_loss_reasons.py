@@ -1,7 +1,7 @@
 """Lost ticks are `alert_late` only if nothing requested them in time, in whichever order the requests arrive."""
 
 import asyncio
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -10,9 +10,11 @@ from runctl.controller.publisher import DesiredStatePublisher
 from runctl.controller.slots.fences import FenceSender
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.frontend.client import READ_TIMEOUT_S, FrontendClient
+from runctl.frontend.witnesses import FrontendWitnesses
 from runctl.model.blocks import LogRange, mark_requested
 from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import NodeKind, Stream
+from runctl.model.leases import WriterRole
 from runctl.model.ticks import MAX_TICK, floor_to_grid
 from runctl.protocol.storage import ReadLog
 from runctl.runs.tables import DUMPS, RUNS
@@ -21,10 +23,11 @@ from runctl.transport.errors import RefusedError, UnreachableError
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
 from tests.simulation.health_checks import restart_active_controllers
+from tests.simulation.faults import cut_links, cut_power, get_host, list_hosts, list_writers, pause_control_plane
 from tests.simulation.scenario import settle_runs, wait_until_capturing
 from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
 from tests.simulation.test_store_rollback import roll_back_store
-from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
+from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
 
 
 def run_lossy_script(play_script, monkeypatch):
@@ -146,6 +149,65 @@ def test_reason_of_an_uncommitted_loss_outlives_both_writers_and_then_the_contro
     run_lossy_script(play_script, monkeypatch)
 
 
+def list_readout_hosts(cluster):
+    return [get_host(cluster, name) for name in cluster.list_names(NodeKind.READOUT)]
+
+
+def isolate_owner_and_kill_standby(cluster, other_hosts=None):
+    owner, standby = list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
+    cut = cut_links(cluster, [get_host(cluster, owner)], other_hosts or list_hosts(cluster))
+    return zip(cut, cut_power(cluster, [standby]), strict=True)
+
+
+def cut_owner_from_frontend_and_kill_standby(cluster):
+    return isolate_owner_and_kill_standby(cluster, [FRONTEND.host])
+
+
+def isolate_all_writers(cluster):
+    return cut_links(cluster, list_readout_hosts(cluster), list_hosts(cluster))
+
+
+def isolate_frontend(cluster):
+    return cut_links(cluster, [FRONTEND.host], list_hosts(cluster))
+
+
+def isolate_frontend_and_kill_owner(cluster):
+    return zip(isolate_frontend(cluster), cut_power(cluster, list_writers(cluster, WriterRole.OWNER)), strict=True)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_reason"),
+    [
+        (isolate_owner_and_kill_standby, GapReason.RING_OVERRUN),
+        (cut_owner_from_frontend_and_kill_standby, GapReason.RING_OVERRUN),
+        (isolate_all_writers, GapReason.RING_OVERRUN),
+        (isolate_frontend, GapReason.FRONTEND_DOWN),
+        (isolate_frontend_and_kill_owner, GapReason.FRONTEND_DOWN),
+    ],
+)
+def test_silence_is_frontend_down_only_if_other_servers_confirm_it(fault, expected_reason, monkeypatch):
+    check_reason_without_control_plane(fault, expected_reason, monkeypatch)
+
+
+def check_reason_without_control_plane(fault, expected_reason, monkeypatch):
+    async def play_script(cluster, operator, _):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        for _ in zip(fault(cluster), pause_control_plane(cluster), strict=True):
+            await asyncio.sleep(cluster.spec.ring_depth_s + 8)
+        await wait_until_capturing(cluster, operator)
+        await settle_runs(cluster, operator)
+        assert {gap.reason for gap in cluster.read_table(LOSSES).values()} == {expected_reason}
+
+    run_lossy_script(play_script, monkeypatch)
+
+
+def test_oracle_catches_a_writer_that_takes_its_own_isolation_for_an_outage(monkeypatch):
+    monkeypatch.setattr(FrontendWitnesses, "confirm_outage", AsyncMock(return_value=True))
+    with pytest.raises(AssertionError, match="are frontend_down, but it was not down"):
+        check_reason_without_control_plane(isolate_all_writers, GapReason.FRONTEND_DOWN, monkeypatch)
+
+
 @pytest.mark.parametrize("pause_s", [11, 26])
 def test_paused_frontend_costs_one_gap_per_log_with_one_reason(pause_s, monkeypatch):
     async def play_script(cluster, operator, _):
@@ -164,11 +226,14 @@ def test_paused_frontend_costs_one_gap_per_log_with_one_reason(pause_s, monkeypa
             return reply
 
         monkeypatch.setattr(FrontendClient, "_send_request", send_after_pause)
-        await asyncio.sleep(pause_s + 3)
+        # The pause also leaves the witnesses' polls unanswered.
+        for _ in cut_links(cluster, [FRONTEND.host], list_readout_hosts(cluster)):
+            await asyncio.sleep(pause_s)
+        await asyncio.sleep(3)
         await settle_runs(cluster, operator)
         losses = cluster.read_table(LOSSES)
         gaps = merge_gaps(gap for key, gap in losses.items() if parse_log_key(LOSSES, key) == (SLOT, Stream.REDUCED))
-        assert [gap.reason for gap in gaps] == [GapReason.FRONTEND_DOWN]
+        assert [gap.reason for gap in gaps] == [GapReason.FRONTEND_DOWN], gaps
 
     run_lossy_script(play_script, monkeypatch)
 

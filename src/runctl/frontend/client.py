@@ -1,14 +1,17 @@
 """Reads the rings of one front-end. A caller gets only checked replies, and the cause when there is none."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
 
 from runctl.frontend.clock import ProcessClock, get_monotonic_time
+from runctl.frontend.outages import OutageTracker, select_latest_outage
 from runctl.frontend.replies import ReplyChecker, RingGeometry
+from runctl.frontend.witnesses import FrontendWitnesses
 from runctl.model.frontend_faults import FrontendFault
-from runctl.model.identifiers import Address
+from runctl.model.identifiers import Address, SlotId
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MIN_TICK, Tick, floor_to_grid
+from runctl.model.ticks import MIN_TICK, Tick, TickRange, floor_to_grid, to_ticks
 from runctl.model.timing import JITTER_S
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
 from runctl.transport.connection import Connection
@@ -24,6 +27,8 @@ OVERDUE_S = 1.0
 QUICK_READ_S = 0.3
 # One failure may be the result of a stall of this process.
 DOWN_FAILURE_COUNT = 2
+# A front-end that is merely saturated can be silent for OVERDUE_S, and miss the witnesses' polls too.
+MIN_OUTAGE_SILENCE_S = 2.0
 
 
 class FrontendClient:
@@ -45,15 +50,22 @@ class FrontendClient:
         self._clock = clock
         self._get_geometry = get_geometry
         self._checker = ReplyChecker(address, clock.state)
+        self._outage = OutageTracker()
+        self._slot_outages: defaultdict[SlotId, OutageTracker] = defaultdict(OutageTracker)
         self._failure_count = 0
         self._request_time: float | None = None
         self._oldest_tick = MIN_TICK
-        self.reply_time = float("-inf")
+        # When the front-end last answered, and when the latest completed poll of the witnesses began.
+        self.reply_time = self._witness_time = float("-inf")
 
     @property
     def is_down(self) -> bool:
         """Whether no stream can be read, for any cause."""
         return self._failure_count >= DOWN_FAILURE_COUNT or self._checker.fault is not None
+
+    @property
+    def is_silent(self) -> bool:
+        return self._is_unreachable(MIN_OUTAGE_SILENCE_S, get_monotonic_time())
 
     def is_suspected(self, slot: SlotSpec) -> bool:
         """Return whether further requests must soon confirm a fault of `slot`, or show its end."""
@@ -61,13 +73,23 @@ class FrontendClient:
 
     def get_slot_fault(self, slot: SlotSpec) -> FrontendFault | None:
         now = get_monotonic_time()
-        if self._failure_count >= DOWN_FAILURE_COUNT or self._is_silent(self._request_time or now, OVERDUE_S, now):
+        if self._is_unreachable(OVERDUE_S, now):
             return FrontendFault.UNREACHABLE
         return self._checker.get_slot_fault(slot, now)
 
-    def measure_silence(self) -> float:
-        """Return the time since the front-end last sent a reply, or a part of one."""
-        return get_monotonic_time() - max(self.reply_time, self._peers.get_partial_frame_time(self._address))
+    async def confirm_outage(self, slot: SlotSpec, witnesses: FrontendWitnesses) -> None:
+        """Record an outage if the `witnesses` of `slot` confirm it. Call this periodically while `is_silent`."""
+        request_time = get_monotonic_time()
+        if await witnesses.confirm_outage(slot):
+            self._record_outage(self._outage, request_time)
+        self._witness_time = request_time
+
+    def find_outage_range(self, slot: SlotSpec) -> TickRange | None:
+        """Return the ticks of `slot` that leave the ring during its latest outage."""
+        outage_range = self._outage.find_range(now := get_monotonic_time())
+        if slot_outage := self._slot_outages.get(slot.slot):
+            return select_latest_outage([outage_range, slot_outage.find_range(now)])
+        return outage_range
 
     def get_present_tick(self) -> Tick:
         """Return the cluster clock, never this front-end's own. It is MIN_TICK while unknown."""
@@ -75,7 +97,8 @@ class FrontendClient:
 
     def get_expired_tick(self) -> Tick:
         """Return the tick before which unread data has left the ring, and may be recorded as lost."""
-        if not self.is_down:
+        # The reason for a loss to silence is unknown until the witnesses have been asked.
+        if not self.is_down or (self.is_silent and self._witness_time <= self.reply_time):
             return self._oldest_tick
         depth_ticks, grid_ticks = self._get_geometry()
         time = self._clock.state.get_time(now := get_monotonic_time())
@@ -84,7 +107,7 @@ class FrontendClient:
         return max(MIN_TICK, floor_to_grid(newest_tick - depth_ticks, grid_ticks))
 
     async def read_rings(
-        self, reads: list[RingRead], monitored_slots: Iterable[SlotSpec] = (), connection_index: int = 0
+        self, reads: list[RingRead], monitored_slots: Sequence[SlotSpec] = (), connection_index: int = 0
     ) -> RingData | None:
         """Return None if the front-end gives no usable reply. The result of a read that failed is an empty list.
 
@@ -105,15 +128,30 @@ class FrontendClient:
             self._failure_count += 1
             return None
         self._failure_count, self._request_time, self.reply_time = 0, None, get_monotonic_time()
-        if data := self._checker.check_reply(all_reads, reply, geometry, request_time, self.reply_time):
+        data = self._checker.check_reply(all_reads, reply, geometry, request_time, self.reply_time)
+        if self._checker.fault:
+            self._record_outage(self._outage, request_time)
+        for slot in filter(self._checker.has_unreadable_stream, monitored_slots):
+            self._record_outage(self._slot_outages[slot.slot], request_time)
+        if data:
             self._oldest_tick = data.oldest_tick
             del data.results[len(reads) :]
             if self._on_reply:
                 await self._on_reply(self.reply_time - first_request_time)
         return data
 
-    def _is_silent(self, request_time: float, timeout_s: float, now: float) -> bool:
+    def _record_outage(self, outage: OutageTracker, request_time: float) -> None:
+        """The evidence dates from its request, because this process may have been paused before it saw the reply."""
+        depth_ticks, grid_ticks = self._get_geometry()
+        expiring_tick = self.get_present_tick() - to_ticks(get_monotonic_time() - request_time) - depth_ticks
+        if expiring_tick > MIN_TICK:
+            outage.record_evidence(Tick(expiring_tick), grid_ticks, request_time)
+
+    def _is_unreachable(self, timeout_s: float, now: float) -> bool:
         """A reply that is arriving slowly shows a saturated link, not a failed front-end."""
+        if self._failure_count >= DOWN_FAILURE_COUNT:
+            return True
+        request_time = self._request_time or now
         return now - request_time >= timeout_s and now - self._peers.get_partial_frame_time(self._address) >= timeout_s
 
     async def _send_request(self, request: ReadRings) -> RingData:

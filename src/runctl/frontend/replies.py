@@ -59,6 +59,11 @@ class ReplyChecker:
         states = [self._streams[slot.slot, stream] for stream in slot.streams]
         return bool(self.fault) or any(state.gap_time or state.blocking_fault for state in states)
 
+    def has_unreadable_stream(self, slot: SlotSpec) -> bool:
+        """Return whether the latest result for a stream of `slot` was unusable. A dead link's gaps are usable."""
+        faults = [self._streams[slot.slot, stream].blocking_fault for stream in slot.streams]
+        return any(fault and fault is not FrontendFault.LINK_DOWN for fault in faults)
+
     def get_slot_fault(self, slot: SlotSpec, now: float) -> FrontendFault | None:
         """Return a fault that blocks reading, if there is one."""
         faults = [self.fault] if self.fault else []

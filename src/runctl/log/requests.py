@@ -4,7 +4,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from runctl.model.gaps import Gap, GapReason
+from runctl.model.gaps import Gap, GapReason, select_gaps
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Schedule, compute_requested_ranges, list_timely_ranges
 from runctl.model.spec import SlotSpec
@@ -37,16 +37,20 @@ class LogRequest:
             return self.ranges
         return self._dump_ranges if min_priority is Priority.DUMP else []
 
-    def list_unsavable_ranges(self, state: CaptureState, min_priority: Priority) -> list[Gap]:
-        """Return what a writer in `state` cannot save, with the reason. The loss of any other tick is an overrun."""
-        if state is CaptureState.FRONTEND_UNREACHABLE:
-            return [Gap(MIN_TICK, MAX_TICK, GapReason.FRONTEND_DOWN)]
+    def list_unsavable_ranges(
+        self, state: CaptureState, min_priority: Priority, outage_range: TickRange | None
+    ) -> list[Gap]:
+        """Return what a writer in `state` cannot save, with the reason. The loss of any other tick is an overrun.
+
+        `outage_range` has the ticks that leave the ring during an outage of the front-end.
+        """
+        gaps = [Gap(*outage_range, GapReason.FRONTEND_DOWN)] if outage_range else []
         if state is CaptureState.NO_CAPACITY:
-            return [Gap(MIN_TICK, MAX_TICK, GapReason.NO_CAPACITY)]
-        if state is CaptureState.STORAGE_FULL:
+            gaps.append(Gap(MIN_TICK, MAX_TICK, GapReason.NO_CAPACITY))
+        elif state is CaptureState.STORAGE_FULL:
             refused = subtract_ranges(self.ranges, self.list_admitted_ranges(max(min_priority, Priority.DUMP)))
-            return [Gap(*tick_range, GapReason.STORAGE_FULL) for tick_range in refused]
-        return []
+            gaps += [Gap(*tick_range, GapReason.STORAGE_FULL) for tick_range in refused]
+        return select_gaps(gaps)
 
     def get_priority(self, start_tick: Tick, end_tick: Tick) -> Priority:
         return Priority.DUMP if clip_ranges(self._dump_ranges, start_tick, end_tick) else Priority.RUN

@@ -122,8 +122,10 @@ def merge_observed_losses(losses: Sequence[Gap]) -> list[Gap]:
     explained = [loss for loss in losses if loss.reason is not GapReason.RING_OVERRUN]
     merged: list[Gap] = []
     for loss in remove_overlaps([*explained, *subtract_gaps(set(losses).difference(explained), explained)]):
-        # Ticks that expire while a writer recovers from a fault are lost to that fault too.
-        if merged and merged[-1].end_tick == loss.start_tick and loss.reason is GapReason.RING_OVERRUN:
+        # Ticks that expire while a writer recovers from a fault are lost to that fault too. `frontend_down` needs
+        # evidence for each tick, or a dropped packet would account for an overrun of any length that follows it.
+        is_continuation = merged and merged[-1].end_tick == loss.start_tick and loss.reason is GapReason.RING_OVERRUN
+        if is_continuation and merged[-1].reason is not GapReason.FRONTEND_DOWN:
             merged[-1] = Gap(merged[-1].start_tick, loss.end_tick, merged[-1].reason)
         else:
             merged.append(loss)

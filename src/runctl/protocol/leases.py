@@ -92,6 +92,8 @@ class SlotProgress(Struct, array_like=True, gc=False):
     claim_age_s: float = 0.0
     # In a peer report, the cluster clock when it was built. Over a slow link it can be seconds old on arrival.
     report_tick: Tick = MAX_TICK
+    # The ticks that leave the ring during the front-end's latest outage. Their loss counts as `frontend_down`.
+    outage_range: TickRange | None = None
 
 
 class PeerReport(Message, array_like=True):

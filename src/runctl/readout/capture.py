@@ -74,8 +74,8 @@ class SlotCapture:
         self.writers = {stream: LogWriter(slot.spec.slot, stream, lease) for stream in slot.spec.streams}
         # The process keeps these six current.
         self.frontend_fault: FrontendFault | None = None
-        # The longest time for which the front-end has sent nothing, since `frontend_fault` began.
-        self.frontend_silence_s = 0.0
+        # The ticks that leave the ring during the front-end's latest outage.
+        self.outage_range: TickRange | None = None
         self.state = CaptureState.CAPTURING
         self.min_priority = Priority.RUN
         # If no working writer precedes this one: whether the process has capacity for the slot, or lacks it.
@@ -264,8 +264,8 @@ class SlotCapture:
             else:
                 writer.queue_chunks(run, self._requests[stream].get_priority(start_tick, end_tick), claim_time)
 
-    def record_overruns(self, oldest_tick: Tick, was_frontend_down: bool = False) -> None:
-        """Record the requested ticks that have left the ring. The read that ends an outage reveals the last ones."""
+    def record_overruns(self, oldest_tick: Tick) -> None:
+        """Record the requested ticks that have left the ring."""
         has_shortage = self.state is CaptureState.NO_CAPACITY
         if not has_shortage or self._capacity_tick is None:
             self._capacity_tick = oldest_tick
@@ -274,14 +274,13 @@ class SlotCapture:
         is_shortage_new = has_shortage and oldest_tick - self._capacity_tick < to_ticks(STALL_TIMEOUT_S)
         if self.is_preceded or is_shortage_new:
             return
-        state = CaptureState.FRONTEND_UNREACHABLE if was_frontend_down else self.state
         self.merge_peer_reports()
         for stream, writer in self.writers.items():
             expired = clip_ranges(writer.list_unsaved_ranges(self._requests[stream].ranges), MIN_TICK, oldest_tick)
             if expired and (lost := subtract_ranges(expired, self._list_held_ranges(writer))):
-                unsavable = self._requests[stream].list_unsavable_ranges(state, self.min_priority)
-                if self._is_silence_incidental(stream, lost[0][0]):
-                    unsavable = []
+                unsavable = self._requests[stream].list_unsavable_ranges(
+                    self.state, self.min_priority, self.outage_range
+                )
                 overruns = subtract_gaps([Gap(*tick_range, GapReason.RING_OVERRUN) for tick_range in lost], unsavable)
                 writer.add_losses(intersect_gaps(unsavable, lost) + overruns)
 
@@ -326,6 +325,7 @@ class SlotCapture:
             saved_share=self.statistics.get_saved_share(now),
             claim_age_s=self.measure_claim_age(now),
             report_tick=report_tick,
+            outage_range=self.outage_range,
         )
 
     def _list_held_ranges(self, writer: LogWriter) -> list[TickRange]:
@@ -343,19 +343,6 @@ class SlotCapture:
                     if progress.reading and report.state is not CaptureState.FRONTEND_UNREACHABLE:
                         held.append(progress.reading)
         return held
-
-    def _is_silence_incidental(self, stream: Stream, lost_tick: Tick) -> bool:
-        """Return whether the front-end seems unreachable, but that does not explain the loss of `lost_tick`.
-
-        A writer on a lossy link is ten seconds behind, and its front-end is then silent for one of them. The ticks that
-        expire in that second are overruns. So are those that another writer could read, but did not save in time.
-        """
-        if self.frontend_fault is not FrontendFault.UNREACHABLE:
-            return False
-        if any(report.frontend_fault is None for report in self._peer_reports.values()):
-            return True
-        expiry_tick = Tick(lost_tick + self._ring_depth_ticks)
-        return self.frontend_silence_s < self._measure_age(stream, lost_tick, expiry_tick) / 2
 
     def _has_queued_data(self) -> bool:
         # This runs several times per slot and flush, so it avoids a generator.

@@ -8,6 +8,7 @@ from runctl.capacity.probes import add_probe_handlers
 from runctl.frontend.client import FrontendClient
 from runctl.frontend.clock import POLL_TIMEOUT_S, ProcessClock
 from runctl.frontend.replies import RingGeometry
+from runctl.frontend.witnesses import FrontendWitnesses
 from runctl.model.identifiers import Address
 from runctl.model.schedule import Schedule, Window
 from runctl.node.cell_links import CellLinks
@@ -15,7 +16,7 @@ from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.clock import PollFrontend
-from runctl.protocol.frontend import ReadRings
+from runctl.protocol.frontend import ReadRings, RingData
 from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, PeerReport, ReportProgress, WakePeer
 from runctl.protocol.membership import GetRunStateCache, JoinCell, RunStateCacheReport, ScheduleUpdate
 from runctl.protocol.windows import HeldSlots, SetWindows
@@ -25,6 +26,7 @@ from runctl.readout.following import FollowerService
 from runctl.readout.slots import CaptureSet
 from runctl.runs.exclusions import add_alert_windows
 from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.peers import PeerPool
 
 # A read that takes this many flush intervals is repeated on a new connection.
@@ -38,6 +40,7 @@ class Readout:
         router = Router()
         self._link = ControllerLink(context, router)
         self._frontend_peers = PeerPool(context.frontend_network, Router(tolerates_idle_peers=True))
+        self._witnesses = FrontendWitnesses(context)
         self._clock = ProcessClock(context)
         self._schedule: Schedule | None = None
         self._alert_windows: list[Window] = []
@@ -60,13 +63,14 @@ class Readout:
         router.add(WakePeer, self.slots.peers.handle_wake)
         router.add(ReportProgress, self._multiplexer.forward_report)
         router.add(JoinCell, self._cells.join_cell)
-        router.add(PollFrontend, lambda _, poll: self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S))
+        router.add(PollFrontend, self._poll_frontend)
         self._followers.add_handlers(router)
         listener = await self._context.network.listen(self._context.node.address, router)
         try:
             async with self._group:
                 self._group.create_task(self._cells.run())
                 self._group.create_task(self.slots.scheduler.run())
+                self._group.create_task(self.slots.scheduler.monitor_outages(self._witnesses))
                 self._group.create_task(self._clock.follow_controller(self._link.call))
                 await self._report_progress()
         finally:
@@ -74,6 +78,13 @@ class Readout:
             self.slots.close()
             self._followers.close()
             self._frontend_peers.close()
+            self._witnesses.close()
+
+    async def _poll_frontend(self, _: Connection, poll: PollFrontend) -> RingData:
+        try:
+            return await self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S)
+        except TransportError as error:
+            raise RefusedError(f"front-end {poll.address} did not answer: {error}") from error
 
     def _set_assignment(self, assignment: Assignment) -> None:
         self._assignment = assignment

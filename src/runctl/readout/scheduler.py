@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from operator import attrgetter
 
 from runctl.frontend.client import FrontendClient
+from runctl.frontend.witnesses import FrontendWitnesses
 from runctl.log.replication import MAX_MESSAGE_BYTES, PROBE_INTERVAL_S, Replicator
 from runctl.log.writer import Batch
 from runctl.model.chunks import split_chunks
@@ -147,6 +148,17 @@ class ReadScheduler:
                     self._poll_time = now + self._link.get_phase_delay(interval_s)
                 self._run_pass(is_poll, now)
                 await self._pass_requested.wait(self._poll_time - self._loop.time() if self._captures else None)
+
+    async def monitor_outages(self, witnesses: FrontendWitnesses) -> None:
+        while True:
+            await asyncio.sleep(self._link.get_phase_delay(IDLE_INTERVAL_S))
+            await asyncio.gather(
+                *(
+                    source.client.confirm_outage(source.captures[0].spec, witnesses)
+                    for source in self._sources.values()
+                    if source.captures and source.client.is_silent
+                )
+            )
 
     def _is_idle(self) -> bool:
         return all(
@@ -346,10 +358,10 @@ class ReadScheduler:
         self, source: FrontendSource, reads: list[tuple[SlotCapture, Demand]], connection_index: int
     ) -> None:
         client = source.client
-        was_frontend_down, request_tick = client.is_down, client.get_present_tick()
+        request_tick = client.get_present_tick()
         # No tick before the reads may lack its reason when the front-end's return is reported.
-        if was_frontend_down:
-            self._record_overruns(source, was_frontend_down)
+        if client.is_down:
+            self._record_overruns(source)
         min_bytes = min(MIN_READ_STEP_BYTES, MAX_REPLY_BYTES // max(1, len(reads)))
         requests = [
             RingRead(*read[:4], max_bytes=max(min_bytes, math.ceil(READ_SIZE_MARGIN * read.byte_count)))
@@ -364,7 +376,7 @@ class ReadScheduler:
                 self._await_window_end(read, data)
         if data:
             source.lag_s = to_seconds(max(data.max_latency_ticks or 0, request_tick - data.newest_tick))
-        self._record_overruns(source, was_frontend_down)
+        self._record_overruns(source)
         self._request_flush()
         if data:
             self._continue_backlogs()
@@ -374,7 +386,8 @@ class ReadScheduler:
         remaining_s = to_seconds(read.end_tick + (data.max_latency_ticks or 0) - data.present_tick)
         self.request_poll(max(0.0, remaining_s) + 2 * MIN_TIMER_DELAY_S)
 
-    def _record_overruns(self, source: FrontendSource, was_frontend_down: bool) -> None:
+    def _record_overruns(self, source: FrontendSource) -> None:
         expired_tick = source.client.get_expired_tick()
         for capture in source.captures:
-            capture.record_overruns(expired_tick, was_frontend_down)
+            capture.outage_range = source.client.find_outage_range(capture.spec)
+            capture.record_overruns(expired_tick)

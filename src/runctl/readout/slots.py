@@ -122,9 +122,7 @@ class CaptureSet:
             capture.min_priority = storage.min_priority
             frontend = self.scheduler.get_frontend(capture)
             capture.frontend_fault = frontend.get_slot_fault(capture.spec)
-            capture.frontend_silence_s = (
-                max(capture.frontend_silence_s, frontend.measure_silence()) if capture.frontend_fault else 0.0
-            )
+            capture.outage_range = frontend.find_outage_range(capture.spec)
             if capture.frontend_fault and capture.frontend_fault.blocks_reading:
                 state = CaptureState.FRONTEND_UNREACHABLE
             elif not storage.has_copyset:

@@ -199,17 +199,21 @@ def test_ticks_are_not_lost_while_their_read_is_in_flight():
 
 
 @pytest.mark.parametrize(
-    ("silence_s", "has_reading_peer", "expected_reason"),
-    [(1, False, GapReason.RING_OVERRUN), (6, False, GapReason.FRONTEND_DOWN), (6, True, GapReason.RING_OVERRUN)],
+    ("outage_s", "expected_losses"),
+    [
+        (None, [(100, 103, "ring_overrun")]),
+        ((90, 110), [(100, 103, "frontend_down")]),
+        ((101, 102), [(100, 101, "ring_overrun"), (101, 102, "frontend_down"), (102, 103, "ring_overrun")]),
+    ],
 )
-def test_loss_is_frontend_down_only_if_an_outage_explains_it(silence_s, has_reading_peer, expected_reason):
-    owner, standby = create_captures()
+def test_loss_is_frontend_down_only_if_an_outage_explains_it(outage_s, expected_losses):
+    owner, _ = create_captures()
     owner.state, owner.frontend_fault = CaptureState.FRONTEND_UNREACHABLE, FrontendFault.UNREACHABLE
-    owner.frontend_silence_s = silence_s
-    if has_reading_peer:
-        send_report(standby, owner)
-    owner.record_overruns(to_ticks(101))
-    assert owner.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(101), expected_reason)]
+    owner.outage_range = outage_s and tuple(map(to_ticks, outage_s))
+    owner.record_overruns(to_ticks(103))
+    assert owner.writers[STREAM].losses == [
+        Gap(to_ticks(start_s), to_ticks(end_s), GapReason(reason)) for start_s, end_s, reason in expected_losses
+    ]
 
 
 def test_full_standby_blames_no_loss_on_its_capacity_just_after_a_storage_outage():

@@ -21,7 +21,7 @@ from runctl.model.identifiers import Address, NodeKind, Stream
 from runctl.model.leases import Lease, LogState, SlotRecord, Writer, WriterRole
 from runctl.model.spec import ClusterSpec, DumpSpec, ServerSpec, SlotSpec
 from runctl.model.ticks import to_ticks
-from runctl.protocol.frontend import RingRead
+from runctl.protocol.frontend import PROBE_BYTES, RingRead
 from runctl.protocol.queries import LogLayout
 from runctl.readout.trace import SAVE_RECORD, TRACE_SUFFIX
 from runctl.runs.coverage import build_slot_groups
@@ -319,6 +319,16 @@ def test_first_read_after_an_outage_is_not_concurrent_with_the_last_one_before_i
     scenario.capture_until(39)
     scenario.capture_until(48)
     assert scenario.list_violation_kinds() == {"hidden"}
+
+
+@pytest.mark.parametrize(("is_serving", "expected_kinds"), [(False, set()), (True, {"misreported"})])
+def test_frontend_down_gap_needs_a_frontend_that_served_no_writer(scenario, is_serving, expected_kinds):
+    for time_s in range(4, 30) if is_serving else ():
+        probe = RingRead(*LOG, to_tick(time_s - 1), to_tick(time_s), PROBE_BYTES)
+        scenario.rings.read_rings([probe], to_tick(time_s), OTHER_CONNECTION)
+    scenario.append_gap(20, GapReason.FRONTEND_DOWN)
+    scenario.capture_until(30)
+    assert scenario.list_violation_kinds() == expected_kinds
 
 
 def test_loss_across_a_frontend_restart_passes(scenario):

@@ -6,13 +6,14 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.slots.progress import ProgressTable
 from runctl.controller.slots.requests import RequestIndex
 from runctl.controller.slots.table import SlotTable
+from runctl.frontend.outages import select_latest_outage
 from runctl.log.commit import LogFacts
 from runctl.log.requests import LogRequest
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.schedule import compute_max_lookback_s
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, merge_ranges, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, floor_to_grid, merge_ranges, to_ticks
 from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 from runctl.protocol.storage import Priority
 
@@ -104,4 +105,11 @@ class FactCollector:
             reports = filter(None, (member.storage_report for member in members if member.is_serving_storage))
             if sum(report.min_priority <= Priority.DUMP for report in reports) < lease.replica_count:
                 min_priority = Priority.ESSENTIAL
-        return request.list_unsavable_ranges(state, min_priority)
+        return request.list_unsavable_ranges(state, min_priority, self._find_outage_range(record))
+
+    def _find_outage_range(self, record: SlotRecord) -> TickRange | None:
+        """Return the latest outage that a writer reports. A new writer takes seconds to detect it too."""
+        reports = [self._progress.find_current_report(lease.writer) for lease in record.list_valid_leases()]
+        return select_latest_outage(
+            report.slots[record.slot].outage_range for report in reports if report and record.slot in report.slots
+        )

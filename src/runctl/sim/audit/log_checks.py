@@ -25,7 +25,7 @@ from runctl.sim.audit.log_assembly import AssembledLog
 from runctl.sim.audit.record_checks import LogRequests
 from runctl.sim.audit.report import ViolationKind
 from runctl.sim.audit.state import ClusterState
-from runctl.sim.frontend.faults import list_dropped_ranges
+from runctl.sim.frontend.faults import list_dropped_ranges, list_exposed_ranges, list_unreadable_periods
 from runctl.sim.frontend.ledger import ConcurrentRead, Ledger
 
 # A front-end whose ledger is this far behind the present has stopped, and its rings are lost.
@@ -44,6 +44,8 @@ class SourceHistory(NamedTuple):
     concurrent_reads: Sequence[TickRange] = ()
     # The parts of those that were served to a reader that no fault could have deprived of them.
     delivered: Sequence[TickRange] = ()
+    # The ticks that were in the ring, or would have been, during an outage of the front-end.
+    outage_ranges: Sequence[TickRange] = ((MIN_TICK, MAX_TICK),)
 
 
 def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, SourceHistory]:
@@ -63,6 +65,7 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
                     delivered[read.slot, read.stream_code].append((read.served_start_tick, read.served_end_tick))
             for seek in session.seeks:
                 seeks[seek.slot, seek.stream_code][seek.start_tick] = seek.readable_tick
+        outage_ranges = _list_outage_ranges(ledger, produced)
         for traffic in ledger.plan.streams:
             dropped = [
                 (floor_to_grid(start_tick, traffic.grid_ticks), ceil_to_grid(end_tick, traffic.grid_ticks))
@@ -70,9 +73,23 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
             ]
             key = traffic.slot, traffic.stream.code
             histories[traffic.slot, traffic.stream] = SourceHistory(
-                produced, seeks[key], readable_tick, dropped, concurrent_reads[key], merge_ranges(delivered[key])
+                produced,
+                seeks[key],
+                readable_tick,
+                dropped,
+                concurrent_reads[key],
+                merge_ranges(delivered[key]),
+                outage_ranges,
             )
     return histories
+
+
+def _list_outage_ranges(ledger: Ledger, produced: list[TickRange]) -> list[TickRange]:
+    periods = subtract_ranges([(MIN_TICK, MAX_TICK)], produced) + list_unreadable_periods(ledger.fault_periods)
+    periods += [silence for session in ledger.sessions for silence in session.silences]
+    # Behind a lossy or slow link, a front-end serves some writers and is silent for most.
+    periods.append((MIN_TICK, ledger.last_fault_ticks.get(ledger.plan.address.host, MIN_TICK)))
+    return list_exposed_ranges(periods, ledger.plan.ring_depth_ticks)
 
 
 def _could_lose_reply(ledger: Ledger, read: ConcurrentRead) -> bool:
@@ -111,6 +128,14 @@ def check_loss_records(
         for loss in intersect_content(losses, merge_ranges([*skipped, *intersect_ranges(discarded, held)])):
             cause = f"they are recorded as {loss.gap_reason}, but the ring still held them"
             log.add_violation(ViolationKind.HIDDEN, loss[:2], cause)
+
+
+def check_frontend_losses(log: AssembledLog, source: SourceHistory) -> None:
+    """`frontend_down` must not put a loss of the cluster down to a front-end that was serving its writers."""
+    losses = [loss for loss in log.list_recorded_losses() if loss.gap_reason is GapReason.FRONTEND_DOWN]
+    for tick_range in subtract_ranges(list_content_ranges(losses), [*source.outage_ranges, *source.dropped]):
+        cause = "they are recorded as frontend_down, but the front-end produced them and was serving writers"
+        log.add_violation(ViolationKind.MISREPORTED, tick_range, cause)
 
 
 def _find_readable_tick(

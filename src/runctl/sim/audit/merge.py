@@ -10,6 +10,7 @@ from runctl.sim.audit.inventory import FileInventory
 from runctl.sim.audit.log_assembly import AssembledLog
 from runctl.sim.audit.log_checks import (
     SourceHistory,
+    check_frontend_losses,
     check_loss_index,
     check_loss_records,
     check_production,
@@ -46,6 +47,7 @@ def merge_digests(
         log_requests = requests.get(log_id, LogRequests([], [], [], []))
         check_production(log, source)
         check_loss_records(log, source, state, capture_starts)
+        check_frontend_losses(log, source)
         check_loss_index(log)
         check_requests(log, log_requests)
         violations += log.violations

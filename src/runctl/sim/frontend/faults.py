@@ -16,6 +16,8 @@ from runctl.protocol.frontend import ReadRings, RingData, RingRead
 from runctl.sim.faults import Corruption, Fault, FaultKind
 
 FAULTS_FILE = "faults.json"
+# How far a `frontend_down` gap may exceed the ticks that left the ring during the outage.
+OUTAGE_TOLERANCE_TICKS = to_ticks(3.5)
 
 
 class FaultPeriod(msgspec.Struct):
@@ -39,6 +41,22 @@ def read_fault_periods(frontend_directory: Path) -> list[FaultPeriod]:
 def list_dropped_ranges(periods: Sequence[FaultPeriod], slot: SlotId) -> list[TickRange]:
     """The front-end drops each fragment of `slot` that overlaps one of these ranges."""
     return _list_ranges([period for period in periods if period.fault.kind is FaultKind.FRONTEND_LINK_DOWN], slot)
+
+
+def list_unreadable_periods(periods: Sequence[FaultPeriod]) -> list[TickRange]:
+    """Return when the front-end's replies may have been unusable."""
+    return [
+        (period.start_tick, period.end_tick)
+        for period in periods
+        if period.fault.kind is not FaultKind.FRONTEND_LINK_DOWN
+    ]
+
+
+def list_exposed_ranges(outages: Sequence[TickRange], ring_depth_ticks: int) -> list[TickRange]:
+    """Return the ticks whose loss one of the periods `outages` can explain."""
+    lead_ticks = ring_depth_ticks + OUTAGE_TOLERANCE_TICKS
+    lag_ticks = max(0, OUTAGE_TOLERANCE_TICKS - ring_depth_ticks)
+    return [(Tick(start_tick - lead_ticks), Tick(end_tick + lag_ticks)) for start_tick, end_tick in outages]
 
 
 def compute_faulty_tick(periods: Sequence[FaultPeriod], true_tick: Tick) -> Tick:

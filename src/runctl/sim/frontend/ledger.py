@@ -2,7 +2,7 @@
 
 The plan determines the bytes. Each start of the process adds a session file with the produced tick range and one
 record per seek. Sequential reads need no record, so the ledger grows with failovers and not with time. A second file
-lists the reads at which a stream changed connection.
+lists the reads at which a stream changed connection, and a third the periods in which no writer was served.
 """
 
 import mmap
@@ -11,13 +11,13 @@ import threading
 from collections.abc import Iterator
 from itertools import starmap
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
 from runctl.model.formats import check_format_version
 from runctl.model.identifiers import SlotId
-from runctl.model.ticks import Tick
+from runctl.model.ticks import Tick, TickRange, merge_ranges
 from runctl.node.files import write_file_atomically
 from runctl.sim.frontend.fault_log import read_last_fault_ticks
 from runctl.sim.frontend.faults import FaultPeriod, read_fault_periods
@@ -29,6 +29,8 @@ HEADER = struct.Struct("=QQQ")
 READ_RECORD = struct.Struct("=IIQQ")
 CONCURRENT_RECORD = struct.Struct("=IIQQQQQ46p")
 CONCURRENT_SUFFIX = ".concurrent-reads"
+SILENCE_RECORD = struct.Struct("=QQ")
+SILENCE_SUFFIX = ".silences"
 
 
 class Seek(NamedTuple):
@@ -61,6 +63,8 @@ class Session(Struct, frozen=True):
     produced_tick: Tick
     seeks: list[Seek]
     concurrent_reads: list[ConcurrentRead] = []
+    # The periods in which the process served no writer, for example because it was paused or cut off.
+    silences: list[TickRange] = []
 
 
 class Ledger(Struct, frozen=True):
@@ -80,6 +84,7 @@ class SessionWriter:
         write_file_atomically(path, HEADER.pack(FORMAT_VERSION, start_tick, start_tick))
         self._file = path.open("a+b", buffering=0)
         self._concurrent_file = path.with_suffix(CONCURRENT_SUFFIX).open("wb", buffering=0)
+        self._silence_file = path.with_suffix(SILENCE_SUFFIX).open("wb", buffering=0)
         self._header = memoryview(mmap.mmap(self._file.fileno(), HEADER.size)).cast("Q")
         self._header_lock = threading.Lock()
 
@@ -93,6 +98,9 @@ class SessionWriter:
     def record_concurrent_read(self, read: ConcurrentRead) -> None:
         self._concurrent_file.write(CONCURRENT_RECORD.pack(*read))
 
+    def record_silence(self, start_tick: Tick, end_tick: Tick) -> None:
+        self._silence_file.write(SILENCE_RECORD.pack(start_tick, end_tick))
+
 
 def list_session_files(frontend_directory: Path) -> list[Path]:
     return sorted(frontend_directory.glob("*.session"))
@@ -103,11 +111,13 @@ def read_session(path: Path) -> Session:
     version, start_tick, produced_tick = HEADER.unpack_from(content)
     check_format_version(version, FORMAT_VERSION, path)
     seeks = list(starmap(Seek, _unpack_records(READ_RECORD, content[HEADER.size :])))
-    concurrent_path = path.with_suffix(CONCURRENT_SUFFIX)
-    concurrent_reads = _unpack_records(
-        CONCURRENT_RECORD, concurrent_path.read_bytes() if concurrent_path.exists() else b""
-    )
-    return Session(start_tick, produced_tick, seeks, list(starmap(ConcurrentRead, concurrent_reads)))
+    concurrent_reads = starmap(ConcurrentRead, _read_records(CONCURRENT_RECORD, path.with_suffix(CONCURRENT_SUFFIX)))
+    silences = merge_ranges(_read_records(SILENCE_RECORD, path.with_suffix(SILENCE_SUFFIX)))
+    return Session(start_tick, produced_tick, seeks, list(concurrent_reads), silences)
+
+
+def _read_records(layout: struct.Struct, path: Path) -> Iterator[tuple[Any, ...]]:
+    return _unpack_records(layout, path.read_bytes() if path.exists() else b"")
 
 
 def _unpack_records(layout: struct.Struct, content: bytes) -> Iterator[tuple[int | bytes, ...]]:

@@ -30,6 +30,8 @@ from runctl.transport.threads import ThreadPool
 # Reads after this many bytes of a reply get no chunks, so the reply always fits in a frame.
 MAX_REPLY_BYTES = MAX_FRAME_BYTES // 2
 LEDGER_INTERVAL_S = 0.1
+# Between runs, owners probe their streams more often than this.
+MIN_SILENCE_S = 2.0
 GENERATOR_THREAD_COUNT = 6
 
 
@@ -55,6 +57,7 @@ class Rings:
         self._traffic: dict[StreamKey, StreamTraffic] = {}
         self._served_ticks: dict[StreamKey, Tick] = {}
         self._last_reads: dict[StreamKey, tuple[Connection | None, ConcurrentRead, Tick]] = {}
+        self._last_service_tick = session.start_tick
         self.add_streams(plan)
 
     def add_streams(self, plan: FrontendPlan) -> None:
@@ -79,6 +82,10 @@ class Rings:
         newest_tick = floor_to_grid(present_tick - self._plan.latency_ticks, self._plan.grid_ticks)
         oldest_tick = Tick(newest_tick - self._plan.ring_depth_ticks)
         self._session.record_production(newest_tick)
+        if to_seconds(present_tick - self._last_service_tick) > MIN_SILENCE_S:
+            self._session.record_silence(self._last_service_tick, present_tick)
+        if reads and not is_live:
+            self._last_service_tick = present_tick
         results: list[list[Chunk] | None] = []
         free_bytes, allocate = MAX_REPLY_BYTES, ReplyArena().allocate_chunk
         for read in reads:

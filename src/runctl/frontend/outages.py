@@ -1,0 +1,41 @@
+"""Which lost ticks count as `frontend_down`, although the front-end has sent no gap for them. It does no I/O.
+
+They are those that left the ring while there was evidence of an outage: an unusable reply, or silence that other
+servers confirm. A writer's own timeouts are no evidence, because they look the same when the writer is cut off.
+"""
+
+import math
+from collections.abc import Iterable
+
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, ceil_to_grid, floor_to_grid, to_ticks
+
+# An outage begins up to this long before its first evidence, and reads resume up to this long after its last.
+OUTAGE_MARGIN_S = 3.0
+
+
+class OutageTracker:
+    """Keeps the latest outage of a whole front-end, or of one of its slots."""
+
+    def __init__(self) -> None:
+        # The ticks that left the ring between the first and the last evidence, with the margins.
+        self._start_tick = self._end_tick = MIN_TICK
+        self._evidence_time = -math.inf
+
+    def record_evidence(self, expiring_tick: Tick, grid_ticks: int, time: float) -> None:
+        """The front-end was down at `time`, when `expiring_tick` was leaving the ring."""
+        margin_ticks = to_ticks(OUTAGE_MARGIN_S)
+        if time - self._evidence_time >= 2 * OUTAGE_MARGIN_S:
+            self._start_tick = floor_to_grid(max(0, expiring_tick - margin_ticks), grid_ticks)
+        if time >= self._evidence_time:
+            self._end_tick, self._evidence_time = ceil_to_grid(expiring_tick + margin_ticks, grid_ticks), time
+
+    def find_range(self, now: float) -> TickRange | None:
+        """Return the ticks of the latest outage. They end at MAX_TICK while it may still last."""
+        if self._evidence_time == -math.inf:
+            return None
+        return self._start_tick, MAX_TICK if now - self._evidence_time < OUTAGE_MARGIN_S else self._end_tick
+
+
+def select_latest_outage(ranges: Iterable[TickRange | None]) -> TickRange | None:
+    """Return the range that ends last, and of several such the longest."""
+    return max(filter(None, ranges), key=lambda ticks: (ticks[1], -ticks[0]), default=None)

@@ -1,0 +1,54 @@
+"""Tells a front-end that is down from a writer that is cut off, by asking other servers to poll that front-end."""
+
+import asyncio
+
+from runctl.frontend.clock import POLL_TIMEOUT_S
+from runctl.model.identifiers import Address, NodeKind
+from runctl.model.spec import SlotSpec, select_spread_nodes
+from runctl.node.context import NodeContext
+from runctl.protocol.clock import PollFrontend
+from runctl.transport.errors import RefusedError, TransportError
+from runctl.transport.peers import PeerPool
+
+WITNESS_COUNT = 4
+WITNESS_TIMEOUT_S = 3 * POLL_TIMEOUT_S
+
+
+class FrontendWitnesses:
+    """A witness is a readout process on another server that is cabled to the slot. No controller takes part."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._spec = context.spec
+        self._server = context.node.server
+        self._peers = PeerPool(context.network)
+
+    def close(self) -> None:
+        self._peers.close()
+
+    async def confirm_outage(self, slot: SlotSpec) -> bool:
+        """Return whether no witness reaches the front-end of `slot`, and a majority, with the caller, says so.
+
+        Without the majority, two racks that are cut off together would confirm each other's view.
+        """
+        witnesses = self._select_witnesses(slot)
+        results = await asyncio.gather(*(self._poll_through(witness, slot.frontend) for witness in witnesses))
+        return not any(results) and 2 * results.count(False) >= len(witnesses)
+
+    def _select_witnesses(self, slot: SlotSpec) -> list[Address]:
+        nodes = [
+            node
+            for node in self._spec.list_nodes(NodeKind.READOUT)
+            if node.server.name != self._server.name and self._spec.is_cabled(slot.slot, node.server.name)
+        ]
+        other_racks = [node for node in nodes if node.server.rack != self._server.rack]
+        return [node.address for node in select_spread_nodes(other_racks or nodes, self._server.name, WITNESS_COUNT)]
+
+    async def _poll_through(self, witness: Address, frontend: Address) -> bool | None:
+        """Return whether `frontend` answered `witness`, or None if `witness` itself did not answer."""
+        try:
+            await self._peers.call(witness, PollFrontend(frontend), WITNESS_TIMEOUT_S)
+        except RefusedError:
+            return False
+        except TransportError:
+            return None
+        return True
