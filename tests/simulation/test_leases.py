@@ -61,6 +61,34 @@ def test_slot_whose_writers_lose_power_together_before_an_old_alert_resumes_with
     run_script(play_script, max_age_s=1, edit_spec=use_six_racks)
 
 
+def use_many_slots(spec):
+    return scale_spec(use_six_racks(spec), 4 * SLOT_COUNT, 40)
+
+
+def cut_inbound_traffic(cluster, names):
+    hosts = list_hosts(cluster, names)
+    links = [(source, host) for source in faults.list_hosts(cluster) if source not in hosts for host in hosts]
+    cluster.fabric.cut_counts.update(links)
+    yield
+    cluster.fabric.cut_counts.subtract(links)
+
+
+@pytest.mark.parametrize("is_owner_cut_off", [False, True])
+def test_busy_controller_first_serves_the_slots_with_one_writer_cut_off_and_the_other_down(is_owner_cut_off):
+    async def play_script(cluster, operator):
+        await asyncio.sleep(3)
+        dead_writer, cut_writer = list_writers(cluster)[:: -1 if is_owner_cut_off else 1]
+        rack_nodes = list_rack_nodes(cluster, cluster.nodes[cut_writer].server.rack)
+        # As on `lab`, reports take about half of the controller's time, and a pass over all slots takes seconds.
+        cluster.work_item_cost_s = 0.008
+        for _ in zip(cut_inbound_traffic(cluster, rack_nodes), faults.cut_power(cluster, [dead_writer]), strict=True):
+            await operator.deliver_alert(operator.build_alert(0))
+            await asyncio.sleep(7)
+        cluster.work_item_cost_s = 0.0
+
+    run_script(play_script, max_age_s=4, edit_spec=use_many_slots)
+
+
 def test_auxiliary_writer_is_retired_after_an_outage_of_2_s_and_nothing_moves():
     async def play_script(cluster, operator):
         await asyncio.sleep(2)

@@ -36,6 +36,7 @@ FAILURE_RETRY_DELAY_S = 5.0
 class WorkPriority(IntEnum):
     """A lower value runs first."""
 
+    # With the leases and assignments of the few slots whose data waits for them.
     REPORTS = 0
     # Grants, promotions and the assignments that announce them.
     LEASES = 1

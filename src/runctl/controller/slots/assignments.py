@@ -16,10 +16,10 @@ from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.model.directives import Directives
 from runctl.model.extents import Extent, list_extent_ranges
 from runctl.model.identifiers import NodeKind, SlotId, Stream
-from runctl.model.leases import SlotRecord
+from runctl.model.leases import Lease, SlotRecord, WriterRole
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges, to_ticks
-from runctl.protocol.leases import AssignedSlot, Assignment, ReportProgress
+from runctl.protocol.leases import WORKING_STATES, AssignedSlot, Assignment, ReportProgress
 
 # A new final tick only lets a writer forget extents, so it is sent up to this many progress intervals later.
 REFRESH_INTERVAL_COUNT = 20
@@ -72,8 +72,15 @@ class AssignmentPublisher:
         for writer in filter(None, new_leases | old_leases):
             if old_leases == new_leases:
                 self._work.add_delayed_item(self._send_assignment, writer.node, WorkPriority.PERIODIC_COMMITS, delay_s)
+            elif writer not in old_leases and self._is_needed_at_once(new.slot, new_leases[writer]):
+                self._work.add_item(self._send_assignment, writer.node, WorkPriority.REPORTS)
             else:
                 self._work.add_item(self._send_assignment, writer.node, WorkPriority.LEASES)
+
+    def _is_needed_at_once(self, slot: SlotId, lease: Lease) -> bool:
+        """Return whether ticks wait for the new `lease`, whose assignment must then overtake the routine ones."""
+        progress = self._progress.find_slot_progress(slot)
+        return lease.role is WriterRole.AUXILIARY or progress is None or progress.state not in WORKING_STATES
 
     def _handle_member_change(self, member: Member) -> None:
         if member.node.kind is NodeKind.STORAGE and not member.is_alive:

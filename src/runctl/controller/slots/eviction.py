@@ -6,7 +6,7 @@ the controller only observes who did it.
 """
 
 from collections.abc import Collection, Hashable, Mapping
-from enum import Enum
+from enum import Enum, auto
 
 from msgspec import Struct
 
@@ -36,6 +36,16 @@ class Cause(Enum):
     SILENT = "its owner was silent"
     SUPERSEDED = "its standby was saving and its owner was not"
     OPERATOR = "an operator asked"
+
+
+class ControllerView(Enum):
+    """What the controller knows of most writers."""
+
+    # It is new or badly connected, so a missing report says little of its writer.
+    INCOMPLETE = auto()
+    # Their reports arrive, but wait in its queue. That shows who has stopped saving, but not who is behind now.
+    DELAYED = auto()
+    CURRENT = auto()
 
 
 class WriterStatus(Struct, frozen=True, kw_only=True):
@@ -181,18 +191,24 @@ class SlotHistory:
                 causes[writer] = cause
         return causes
 
-    def needs_auxiliary(self) -> bool:
+    def needs_auxiliary(self, view: ControllerView = ControllerView.CURRENT) -> bool:
         """Return whether the owner and the standby do not suffice, although a third writer might."""
         writers = list(filter(None, (self._record.owner, self._record.find_writer(WriterRole.STANDBY))))
         statuses = [self._statuses[writer] for writer in writers]
-        if not writers or any(status.is_keeping_up for status in statuses):
+        if view is ControllerView.INCOMPLETE or not writers or any(status.is_keeping_up for status in statuses):
             return False
         if any(status.is_behind for status in statuses):
             # An isolated slot is behind after each crash, and would crash the auxiliary writer too.
-            return not self.is_isolated(self._now)
+            return view is ControllerView.CURRENT and not self.is_isolated(self._now)
         delay_s = AUXILIARY_DELAY_FRACTION * self._timeout_s
+        # A fault that both writers report may be their front-end's, which the controller has yet to notice. If one of
+        # them is down, the slot needs another writer in any case, so the delay counts from its oldest unsaved tick.
+        has_silent_writer = any(status.silence_s for status in statuses)
         return all(
-            status.silence_s or status.lacks_capacity or self._at_fault.get_duration(writer) > delay_s
+            status.silence_s
+            or status.lacks_capacity
+            or (has_silent_writer and status.is_at_fault and status.unsaved_age_s > delay_s)
+            or self._at_fault.get_duration(writer) > delay_s
             for writer, status in zip(writers, statuses, strict=True)
         )
 

@@ -4,6 +4,9 @@ Work follows changes. A slot is queued when its record changes, when one of its 
 unusual, or when a node of its nodeset changes. It then queues itself again until its writers are back to normal:
 
     writers.py describes the writers -> eviction.py decides who goes -> planning.py chooses who comes -> one commit
+
+A rack's failure changes the leases of most slots, which takes a busy controller seconds. Nearly all of them are being
+saved meanwhile. The few that are not, or that are behind, are endangered, and do not wait for their turn.
 """
 
 import asyncio
@@ -18,7 +21,7 @@ from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_storage_nodes
 from runctl.controller.slots.bottlenecks import BottleneckMonitor
 from runctl.controller.slots.capacity import CapacityTracker
-from runctl.controller.slots.eviction import Cause, SlotHistory, Statuses
+from runctl.controller.slots.eviction import Cause, ControllerView, SlotHistory, Statuses
 from runctl.controller.slots.grants import retire_leases
 from runctl.controller.slots.move_events import MoveRecorder, OwnerChange
 from runctl.controller.slots.nodesets import NodesetSelector
@@ -36,8 +39,11 @@ from runctl.model.leases import LogState, SlotRecord, Writer, WriterRole
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.signals import Broadcast
+from runctl.protocol.leases import ReportProgress
 
 SPREAD_DELAY_S = 1.0
+# In an overloaded cluster every slot is behind. At most this many in each check interval go before all other work.
+MAX_ENDANGERED_COUNT = 16
 
 
 class PendingCommit(NamedTuple):
@@ -115,18 +121,19 @@ class LeaseReconciler:
         self.unserved_slots: set[SlotId] = set()
         self._arrival_time = self._clock.time
         # `_refresh_cluster` keeps these three current.
-        self._can_place = self._is_hearing_most_writers = False
+        self._can_place, self._view = False, ControllerView.INCOMPLETE
         self._storage_nodes = list_storage_nodes(membership, get_directives())
         self._planner = self._create_planner()
         membership.change_listeners.append(self._handle_member_change)
         table.record_listeners.append(self._handle_record_change)
-        progress.listeners.append(lambda report: self._queue_unwatched_slots(writers.list_unusual_slots(report)))
+        progress.listeners.append(self._handle_report)
 
     async def run(self) -> None:
         """Look for the changes that no event announces, such as an overdue report or the end of a backoff."""
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._monitor_commits())
+                group.create_task(self._reconcile_endangered_slots())
                 while True:
                     self.queue_refresh()
                     await asyncio.sleep(self._get_check_interval())
@@ -183,6 +190,21 @@ class LeaseReconciler:
                     await asyncio.wait(outcomes)
             await asyncio.sleep(self._membership.timing.eviction_timeout_s)
 
+    async def _reconcile_endangered_slots(self) -> None:
+        """These slots take turns with the reports. Stalled ones go first, and then those that have waited longest."""
+        check_times: defaultdict[SlotId, float] = defaultdict(float)
+        while True:
+            await asyncio.sleep(self._get_check_interval())
+            # Without most writers' reports, most slots only seem to be stalled.
+            if self._view is not ControllerView.INCOMPLETE:
+                groups = self._writers.list_endangered_slots()
+                slots = [slot for group in groups for slot in sorted(group, key=check_times.__getitem__)]
+                del slots[MAX_ENDANGERED_COUNT:]
+                check_times.update(dict.fromkeys(slots, self._clock.time))
+                await self._work.run_for_keys(self._reconcile_slot, slots, WorkPriority.REPORTS)
+                if not self._planner.unplaced_loads.keys().isdisjoint(slots):
+                    self._work.add_item(self._place_owners, None, WorkPriority.REPORTS)
+
     def _get_check_interval(self) -> float:
         return self._membership.timing.progress_interval_s / 2
 
@@ -217,6 +239,9 @@ class LeaseReconciler:
     def _queue_unwatched_slots(self, slots: Iterable[SlotId]) -> None:
         self._queue_slots(slot for slot in slots if slot not in self._watched_slots)
 
+    def _handle_report(self, report: ReportProgress) -> None:
+        self._queue_unwatched_slots(self._writers.list_unusual_slots(report, self._planner.nodesets.selector))
+
     def _handle_member_change(self, member: Member) -> None:
         if member.node.kind in (NodeKind.READOUT, NodeKind.STORAGE):
             self.queue_refresh()
@@ -241,7 +266,7 @@ class LeaseReconciler:
                 self._work.add_delayed_item(self._spread_standbys, rack, WorkPriority.NODESETS, SPREAD_DELAY_S)
         # A controller that hears too few daemons may be the one that is cut off, and then no change could help.
         self._can_place = bool(ledger.list_candidates()) and not membership.is_isolated() and not self.is_booting()
-        self._is_hearing_most_writers = self._writers.is_hearing_most_writers()
+        self._view = self._writers.assess_view()
         self._refresh_storage_nodes()
         for node in self._writers.list_overdue_nodes():
             self._queue_unwatched_slots(self._table.slots_by_node[node])
@@ -302,7 +327,7 @@ class LeaseReconciler:
         planner, record, history = self.get_planner(), self._table.get_record(slot), self._histories[slot]
         statuses = self._writers.describe_writers(record, planner.nodesets.selector, planner.capacity.draining_servers)
         timeout_s = self._membership.timing.eviction_timeout_s
-        history.observe_writers(record, statuses, self._clock.time, timeout_s, self._is_hearing_most_writers)
+        history.observe_writers(record, statuses, self._clock.time, timeout_s, self._view is ControllerView.CURRENT)
         if slot not in self._commits:
             self._change_leases(record, statuses, history)
         _update_set(self._unprotected_slots, slot, self._is_unprotected(record, statuses))
@@ -323,7 +348,7 @@ class LeaseReconciler:
         new_record = retire_leases(record, [lease.epoch for lease in outgoing if history.can_retire(lease)])
         planner.unplaced_loads.pop(slot, None)
         can_plan = self._can_place and self._can_commit()
-        needs_auxiliary = self._is_hearing_most_writers and history.needs_auxiliary()
+        needs_auxiliary = history.needs_auxiliary(self._view)
         if can_plan:
             reviews_standby = slot in self._review_slots
             needs = SlotNeeds(statuses, causes, needs_auxiliary, history.is_auxiliary_too_slow(), reviews_standby)
@@ -357,7 +382,7 @@ class LeaseReconciler:
     def _set_blocked(self, slot: SlotId, is_blocked: bool) -> None:
         if is_blocked != (slot in self._blocked_slots):
             _update_set(self._blocked_slots, slot, is_blocked)
-            self._work.add_item(self._reserve_blocked_slots, None, WorkPriority.LEASES)
+            self._work.add_item(self._reserve_blocked_slots, None, WorkPriority.REPORTS)
 
     def _reserve_blocked_slots(self, _key: None) -> None:
         self._table.reserve_slots(set(self._blocked_slots))

@@ -4,6 +4,7 @@ A reported extent will be in the log (F1), so readers and commands need not wait
 """
 
 import asyncio
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import NamedTuple
@@ -132,11 +133,15 @@ class ProgressTable:
             *[self._confirmed_slots[writer.node] for writer in writers if self.find_current_report(writer)]
         )
 
+    def find_slot_progress(self, slot: SlotId) -> SlotProgress | None:
+        """Return the slot's entry of `reports`, unless that has expired."""
+        return self.reports[slot] if self.report_times.get(slot, -math.inf) >= self.get_expiry_time() else None
+
     def get_state(self, slot: SlotId) -> CaptureState:
-        record, progress, now = self._table.get_record(slot), self.reports.get(slot), self._clock.time
+        record, progress, now = self._table.get_record(slot), self.find_slot_progress(slot), self._clock.time
         if (owner := record.owner) is None:
             return CaptureState.NO_CAPACITY if record.no_capacity_tick == MAX_TICK else CaptureState.UNOWNED
-        if progress is None or self.report_times[slot] < self.get_expiry_time():
+        if progress is None:
             member = self._membership.members.get(owner.node)
             # Time enough to replace the owner has passed, so no process could.
             is_overdue = (

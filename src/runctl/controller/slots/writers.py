@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.slots.capacity import MAX_BACKLOG_S, get_share
-from runctl.controller.slots.eviction import WriterStatus
+from runctl.controller.slots.eviction import ControllerView, WriterStatus
 from runctl.controller.slots.nodesets import NodesetSelector
 from runctl.controller.slots.progress import REPORT_LIFETIME_INTERVALS, ProgressTable, WriterReport
 from runctl.controller.slots.requests import RequestIndex
@@ -33,13 +33,13 @@ class WriterMonitor:
         self._membership = membership
         self._is_frontend_working = is_frontend_working
 
-    def list_unusual_slots(self, message: ReportProgress) -> set[SlotId]:
+    def list_unusual_slots(self, message: ReportProgress, selector: NodesetSelector) -> set[SlotId]:
         """Return the slots for which `message` shows anything but an owner that keeps up, or an idle standby."""
         report, leased_slots = (
             self._progress.find_report(message.writer),
             self._table.slots_by_node[message.writer.node],
         )
-        if report is None or message.unreachable_nodes or not self._has_schedule(report):
+        if report is None or not self._has_schedule(report) or self._lacks_spare_node(message, selector):
             return set(leased_slots)
         owned_slots = self._table.slots_by_owner.get(message.writer, ())
         return leased_slots.difference(report.slots, message.idle_epochs).union(
@@ -47,6 +47,18 @@ class WriterMonitor:
             for progress in message.slots
             if progress.slot not in owned_slots or progress.state not in WORKING_STATES or self._is_behind(progress)
         )
+
+    def list_endangered_slots(self) -> tuple[list[SlotId], list[SlotId]]:
+        """Return the slots that no writer saves although another might, and the slots that are behind."""
+        stalled, behind, expiry_time = [], [], self._progress.get_expiry_time()
+        for slots in self._table.slots_by_owner.values():
+            for slot in slots:
+                progress = self._progress.reports.get(slot)
+                if progress is None or self._progress.report_times[slot] < expiry_time or self._is_blocked(progress):
+                    stalled.append(slot)
+                elif self._is_behind(progress):
+                    behind.append(slot)
+        return stalled, behind
 
     def list_overdue_nodes(self) -> list[str]:
         """Return the readout nodes that have a lease and no current report."""
@@ -57,18 +69,20 @@ class WriterMonitor:
             if slots and (node not in reports or reports[node].applied_time < expiry_time)
         ]
 
-    def is_hearing_most_writers(self) -> bool:
-        """Return whether at least half of the writers that send heartbeats also have a recent report.
-
-        If not, this controller is new, overloaded or badly connected, and a missing report says little of its writer.
-        """
+    def assess_view(self) -> ControllerView:
+        """Return how recent the reports are of at least half of the writers that send heartbeats."""
         membership, now = self._membership, self._membership.clock.time
         if membership.is_isolated() or now - membership.isolation_end_time < membership.timing.failure_timeout_s:
-            return False
+            return ControllerView.INCOMPLETE
         members = [member for member in membership.list_members(NodeKind.READOUT) if member.is_alive]
-        reports = [self._progress.writer_reports.get(member.node.name) for member in members]
+        reports = list(filter(None, (self._progress.writer_reports.get(member.node.name) for member in members)))
         min_time = now - REPORT_LIFETIME_INTERVALS * membership.timing.progress_interval_s
-        return 2 * sum(report is not None and report.time >= min_time for report in reports) >= len(members)
+        if 2 * sum(report.time >= min_time for report in reports) >= len(members):
+            return ControllerView.CURRENT
+        expiry_time = self._progress.get_expiry_time()
+        if 2 * sum(report.applied_time >= expiry_time for report in reports) >= len(members):
+            return ControllerView.DELAYED
+        return ControllerView.INCOMPLETE
 
     def describe_writers(
         self, record: SlotRecord, selector: NodesetSelector, draining_servers: Collection[str]
@@ -150,6 +164,25 @@ class WriterMonitor:
             and not progress.frontend_fault
         )
 
+    def _is_blocked(self, progress: SlotProgress) -> bool:
+        """Return whether the writer saves nothing, for a cause that another writer need not share."""
+        if progress.state is CaptureState.FRONTEND_UNREACHABLE:
+            return self._can_others_read(progress)
+        return progress.state not in WORKING_STATES
+
+    def _can_others_read(self, progress: SlotProgress) -> bool:
+        spec, fault = self._membership.spec.slots_by_id.get(progress.slot), progress.frontend_fault
+        return bool(spec and fault and fault.may_depend_on_reader and self._is_frontend_working(spec.frontend))
+
+    def _lacks_spare_node(self, message: ReportProgress, selector: NodesetSelector) -> bool:
+        """After a rack fails, nearly every writer reports an unreachable node. That alone must not queue its slots."""
+        if not message.unreachable_nodes:
+            return False
+        records = map(self._table.get_record, self._table.slots_by_node[message.writer.node])
+        leases = [lease for record in records for lease in record.list_valid_leases()]
+        nodesets = {lease.nodeset for lease in leases if lease.writer == message.writer}
+        return not all(selector.has_spare_node(nodeset, message.unreachable_nodes) for nodeset in nodesets)
+
     def _has_only_copy(self, progress: SlotProgress, lease: Lease) -> bool:
         if progress.ring_headroom_s >= STALL_TIMEOUT_S or not any(log.queued for log in progress.streams):
             return False
@@ -160,9 +193,8 @@ class WriterMonitor:
 
     def _is_resource_working(self, progress: SlotProgress | None, lease: Lease, selector: NodesetSelector) -> bool:
         membership = self._membership
-        if progress and progress.state is CaptureState.FRONTEND_UNREACHABLE and (fault := progress.frontend_fault):
-            spec = membership.spec.slots_by_id.get(progress.slot)
-            return spec is not None and fault.may_depend_on_reader and self._is_frontend_working(spec.frontend)
+        if progress and progress.state is CaptureState.FRONTEND_UNREACHABLE and progress.frontend_fault:
+            return self._can_others_read(progress)
         reports = [membership.members[node.name].storage_report for node in selector.list_working_nodes(lease.nodeset)]
         quick_count = sum(report is not None and report.sync_latency_s < STALL_TIMEOUT_S / 2 for report in reports)
         return quick_count >= lease.replica_count
