@@ -56,7 +56,7 @@ class LogFacts(Struct, kw_only=True):
     committed_losses: list[Gap] = []
     reported_extents: list[Extent] = []
     reported_losses: list[Gap] = []
-    # What the slot's present state explains. It applies to lost ticks after the last reported loss.
+    # What the slot's present state explains. Except for an outage, it applies after the last reported loss.
     unsavable: list[Gap] = []
     requested: list[TickRange] = []
     # The ticks whose loss cannot be attributed to a late alert.
@@ -334,6 +334,8 @@ def _classify_losses(
         *(Gap(*tick_range, GapReason.STORAGE_LOST) for tick_range in destroyed),
         *(gap for gap in facts.reported_losses if gap.reason is not GapReason.RING_OVERRUN),
         Gap(MIN_TICK, no_capacity_tick, GapReason.NO_CAPACITY),
+        # A writer that starts just after the outage has not seen it, and reports its last ticks as an overrun.
+        *(gap for gap in facts.unsavable if gap.reason is GapReason.FRONTEND_DOWN),
         Gap(MIN_TICK, max([MIN_TICK, *(gap.end_tick for gap in facts.reported_losses)]), GapReason.RING_OVERRUN),
         *facts.unsavable,
         Gap(MIN_TICK, MAX_TICK, GapReason.RING_OVERRUN),
