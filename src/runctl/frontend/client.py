@@ -1,6 +1,7 @@
 """Reads the rings of one front-end. A caller gets only checked replies, and the cause when there is none."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -55,8 +56,9 @@ class FrontendClient:
         self._failure_count = 0
         self._request_time: float | None = None
         self._oldest_tick = MIN_TICK
-        # When the front-end last answered, and when the latest completed poll of the witnesses began.
-        self.reply_time = self._witness_time = float("-inf")
+        self.reply_time = -math.inf
+        # When the witnesses confirmed the silence, unless they have failed to since, and when that was last conclusive.
+        self._confirmation_time = self._verdict_time = -math.inf
 
     @property
     def is_down(self) -> bool:
@@ -78,11 +80,19 @@ class FrontendClient:
         return self._checker.get_slot_fault(slot, now)
 
     async def confirm_outage(self, slot: SlotSpec, witnesses: FrontendWitnesses) -> None:
-        """Record an outage if the `witnesses` of `slot` confirm it. Call this periodically while `is_silent`."""
+        """Record an outage if the `witnesses` of `slot` confirm it. Call this periodically while `is_silent`.
+
+        They must confirm it twice in a row. At the end of a partition, a witness can be reachable again while its own
+        attempt to connect to the front-end, which began earlier, is about to time out.
+        """
         request_time = get_monotonic_time()
-        if await witnesses.confirm_outage(slot):
+        is_confirmed = await witnesses.confirm_outage(slot)
+        is_repeated = is_confirmed and self._confirmation_time > self.reply_time
+        self._confirmation_time = request_time if is_confirmed else -math.inf
+        if is_repeated:
             self._record_outage(self._outage, request_time)
-        self._witness_time = request_time
+        if is_repeated or not is_confirmed:
+            self._verdict_time = request_time
 
     def find_outage_range(self, slot: SlotSpec) -> TickRange | None:
         """Return the ticks of `slot` that leave the ring during its latest outage."""
@@ -98,7 +108,7 @@ class FrontendClient:
     def get_expired_tick(self) -> Tick:
         """Return the tick before which unread data has left the ring, and may be recorded as lost."""
         # The reason for a loss to silence is unknown until the witnesses have been asked.
-        if not self.is_down or (self.is_silent and self._witness_time <= self.reply_time):
+        if not self.is_down or (self.is_silent and self._verdict_time <= self.reply_time):
             return self._oldest_tick
         depth_ticks, grid_ticks = self._get_geometry()
         time = self._clock.state.get_time(now := get_monotonic_time())

@@ -11,7 +11,7 @@ from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.peers import PeerPool
 
 WITNESS_COUNT = 4
-WITNESS_TIMEOUT_S = 3 * POLL_TIMEOUT_S
+WITNESS_TIMEOUT_S = 2 * POLL_TIMEOUT_S
 
 
 class FrontendWitnesses:
