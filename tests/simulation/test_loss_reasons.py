@@ -1,6 +1,7 @@
 """Lost ticks are `alert_late` only if nothing requested them in time, in whichever order the requests arrive."""
 
 import asyncio
+import math
 from unittest.mock import AsyncMock, patch
 
 import pytest
@@ -22,12 +23,13 @@ from runctl.storage.copier import RangeCopier
 from runctl.transport.errors import RefusedError, UnreachableError
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
-from tests.simulation.health_checks import restart_active_controllers
 from tests.simulation.faults import cut_links, cut_power, get_host, list_hosts, list_writers, pause_control_plane
+from tests.simulation.health_checks import restart_active_controllers
 from tests.simulation.scenario import settle_runs, wait_until_capturing
 from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
 from tests.simulation.test_store_rollback import roll_back_store
 from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
+from tests.support.headroom import HeadroomExemption
 
 
 def run_lossy_script(play_script, monkeypatch):
@@ -206,6 +208,21 @@ def test_oracle_catches_a_writer_that_takes_its_own_isolation_for_an_outage(monk
     monkeypatch.setattr(FrontendWitnesses, "confirm_outage", AsyncMock(return_value=True))
     with pytest.raises(AssertionError, match="are frontend_down, but it was not down"):
         check_reason_without_control_plane(isolate_all_writers, GapReason.FRONTEND_DOWN, monkeypatch)
+
+
+def test_controller_that_was_paused_gives_up_no_ticks_that_a_writer_still_holds():
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        writer_hosts = list_readout_hosts(cluster)
+        other_hosts = [host for host in list_hosts(cluster) if host not in (*writer_hosts, FRONTEND.host)]
+        for _ in cut_links(cluster, writer_hosts, other_hosts):
+            for _ in pause_control_plane(cluster):
+                await asyncio.sleep(cluster.spec.ring_depth_s + 3)
+            # On the controller's own clock, the reports from before its pause are still recent.
+            cluster.get_active_term(0).slots.request_commit([SLOT])
+            await asyncio.sleep(1)
+
+    scenario.run_script(play_script, max_age_s=math.inf, headroom_exemption=HeadroomExemption.TESTS_QUEUE)
 
 
 @pytest.mark.parametrize("pause_s", [11, 26])

@@ -90,7 +90,7 @@ class SlotProgress(Struct, array_like=True, gc=False):
     saved_share: float = 0.0
     # How long ago the writer began to read the oldest ticks that it has not saved yet.
     claim_age_s: float = 0.0
-    # In a peer report, the cluster clock when it was built. Over a slow link it can be seconds old on arrival.
+    # The cluster clock when the report was built. Over a slow link it can be seconds old on arrival.
     report_tick: Tick = MAX_TICK
     # The ticks that leave the ring during the front-end's latest outage. Their loss counts as `frontend_down`.
     outage_range: TickRange | None = None

@@ -13,6 +13,7 @@ from runctl.model.extents import Extent
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.leases import Writer, WriterRole
 from runctl.model.schedule import Schedule
+from runctl.model.ticks import MAX_TICK
 from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
@@ -98,8 +99,9 @@ class CaptureSet:
                 or capture.state is not CaptureState.CAPTURING
                 or capture.is_recently_read(self._loop.time())
             ):
-                lag = capture.update_statistics(elapsed_s, self.scheduler.get_frontend(capture).get_present_tick())
-                slots.append(capture.build_progress(self._loop.time(), lag))
+                present_tick = self.scheduler.get_frontend(capture).get_present_tick()
+                lag = capture.update_statistics(elapsed_s, present_tick)
+                slots.append(capture.build_progress(self._loop.time(), lag, present_tick or MAX_TICK))
             else:
                 idle_epochs[slot] = capture.lease.epoch
         own = [capture for capture in self.captures.values() if capture.is_leading and not capture.is_blocked]

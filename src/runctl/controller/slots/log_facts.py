@@ -70,7 +70,7 @@ class FactCollector:
 
     def collect_facts(self, record: SlotRecord, stream: Stream) -> LogFacts:
         spec, timing, progress, slot = self._membership.spec, self._membership.timing, self._progress, record.slot
-        max_age_s, queued_tick = 0.0, MAX_TICK
+        max_age_s, queued_tick, report_tick = 0.0, MAX_TICK, MAX_TICK
         for lease in record.list_valid_leases():
             report = progress.find_report(lease.writer)
             age_s = self._clock.time - (report.time if report else self._start_time)
@@ -80,6 +80,10 @@ class FactCollector:
                 max_age_s, queued_tick = max(max_age_s, age_s), queued_tick if report else MIN_TICK
                 if report and slot in report.slots:
                     queued_tick = min(queued_tick, _find_held_tick(report.slots[slot], stream))
+                    report_tick = min(report_tick, report.slots[slot].report_tick)
+        # A report can be much older than `max_age_s`: it may have waited in a socket, and the observer's clock stands
+        # still while this process is paused. Its writer may since have read any tick that the ring held then.
+        reported_ring_tick = report_tick - to_ticks(spec.ring_depth_s + timing.progress_interval_s)
         slot_spec = spec.slots_by_id.get(slot)
         indexes = [self._requests, self._history] if is_rebuilding(record) else [self._requests]
         requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
@@ -93,7 +97,10 @@ class FactCollector:
             requested=merge_ranges(ticks for request in requests for ticks in request.ranges),
             timely=merge_ranges(ticks for request in requests for ticks in request.timely_ranges),
             # The margin is for a read that was in flight at the report.
-            expired_tick=self.find_ring_tick(max_age_s + timing.progress_interval_s),
+            expired_tick=min(
+                self.find_ring_tick(max_age_s + timing.progress_interval_s),
+                floor_to_grid(reported_ring_tick, spec.grid_ticks),
+            ),
             queued_tick=queued_tick,
             requestable_tick=self.find_requestable_tick(slot, stream),
         )
