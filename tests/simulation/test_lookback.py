@@ -40,7 +40,7 @@ def read_last_dump(cluster):
 
 async def list_dump_gaps(cluster, operator, dump, streams=tuple(Stream)):
     """Return the gaps in `streams` of SLOT as `get gaps` computes them."""
-    progress = await operator.controller.call(GetLogProgress(dump.start_tick))
+    [progress] = await operator.controller.cells.call_all_cells(GetLogProgress(dump.start_tick))
     losses = [LogGap(*parse_log_key(LOSSES, key), gap) for key, gap in cluster.read_table(LOSSES).items()]
     snapshot = CaptureSnapshot(losses, progress.logs, cluster.get_present_tick())
     return merge_gaps(row.gap for row in snapshot.iterate_missing(dump) if row.slot == SLOT and row.stream in streams)
