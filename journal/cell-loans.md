@@ -46,6 +46,9 @@ readout capacity (`tests/simulation/lending.py`, two replicas, seeds 1 to 3). No
 | Two of three disks | 1.12, 1.14, 1.15 |
 | All disks | 1.16, 1.15, 1.27 |
 
+Seeds 0 to 239 of the seeded simulation passed on such cells, with a check at every commit that no process has more owners than
+capacity. The test of a commit in flight fails if the lender does not stop using the room before it commits.
+
 ## What went wrong first
 
 - A lender lent room in the instant before it noticed that the same failure had hit it too, and then had to borrow. It now counts

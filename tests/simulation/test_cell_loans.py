@@ -19,13 +19,14 @@ from tests.simulation.faults import cut_links, kill_nodes, pause_nodes
 from tests.simulation.lending import (
     divide_into_cells,
     find_active_controller,
+    monitor_capacity,
     power_off_servers,
     read_loans,
     read_owner_servers,
     run_lending_script,
     wait_until,
 )
-from tests.simulation.scenario import wait_until_capturing
+from tests.simulation.scenario import play_scenario, run_seed, wait_until_capturing
 from tests.simulation.store import STORE_HOST
 
 # A loan is requested when a server counts as down, so saving resumes before that server is evicted.
@@ -271,3 +272,14 @@ def test_drain_counts_the_room_and_the_slots_of_every_cell():
             await operator.controller.call(CheckDrain("r01", ["r00", borrowed_server]))
 
     run_lending_script(play_script)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_seeded_faults_in_a_cell_without_spare_capacity(seed, monkeypatch):
+    async def play_with_monitor(cluster, *arguments):
+        monitor_capacity(cluster)
+        await play_scenario(cluster, *arguments)
+
+    monkeypatch.setattr("tests.simulation.scenario.play_scenario", play_with_monitor)
+    result = run_seed(seed, edit_spec=lambda spec: divide_into_cells(spec, slot_capacities=(1, 3)))
+    assert not result.failure, result.failure

@@ -155,15 +155,16 @@ class LoanReconciler:
         storage_nodes = self._list_writable_nodes()
         racks = {node.rack for node in storage_nodes}
         home_racks = {node.rack for node in storage_nodes if node.name in membership.home_spec.nodes_by_name}
-        if len(home_racks) > membership.spec.replica_count:
+        # With one rack to spare, the writers bypass the next failure without waiting for a loan.
+        min_rack_count = membership.spec.replica_count + 1 if membership.spec.slots else 0
+        if len(home_racks) >= min_rack_count:
             surplus_nodes += borrower.storage_nodes
         self._surpluses.observe_keys(surplus_nodes, self._clock.time)
         returned = {node for node in surplus_nodes if self._surpluses.get_duration(node) > timing.eviction_timeout_s}
         shares = borrower.shares | {node: share for node, share in used_shares.items() if node in returned}
         return Borrower(
             unplaced_slots=forecast.unplaced_slots,
-            # With one rack to spare, the writers bypass the next failure without waiting for a loan.
-            storage_racks=None if len(racks) > membership.spec.replica_count else tuple(sorted(racks)),
+            storage_racks=None if len(racks) >= min_rack_count else tuple(sorted(racks)),
             shares={node: share for node, share in shares.items() if share.slot_count},
             storage_nodes=tuple(node for node in borrower.storage_nodes if node not in returned),
         )
