@@ -66,3 +66,9 @@ capacity. The test of a commit in flight fails if the lender does not stop using
   after a rollback to all storage nodes. Neither has been measured on `large`.
 - A lent disk's dump reserve covers only its own cell's slots.
 - If etcd is rolled back while the borrower has no controller, the lender can fill room that the borrower's old leases still use.
+
+## Replaced tests
+
+`test_cell_outage.py` cut a cell's controllers from that cell's servers only, and expected the outage to last. No controller can tell
+that cut from a power loss of those servers, after which P5 requires the slots to resume in the other cell, and they now do. The file's
+cells are therefore cabled separately, with the same faults, timing and assertions. `test_cell_loans.py` has the cut with shared cabling.

@@ -67,6 +67,30 @@ def test_slots_without_capacity_resume_in_another_cell_and_no_other_slot_moves(f
     run_lending_script(play_script, max_age_s=MAX_RESUME_AGE_S)
 
 
+def power_off_cell(cluster):
+    return power_off_servers(cluster, *cluster.spec.cells[0].servers)
+
+
+def cut_cell_from_controllers(cluster):
+    return cut_links(
+        cluster, [node.address.host for node in cluster.spec.list_controllers(0)], cluster.spec.cells[0].servers
+    )
+
+
+@pytest.mark.parametrize("fault", [power_off_cell, cut_cell_from_controllers])
+def test_cell_that_hears_none_of_its_servers_resumes_on_those_of_another_cell(fault):
+    async def play_script(cluster, operator):
+        lender_servers = read_owner_servers(cluster)[3:]
+        for _ in fault(cluster):
+            await asyncio.sleep(15)
+            await wait_until_capturing(cluster, operator)
+            assert all(server.startswith("r1") for server in read_owner_servers(cluster))
+        await asyncio.sleep(5)
+        assert read_owner_servers(cluster)[3:] == lender_servers
+
+    run_lending_script(play_script)
+
+
 def test_several_cells_share_a_request_that_none_can_grant_alone():
     async def play_script(cluster, _operator):
         for _ in power_off_servers(cluster, "r00", "r01", "r10", "r20"):

@@ -12,7 +12,7 @@ from runctl.etcd.store import Outcome
 from runctl.model.alarms import CELL_UNAVAILABLE_KEY, ISOLATION_KEY
 from runctl.model.control import PartitionState, RunSettings, RunState
 from runctl.model.live_time import LiveState
-from runctl.model.spec import PartitionSpec
+from runctl.model.spec import PartitionSpec, PlacementSpec
 from runctl.model.ticks import MAX_TICK, to_ticks
 from runctl.protocol.cells import Settlement
 from runctl.protocol.queries import GetHealth
@@ -37,9 +37,20 @@ FAULTY_SLOT = 4
 FAULTY_PARTITION = "second"
 
 
+def use_separately_cabled_cells(spec):
+    """Otherwise a controller that hears none of its servers would end the outage by borrowing the other cell's."""
+    spec = use_two_cells(spec)
+    servers = [replace(server, labels={"cell": str(spec.cells_by_server.get(server.name))}) for server in spec.servers]
+    slots = [
+        replace(slot, placement=PlacementSpec(labels={"cell": str(spec.cells_by_slot[slot.slot])}))
+        for slot in spec.slots
+    ]
+    return replace(spec, servers=tuple(servers), slots=tuple(slots))
+
+
 def use_one_partition_per_cell(spec):
     partitions = PartitionSpec(PARTITION, ("module",)), PartitionSpec(FAULTY_PARTITION, ("module1",))
-    return replace(use_two_cells(spec), partitions=partitions)
+    return replace(use_separately_cabled_cells(spec), partitions=partitions)
 
 
 def kill_controllers(cluster):
@@ -91,7 +102,7 @@ def test_health_is_degraded_within_3_s_and_under_any_run_controller(fault, is_ru
                 assert (await operator.controller.call(GetHealth())).min_ring_headroom_s is None
         assert (await sample_health(cluster, operator, 8))[-1].health == "healthy"
 
-    run_health_script(play_script, edit_spec=use_two_cells)
+    run_health_script(play_script, edit_spec=use_separately_cabled_cells)
 
 
 @all_faults
@@ -113,7 +124,7 @@ def test_alarm_of_the_cell_stays_raised_and_another_cell_can_raise_one(fault):
             cluster.end_frontend_fault(period)
         await wait_until(lambda: all(alarm.cleared_time for alarm in read_alarms(cluster).values()), 25)
 
-    run_health_script(play_script, edit_spec=use_two_cells)
+    run_health_script(play_script, edit_spec=use_separately_cabled_cells)
 
 
 @all_faults
@@ -135,7 +146,7 @@ def test_outage_is_unknown_in_the_live_time(fault, monkeypatch):
         assert collect_states(start_tick, end_tick) <= {LiveState.UNKNOWN}
         assert collect_states(end_tick + to_ticks(6), MAX_TICK) == {LiveState.LIVE}
 
-    run_health_script(play_script, edit_spec=use_two_cells)
+    run_health_script(play_script, edit_spec=use_separately_cabled_cells)
 
 
 @all_faults
@@ -165,7 +176,7 @@ def test_run_and_dump_of_the_cell_lose_nothing_and_settle_only_when_a_controller
             assert (run.state, run.is_settled) == (RunState.STOPPED, False)
             assert (dump.is_closed, dump.is_settled) == (True, False)
 
-    run_script(play_script, max_age_s=MAX_FAILOVER_AGE_S, edit_spec=use_two_cells)
+    run_script(play_script, max_age_s=MAX_FAILOVER_AGE_S, edit_spec=use_separately_cabled_cells)
 
 
 @pytest.mark.parametrize("is_store_rolled_back", [False, True])
@@ -211,4 +222,4 @@ def test_summary_of_a_deposed_controller_shows_no_health_and_settles_no_run(is_s
         return summaries[name]
 
     monkeypatch.setattr(CellController, "_get_summary", get_or_repeat_summary)
-    run_health_script(play_script, edit_spec=use_two_cells)
+    run_health_script(play_script, edit_spec=use_separately_cabled_cells)

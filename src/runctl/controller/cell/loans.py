@@ -137,6 +137,11 @@ class LoanReconciler:
         has_failed_owner = any(process.slot_loads and not process.is_available for process in processes)
         return has_failed_owner or bool(self._leases.unserved_slots)
 
+    def _needs_storage(self) -> bool:
+        """A controller that hears no writer may be the one that is cut off, which borrowed disks would only hide."""
+        has_writer = any(member.is_alive for member in self._membership.list_members(NodeKind.READOUT))
+        return has_writer and bool(self._membership.spec.slots)
+
     def _list_writable_nodes(self) -> list[StorageNode]:
         return list(filter(can_receive_copies, list_storage_nodes(self._membership, self._store.directives)))
 
@@ -156,7 +161,7 @@ class LoanReconciler:
         racks = {node.rack for node in storage_nodes}
         home_racks = {node.rack for node in storage_nodes if node.name in membership.home_spec.nodes_by_name}
         # With one rack to spare, the writers bypass the next failure without waiting for a loan.
-        min_rack_count = membership.spec.replica_count + 1 if membership.spec.slots else 0
+        min_rack_count = membership.spec.replica_count + 1 if self._needs_storage() else 0
         if len(home_racks) >= min_rack_count:
             surplus_nodes += borrower.storage_nodes
         self._surpluses.observe_keys(surplus_nodes, self._clock.time)
