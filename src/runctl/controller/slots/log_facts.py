@@ -101,9 +101,18 @@ class FactCollector:
                 self.find_ring_tick(max_age_s + timing.progress_interval_s),
                 floor_to_grid(reported_ring_tick, spec.grid_ticks),
             ),
-            queued_tick=queued_tick,
+            queued_tick=MIN_TICK if self._is_schedule_outdated(record) else queued_tick,
             requestable_tick=self.find_requestable_tick(slot, stream),
         )
+
+    def _is_schedule_outdated(self, record: SlotRecord) -> bool:
+        """Return whether one of the slot's writers follows a newer schedule than this controller has.
+
+        Suppose that a run stops while the controller is paused. When it wakes, it can read new reports
+        before its watch brings the stop. It would then record the ticks after the stop as lost.
+        """
+        reports = filter(None, (self._progress.find_report(lease.writer) for lease in record.list_valid_leases()))
+        return any(report.message.schedule_version > self._requests.schedule.version for report in reports)
 
     def _list_unsavable_ranges(self, record: SlotRecord, request: LogRequest) -> list[Gap]:
         state, min_priority = self._progress.get_state(record.slot), Priority.DUMP
