@@ -132,6 +132,7 @@ slots on 14 servers and no run, the two replicas used 0.24 cores, the API server
 ## Replicas that share a server
 
 A lost replica goes beside the other if no further server is reachable, and nothing moved it afterwards. Now one replica moves if all are on one
-server or in one rack, and the placement allows better. Evening out all counts was rejected: each return of a server would restart working
+server, and the placement allows another. The first version also moved one if all were in one rack. Widening a `placement` then restarted a replica,
+which broke the test of the loss of the trigger's rack. Failures put all replicas in one rack only while no other rack is reachable, and they stay there. Evening out all counts was rejected: each return of a server would restart working
 processes, and a required one's restart is an absence in the run's record. Slots' probation would protect against a flapping target, but only
 readout servers have it. So a flapping server can cost one restart at each return, while the other replica keeps running.

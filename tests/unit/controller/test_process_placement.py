@@ -117,15 +117,14 @@ def plan_spreading(servers, process=WORKER, **options):
     ("servers", "rack", "expected_moves"),
     [
         (["a1", "a1"], None, [(1, "b1")]),
-        (["a1", "a2"], None, [(1, "b1")]),
         (["a1", "a1", "a1"], None, [(2, "b1")]),
         (["a1", "a1"], "a", [(1, "a2")]),
-        (["a1", "a2"], "a", []),
+        (["a1", "a2"], None, []),
         (["a1", "a1", "b1"], None, []),
         (["a1"], None, []),
     ],
 )
-def test_one_replica_moves_if_all_share_a_server_or_rack(servers, rack, expected_moves):
+def test_one_replica_moves_if_all_share_a_server(servers, rack, expected_moves):
     plan = plan_spreading(servers, replace(WORKER, placement=PlacementSpec(rack=rack)))
     assert (list_moves(plan), plan.is_converged) == (expected_moves, not expected_moves)
 

@@ -190,7 +190,7 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
 
 
 def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan) -> None:
-    """Move one replica if the loss of one server or rack would stop them all, and another server would prevent that.
+    """Move one replica if all are on one server although another could run it.
 
     For example, a lost replica is placed beside the only other one while no further server is reachable. Without this
     move they would stay together after the servers have returned. A move restarts the replica, so a placement that is
@@ -198,15 +198,11 @@ def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Ser
     """
     replicas = [snapshot.replicas[name] for name in list_replica_names(process)]
     used_servers = {replica.server for replica in replicas}
-    used_racks = {snapshot.spec.servers_by_name[server].rack for server in used_servers}
-    if len(replicas) < 2 or len(used_racks) > 1:
+    if len(replicas) < 2 or len(used_servers) > 1:
         return
     template = snapshot.get_target_version(process)
     eligible = snapshot.list_eligible_servers(process)
-    candidates = [server for server in eligible if server.name not in used_servers and loads.has_room(server, template)]
-    targets = [server for server in candidates if server.rack not in used_racks]
-    if not targets and len(used_servers) == 1:
-        targets = candidates
+    targets = [server for server in eligible if server.name not in used_servers and loads.has_room(server, template)]
     if not targets:
         return
     plan.is_converged = False
@@ -219,11 +215,13 @@ def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Ser
     if snapshot.is_dump_in_progress or not are_all_working:
         return
     stable_targets = [server for server in targets if server.name not in snapshot.returning_servers]
-    if target := next(loads.iterate_servers(stable_targets, template), None):
+    used_rack = snapshot.spec.servers_by_name[replicas[0].server].rack
+    other_rack_targets = [server for server in stable_targets if server.rack != used_rack]
+    if target := next(loads.iterate_servers(other_rack_targets or stable_targets, template), None):
         newest = max(replicas, key=lambda replica: replica.epoch)
         loads.processes[newest.server].remove(template)
         loads.processes[target].append(template)
-        plan.placements.append(ReplicaPlacement(template, newest.index, target, "all replicas shared a server or rack"))
+        plan.placements.append(ReplicaPlacement(template, newest.index, target, "all replicas shared a server"))
 
 
 def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan) -> dict[int, str]:
