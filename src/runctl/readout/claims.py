@@ -1,15 +1,16 @@
-"""Decides which of the ranges that a process could read it claims now. These are pure functions.
+"""Decides which of the ranges that a process could read it claims now. There is no I/O here.
 
 Work goes to whoever can finish it first. A process claims the oldest ticks that fit its window, and helps another
 writer only with ticks that are clearly older than its own backlog. So a process that falls behind by helping is helped
 by its own standbys, and when all are equally behind, nobody helps.
 """
 
+from collections import deque
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import Tick, ceil_to_grid, to_ticks
+from runctl.model.ticks import MAX_TICK, Tick, ceil_to_grid, to_ticks
 
 # How long a tick waits for the writer that precedes, beyond the flush interval and the latency, before another helps.
 HELP_DELAY_S = 0.25
@@ -44,6 +45,26 @@ class Demand(NamedTuple):
     is_urgent: bool = False
     # It is read even if the window is full.
     is_forced: bool = False
+
+
+class BacklogHistory:
+    """The oldest unclaimed ticks of a process's own slots during the last HELP_DELAY_S.
+
+    A healthy writer saves a look-back at ten times the detector's rate, so a lead of HELP_DELAY_S in ticks is only a
+    tenth of that in time. The writers that finish first would help all others, with ticks that those have read since
+    their last reports. So a process helps only with ticks that it has itself passed HELP_DELAY_S ago.
+    """
+
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, Tick]] = deque()
+
+    def record_backlog(self, tick: Tick, now: float) -> None:
+        self._samples.append((now, tick))
+        while self._samples[0][0] < now - HELP_DELAY_S:
+            self._samples.popleft()
+
+    def find_oldest_tick(self, now: float) -> Tick:
+        return min([tick for time, tick in self._samples if time >= now - HELP_DELAY_S], default=MAX_TICK)
 
 
 def select_help(

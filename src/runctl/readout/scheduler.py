@@ -24,7 +24,7 @@ from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingData, RingRead
 from runctl.protocol.leases import Bottleneck
 from runctl.readout.capture import MAX_READ_STEP_BYTES, MIN_READ_STEP_BYTES, SlotCapture
-from runctl.readout.claims import HELP_DELAY_S, Demand, Pace, grant_demands, limit_slots, select_help
+from runctl.readout.claims import HELP_DELAY_S, BacklogHistory, Demand, Pace, grant_demands, limit_slots, select_help
 from runctl.readout.peers import PeerExchange
 
 MAX_REPLY_BYTES = MAX_READ_STEP_BYTES
@@ -89,6 +89,7 @@ class ReadScheduler:
         self._poll_time = self._standby_check_time = 0.0
         # The duration of the latest saved claim, and when that was saved.
         self._claim_s = self._save_time = 0.0
+        self._backlog_history = BacklogHistory()
         self.slot_capacity = 0
         self.grid_ticks = 1
 
@@ -181,6 +182,8 @@ class ReadScheduler:
                 for slot, capture in self._captures.items()
                 if (capture.is_recently_read(now) or capture.has_claims) and capture.is_preceded
             ]
+            passed_tick = self._backlog_history.find_oldest_tick(now)
+            others = [demand for demand in others if demand.start_tick < passed_tick]
             demands = own + select_help(others, min(own_ticks, default=MAX_TICK), helped_slots, spare_slot_count)
         for demand in demands:
             self._captures[demand.slot].backlog_ticks[demand.stream] = demand.start_tick
@@ -338,12 +341,15 @@ class ReadScheduler:
     def _start_read(self, source: FrontendSource, grants: list[Demand], now: float) -> None:
         """Send the first of `grants` that fit one reply. The others stay backlogs."""
         reads: list[tuple[SlotCapture, Demand]] = []
-        reply_bytes = 0.0
+        reply_bytes, present_tick = 0.0, source.client.get_present_tick()
         for grant in grants:
             if not reads or reply_bytes + grant.byte_count <= MAX_REPLY_BYTES:
                 reply_bytes += grant.byte_count
-                reads.append((self._captures[grant.slot], grant))
-                self._captures[grant.slot].start_read(grant, source.client.get_present_tick(), now)
+                capture = self._captures[grant.slot]
+                reads.append((capture, grant))
+                capture.start_read(grant, present_tick, now)
+                if grant.end_tick < present_tick and not grant.is_help and not capture.is_blocked:
+                    self._backlog_history.record_backlog(grant.start_tick, now)
         connection_index = source.find_free_connection()
         assert connection_index is not None
         source.reply_sizes[connection_index] = reply_bytes
