@@ -88,6 +88,8 @@ class SlotCapture:
         # How long the slot's oldest unsaved tick had waited at the latest `list_demands`, and whether it was urgent.
         self.unsaved_age_s, self.has_low_headroom = 0.0, False
         self.statistics = SlotStatistics(self.writers)
+        # When a helper last saved a tick first, while this writer was leading.
+        self.help_time = -math.inf
         # Something was saved since the last report to the other writers.
         self.has_unreported_extent = False
         # Whether each other writer precedes this one, by node name.
@@ -361,6 +363,9 @@ class SlotCapture:
         for stream, writer in self.writers.items():
             if not writer.own_tick_count and not writer.peer_tick_count:
                 continue
+            # What a failed owner saved is not help. Its standby would otherwise start with the smallest window.
+            if writer.peer_tick_count and self._peer_reports and not self.is_preceded:
+                self.help_time = now
             size = self._bytes_per_tick[stream]
             self.statistics.record_shares(size * writer.own_tick_count, size * writer.peer_tick_count, now)
             writer.own_tick_count = writer.peer_tick_count = 0

@@ -319,7 +319,7 @@ class ReadScheduler:
         self._replicator.window.set_minimum(
             sum([capture.estimate_rate() for capture in leading]),
             self._link.timing.flush_interval_s,
-            is_helped=any(now - capture.statistics.peer_save_time < HELP_MEMORY_S for capture in leading),
+            is_helped=any(now - capture.help_time < HELP_MEMORY_S for capture in leading),
         )
         return self._replicator.window.get_size(now)
 

@@ -13,8 +13,6 @@ class SlotStatistics:
         # What this writer saves, by stream: since the last update, and per second.
         self.saved_bytes = dict.fromkeys(streams, 0)
         self.bytes_per_s = dict.fromkeys(self.saved_bytes, 0.0)
-        # When another writer last saved a tick first.
-        self.peer_save_time = -math.inf
         # The recent bytes that this writer, and that any writer, saved first, as of `_share_time`.
         self._own_bytes = self._total_bytes = 0.0
         self._share_time = -math.inf
@@ -26,8 +24,6 @@ class SlotStatistics:
             self.saved_bytes[stream] = 0
 
     def record_shares(self, own_bytes: float, peer_bytes: float, now: float) -> None:
-        if peer_bytes:
-            self.peer_save_time = now
         if own_bytes or peer_bytes:
             decay = math.exp(2 * (self._share_time - now) / AVERAGING_S)
             self._own_bytes = decay * self._own_bytes + own_bytes
