@@ -50,7 +50,7 @@ from runctl.readout.statistics import SlotStatistics
 MAX_QUEUED_BYTES = 64 * 2**20
 MAX_QUEUED_RING_DEPTHS = 2
 MAX_READ_TICKS = TICKS_PER_SECOND
-# A backlog is read in steps of this duration, so that all slots advance together, within these sizes.
+# A backlog is read in steps of at least this duration, so that all slots advance together, within these sizes.
 READ_STEP_S = 0.25
 MIN_READ_STEP_BYTES = 2**18
 MAX_READ_STEP_BYTES = 16 * 2**20
@@ -80,6 +80,8 @@ class SlotCapture:
         self.min_priority = Priority.RUN
         # If no working writer precedes this one: whether the process has capacity for the slot, or lacks it.
         self.is_leading = self.lacks_capacity = False
+        # The duration of one read of a backlog, which the process adapts to its window.
+        self.read_step_s = READ_STEP_S
         # The reads in flight with their start times, and the start time of the latest read.
         self.reads: dict[Demand, float] = {}
         self.read_time = -math.inf
@@ -415,7 +417,7 @@ class SlotCapture:
     def _build_demand(self, writer: LogWriter, unclaimed: TickRange, present_tick: Tick) -> Demand:
         stream, start_tick = writer.stream, unclaimed[0]
         bytes_per_tick = self._bytes_per_tick[stream]
-        step_bytes = min(max(to_ticks(READ_STEP_S) * bytes_per_tick, MIN_READ_STEP_BYTES), MAX_READ_STEP_BYTES)
+        step_bytes = min(max(to_ticks(self.read_step_s) * bytes_per_tick, MIN_READ_STEP_BYTES), MAX_READ_STEP_BYTES)
         is_unreadable = self.state is CaptureState.FRONTEND_UNREACHABLE
         step_ticks = OUTAGE_READ_TICKS if is_unreadable else min(MAX_READ_TICKS, math.ceil(step_bytes / bytes_per_tick))
         first_tick = max(start_tick, present_tick - self._ring_depth_ticks)

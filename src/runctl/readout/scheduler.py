@@ -23,7 +23,7 @@ from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.protocol.frontend import RingData, RingRead
 from runctl.protocol.leases import Bottleneck
-from runctl.readout.capture import MAX_READ_STEP_BYTES, MIN_READ_STEP_BYTES, SlotCapture
+from runctl.readout.capture import MAX_READ_STEP_BYTES, MIN_READ_STEP_BYTES, READ_STEP_S, SlotCapture
 from runctl.readout.claims import HELP_DELAY_S, BacklogHistory, Demand, Pace, grant_demands, limit_slots, select_help
 from runctl.readout.peers import PeerExchange
 
@@ -316,12 +316,19 @@ class ReadScheduler:
 
     def _measure_window(self, now: float) -> float:
         leading = [capture for capture in self._captures.values() if capture.is_leading and not capture.is_blocked]
+        bytes_per_s = sum([capture.estimate_rate() for capture in leading])
         self._replicator.window.set_minimum(
-            sum([capture.estimate_rate() for capture in leading]),
+            bytes_per_s,
             self._link.timing.flush_interval_s,
             is_helped=any(now - capture.help_time < HELP_MEMORY_S for capture in leading),
         )
-        return self._replicator.window.get_size(now)
+        window_bytes = self._replicator.window.get_size(now)
+        # One step of all slots fills half of the window. Shorter steps would make a look-back wait for round trips.
+        dump_bytes_per_s = max(1.0, bytes_per_s, sum([capture.spec.dump_bytes_per_s for capture in leading]))
+        step_s = max(READ_STEP_S, window_bytes / 2 / dump_bytes_per_s)
+        for capture in leading:
+            capture.read_step_s = step_s
+        return window_bytes
 
     def _find_stalled_slots(self, now: float) -> set[SlotId]:
         max_age_s = STALLED_CLAIM_FACTOR * self._replicator.window.duration_s
