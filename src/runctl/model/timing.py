@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import DEFAULT_FLUSH_INTERVAL_S, ClusterSpec
+from runctl.model.spec import ClusterSpec
 
 # The scheduling and network delay that writers allow each other and storage. A longer one costs only duplicate bytes.
 JITTER_S = 0.05
@@ -105,5 +105,5 @@ def derive_timing(spec: ClusterSpec) -> Timing:
 
 
 def derive_commit_interval(spec: ClusterSpec) -> float:
-    """Return the least time between two small data commits of a storage node. It is 0 at the default flush interval."""
-    return max(0.0, spec.flush_interval_s - DEFAULT_FLUSH_INTERVAL_S) / 4
+    """Return the least time between two small data commits of a storage node (journal/data-path-cpu.md)."""
+    return spec.flush_interval_s / 5
