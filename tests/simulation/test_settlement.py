@@ -1,6 +1,7 @@
 """Runs and dumps settle soon after the faults have ended."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -11,7 +12,7 @@ from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.runs.tables import RUNS
 from tests.simulation.faults import kill_nodes, lose_all_power
-from tests.simulation.scenario import hold_fault, settle_runs, wait_until_capturing
+from tests.simulation.scenario import hold_fault, run_script, settle_runs, wait_until_capturing
 from tests.simulation.test_lookback import list_dump_gaps, read_last_dump
 from tests.simulation.test_loss_reasons import run_lossy_script
 
@@ -103,6 +104,22 @@ def test_stop_does_not_wait_for_the_commit_of_saved_ticks(monkeypatch):
         await settle_runs(cluster, operator)
 
     run_lossy_script(play_script, monkeypatch)
+
+
+async def deliver_stop_after_its_tick_is_saved(cluster, operator):
+    await asyncio.sleep(1)
+    owner = cluster.daemons[cluster.read_slot_record(1).owner.node]
+    with patch.object(owner._link, "on_schedule") as withheld:
+        await operator.stop_run()
+        await asyncio.sleep(1)
+    with patch.object(owner.slots.changed, "notify") as request_report:
+        owner._set_schedule(withheld.call_args_list[0].args[0])
+    assert request_report.called
+    owner._set_schedule(withheld.call_args_list[-1].args[0])
+
+
+def test_writer_reports_at_once_a_stop_tick_that_it_has_already_saved():
+    run_script(deliver_stop_after_its_tick_is_saved)
 
 
 def test_data_that_a_wrong_clock_saved_a_day_ahead_does_not_end_later_runs(monkeypatch):

@@ -104,6 +104,7 @@ class SlotCapture:
         # The declared rate of each stream until it has been read, and then the measured one.
         declared_rates = {Stream.RAW: slot.spec.raw_bytes_per_s, Stream.REDUCED: slot.spec.reduced_bytes_per_s}
         self._bytes_per_tick = {stream: max(1, declared_rates[stream]) / TICKS_PER_SECOND for stream in self.writers}
+        self._requests: dict[Stream, LogRequest] = {}
         self._active_streams: set[Stream] = set()
         # The ring's oldest tick when this writer last did not lack capacity.
         self._capacity_tick: Tick | None = None
@@ -128,6 +129,15 @@ class SlotCapture:
         self._ring_depth_ticks, self._grid_ticks = ring_depth_ticks, grid_ticks
         self._requests = {
             stream: LogRequest(schedule, self.spec, stream, ring_depth_ticks, grid_ticks) for stream in self.writers
+        }
+
+    def list_saved_stop_ticks(self) -> set[Tick]:
+        """Return the ends of the requested ranges whose last tick is saved."""
+        return {
+            end_tick
+            for stream, request in self._requests.items()
+            for _, end_tick in request.ranges
+            if clip_ranges(self.writers[stream].saved_ranges, Tick(end_tick - 1), end_tick)
         }
 
     def set_peer_report(self, node: str, report: SlotProgress | None) -> None:

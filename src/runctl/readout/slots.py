@@ -80,7 +80,11 @@ class CaptureSet:
         omitted_slots = self.captures.keys() - {slot.spec.slot for slot in assignment.slots}
         self._omission_times = {slot: self._omission_times.get(slot, self._loop.time()) for slot in omitted_slots}
         for capture in self.captures.values():
+            stop_ticks = capture.list_saved_stop_ticks()
             capture.set_schedule(schedule, assignment.ring_depth_ticks, assignment.grid_ticks)
+            # A flush can pass a run's stop tick while that schedule is on its way. No later save would report it.
+            if not capture.is_preceded and capture.list_saved_stop_ticks() - stop_ticks:
+                self.changed.notify()
         self._release_omitted_slots()
         self.refresh_states()
         self.scheduler.check_all_slots()
