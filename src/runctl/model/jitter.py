@@ -19,6 +19,8 @@ class JitterEstimator:
         self._alarm_count, self._alarm_time = 0.0, -math.inf
 
     def get_allowance(self, now: float) -> float:
+        if self._alarm_count <= TOLERATED_ALARM_COUNT:
+            return self.min_allowance_s
         factor = math.exp2(max(0.0, self._count_alarms(now) - TOLERATED_ALARM_COUNT))
         return min(factor * self.min_allowance_s, STALL_TIMEOUT_S)
 

@@ -306,8 +306,10 @@ class ReadScheduler:
         claims are not stalled.
         """
         captures = self._captures
-        slot_count = max(self.slot_capacity, sum([capture.is_leading for capture in captures.values()]))
         owned_slots = [slot for slot, capture in captures.items() if capture.lease.role is WriterRole.OWNER]
+        if {*busy_slots, *[demand.slot for demand in demands]}.issubset(owned_slots):
+            return demands
+        slot_count = max(self.slot_capacity, sum([capture.is_leading for capture in captures.values()]))
         claimed_slots = [slot for slot, capture in captures.items() if capture.has_claims and not capture.is_blocked]
         first = [demand for demand in demands if demand.slot in owned_slots or demand.is_forced]
         others = [demand for demand in demands if demand not in first]

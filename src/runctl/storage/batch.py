@@ -82,7 +82,8 @@ class CommitBatch:
         if not self._reserve_space(count_payload_bytes(new_chunks), overhead_bytes, priority):
             return AppendResult.NO_SPACE
         self._data_records.append(DataRecord(log_id, new_chunks))
-        self._added_ranges[log_id] = merge_ranges([*added_ranges, (chunks[0].start_tick, chunks[-1].end_tick)])
+        tick_range = chunks[0].start_tick, chunks[-1].end_tick
+        self._added_ranges[log_id] = merge_ranges([*added_ranges, tick_range]) if added_ranges else [tick_range]
         self._raise_epoch(log_id[0], epoch)
         return AppendResult.SYNCED
 

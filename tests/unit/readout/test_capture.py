@@ -9,11 +9,11 @@ from runctl.model.identifiers import Address
 from runctl.model.leases import WriterRole
 from runctl.model.schedule import Schedule, Window
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import to_seconds, to_ticks
+from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
 from runctl.protocol.leases import AssignedSlot, CaptureState
 from runctl.protocol.storage import Priority
 from runctl.readout.capture import SlotCapture
-from runctl.readout.claims import Demand, Pace, grant_demands, select_help
+from runctl.readout.claims import HELP_DELAY_S, BacklogHistory, Demand, Pace, grant_demands, select_help
 from tests.support.leases import SLOT, STREAM, build_lease, build_replicas
 
 LEASES = [build_lease(1), build_lease(2, WriterRole.STANDBY)]
@@ -224,3 +224,26 @@ def test_full_standby_blames_no_loss_on_its_capacity_just_after_a_storage_outage
     standby.state = CaptureState.NO_CAPACITY
     standby.record_overruns(to_ticks(110.5))
     assert standby.writers[STREAM].losses == [Gap(to_ticks(100), to_ticks(110), GapReason.RING_OVERRUN)]
+
+
+def test_backlog_tick_is_remembered_for_the_help_delay():
+    history = BacklogHistory()
+    history.record_backlog(100, now=0.0)
+    history.record_backlog(200, now=0.1)
+    times = [HELP_DELAY_S + offset_s for offset_s in (-0.05, 0.05, 0.15)]
+    assert [history.find_oldest_tick(now) for now in times] == [100, 200, MAX_TICK]
+
+
+def test_saves_of_a_helper_count_as_help_and_those_of_a_failed_owner_do_not():
+    owner, standby = create_captures()
+    read_ring(owner, 100, 101)
+    save_queue(owner)
+    send_report(owner, standby)
+    standby.set_peer_report(owner.lease.writer.node, None)
+    assert plan_reads(standby, 102) == [(101, 102)]
+    assert standby.help_time < 0
+    read_ring(standby, 101, 102)
+    save_queue(standby)
+    send_report(standby, owner)
+    plan_reads(owner, 103)
+    assert owner.help_time == 103
