@@ -43,6 +43,8 @@ class StorageService:
         self._fences = FenceTable(boot_id)
         # The highest epochs that requests have named since the start. `maintain_files` makes them durable.
         self._seen_epochs: dict[SlotId, Epoch] = {}
+        # The epoch of each slot's latest append.
+        self._appending_epochs: dict[SlotId, Epoch] = {}
 
     async def load_log(self) -> None:
         try:
@@ -73,7 +75,10 @@ class StorageService:
 
     def _check_entry(self, entry: AppendEntry) -> AppendResult | None:
         """Return the reason to refuse `entry`, or None."""
-        if self._record_epoch(entry.slot, entry.epoch):
+        # A writer that takes over brings ticks that are late already.
+        if self._appending_epochs.get(entry.slot) != entry.epoch:
+            self._appending_epochs[entry.slot] = entry.epoch
+            self._record_epoch(entry.slot, entry.epoch)
             self.committer.expedite_commit()
         refusal = self._fences.find_refusal(entry)
         if refusal is AppendResult.STALE_EPOCH:
@@ -81,12 +86,9 @@ class StorageService:
         # Verifying on arrival overlaps with the commit in progress.
         return refusal or (None if are_chunks_valid(entry.chunks) else AppendResult.BAD_CHECKSUM)
 
-    def _record_epoch(self, slot: SlotId, epoch: Epoch) -> bool:
-        """Return whether `epoch` is the highest that a request has named for `slot`."""
-        is_highest = epoch > self._seen_epochs.get(slot, 0)
-        if is_highest:
+    def _record_epoch(self, slot: SlotId, epoch: Epoch) -> None:
+        if epoch > self._seen_epochs.get(slot, 0):
             self._seen_epochs[slot] = epoch
-        return is_highest
 
     def _find_unsynced_epochs(self) -> dict[SlotId, Epoch]:
         synced_epochs = self.log.index.epochs

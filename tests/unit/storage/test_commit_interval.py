@@ -30,3 +30,12 @@ async def test_large_append_or_new_epoch_is_not_deferred(size, epoch):
     assert await node.append_chunks(build_chunk(0, 1)) is AppendResult.SYNCED
     async with asyncio.timeout(60):
         assert await node.append_chunks(build_chunk(1, 2, size), epoch=epoch) is AppendResult.SYNCED
+
+
+@run_in_loop
+async def test_first_append_after_a_change_of_writer_is_not_deferred():
+    node = await start_storage()
+    node.service.committer.commit_interval_s = 3600.0
+    async with asyncio.timeout(60):
+        for tick, epoch in enumerate([1, 2, 1, 2]):
+            assert await node.append_chunks(build_chunk(tick, tick + 1), epoch=epoch) is AppendResult.SYNCED
