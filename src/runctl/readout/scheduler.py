@@ -73,12 +73,14 @@ class ReadScheduler:
         replicator: Replicator,
         create_frontend: Callable[[Address], FrontendClient],
         request_flush: Callable[[], None],
+        refresh_states: Callable[[], None],
         peers: PeerExchange,
     ) -> None:
         self._link = link
         self._replicator = replicator
         self._create_frontend = create_frontend
         self._request_flush = request_flush
+        self._refresh_states = refresh_states
         self._peers = peers
         self._loop = asyncio.get_running_loop()
         self._group = asyncio.TaskGroup()
@@ -392,6 +394,8 @@ class ReadScheduler:
         if data:
             source.lag_s = to_seconds(max(data.max_latency_ticks or 0, request_tick - data.newest_tick))
         self._record_overruns(source)
+        if not reads and any(client.is_suspected(capture.spec) for capture in source.captures):
+            self._refresh_states()
         self._request_flush()
         if data:
             self._continue_backlogs()

@@ -60,7 +60,9 @@ class CaptureSet:
             self._list_peer_progress,
             self._apply_peer_report,
         )
-        self.scheduler = ReadScheduler(link, self._replicator, create_frontend, self._request_flush, self.peers)
+        self.scheduler = ReadScheduler(
+            link, self._replicator, create_frontend, self._request_flush, self.refresh_states, self.peers
+        )
         # Notified when the controller should hear of a change at once.
         self.changed = Signal()
 
@@ -139,6 +141,8 @@ class CaptureSet:
                 state = CaptureState.CAPTURING if capture.min_priority is Priority.RUN else CaptureState.STORAGE_FULL
             if state is not capture.state:
                 capture.state = state
+                # Between runs, a standby would otherwise go on for up to two seconds without testing the front-end.
+                self.peers.request_report()
                 self.changed.notify()
 
     def _take_slot(self, slot: AssignedSlot) -> None:
