@@ -10,6 +10,7 @@ from runctl.controller.slots.fences import FenceSender
 from runctl.etcd.keys import EVENTS, LOSSES
 from runctl.etcd.shift_tables import SAMPLES
 from runctl.model.identifiers import NodeKind
+from runctl.model.spec import FIRST_CELL
 from runctl.protocol.maintenance import GetDisks
 from runctl.protocol.queries import GetHealth, GetServers, GetSlots
 from runctl.protocol.runs import GetLogProgress
@@ -26,7 +27,7 @@ RUN_AGE_S = 35
 
 class ReplyRecorder:
     def __init__(self, cluster, operator):
-        self._cluster, self._call = cluster, operator.controller.call
+        self._cluster, self._call, self._cells = cluster, operator.controller.call, operator.controller.cells
         self.server_states, self.headrooms_s, self.reverted_gaps = set(), [], []
         self.slot_states, self.latest_gap_reasons = set(), set()
         self._saved_ticks = defaultdict(int)
@@ -56,7 +57,7 @@ class ReplyRecorder:
         self.slot_states |= {slot.state for slot in slots}
 
     async def _fetch_progress(self):
-        logs = (await self._call(GetLogProgress(0))).logs
+        logs = (await self._cells.call_cell(FIRST_CELL, GetLogProgress(0))).logs
         [run] = self._cluster.read_table(CONTROL)[CONTROL.prefix].runs.values()
         rows = list(CaptureSnapshot([], logs, self._cluster.get_present_tick()).iterate_missing(run))
         self.latest_gap_reasons = {row.gap.reason for row in rows}

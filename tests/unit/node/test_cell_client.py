@@ -20,13 +20,17 @@ from runctl.protocol.queries import (
     SlotOrigin,
     SlotStatusList,
 )
-from runctl.protocol.runs import GetLogProgress, LogProgressList
 from runctl.transport.errors import RefusedError, UnreachableError
 from tests.simulation.virtual_cluster import build_spec, replicate_cell
 from tests.simulation.virtual_loop import VirtualLoop
 
 # Cell N has the slots 3N to 3N + 2.
 SPEC = replicate_cell(build_spec(2, 10.0), 3)
+
+
+def run_on_virtual_time(coroutine):
+    with contextlib.closing(VirtualLoop()) as loop:
+        return loop.run_until_complete(coroutine)
 
 
 class ScriptedControllers:
@@ -40,8 +44,7 @@ class ScriptedControllers:
         self.client = ControlPlaneClient(self._call_run_controller, CellClient(self, SPEC))
 
     def send_request(self, request):
-        with contextlib.closing(VirtualLoop()) as loop:
-            return loop.run_until_complete(self.client.call(request))
+        return run_on_virtual_time(self.client.call(request))
 
     async def call(self, address, request, _timeout_s):
         [node] = [node for node in SPEC.nodes_by_name.values() if node.address == address]
@@ -65,8 +68,6 @@ def build_reply(cell, request):
     rows = [SimpleNamespace(slot=slot) for slot in reversed(slots)]
     if isinstance(request, GetSlots):
         return SlotStatusList(rows)
-    if isinstance(request, GetLogProgress):
-        return LogProgressList([None, 20, 10][cell], rows)
     if isinstance(request, GetLogLayouts):
         return LogLayoutList(rows, {f"storage{cell}": Address("host", cell)}, ["shared", f"down{cell}"])
     return SlotMoveList(rows)
@@ -86,15 +87,16 @@ def test_slots_of_all_cells_are_listed_in_order(controllers):
     assert [status.slot for status in controllers.send_request(GetSlots()).slots] == list(range(9))
 
 
-def test_progress_has_all_logs_and_the_latest_known_tick(controllers):
-    reply = controllers.send_request(GetLogProgress(0))
-    assert (reply.present_tick, sorted(log.slot for log in reply.logs)) == (20, list(range(9)))
+def test_call_of_available_cells_omits_a_cell_without_a_controller(controllers):
+    controllers.active_servers[1] = None
+    replies = run_on_virtual_time(controllers.client.cells.call_available_cells([1, 2], GetSlots()))
+    assert replies == {2: build_reply(2, GetSlots())}
 
 
 @pytest.mark.parametrize(("slot", "expected_cell"), [(2, 0), (3, 1), (99, 0)])
 def test_request_about_one_slot_goes_to_one_cell(controllers, slot, expected_cell):
-    controllers.send_request(GetSlots(slot))
-    assert controllers.requests == [(expected_cell, GetSlots(slot))]
+    controllers.send_request(request := GetLogLayouts(slots=[slot]))
+    assert controllers.requests == [(expected_cell, request)]
 
 
 def test_layouts_need_only_the_cells_of_the_requested_slots(controllers):
@@ -107,7 +109,7 @@ def test_layouts_need_only_the_cells_of_the_requested_slots(controllers):
     assert reply.unavailable_nodes == ["down0", "down2", "shared"]
 
 
-@pytest.mark.parametrize("message", [GetSlots(), GetSlots(4), GetLogLayouts(), GetLogProgress(0), GetLeadership()])
+@pytest.mark.parametrize("message", [GetSlots(), GetLogLayouts(slots=[4]), GetLogLayouts()])
 def test_request_that_needs_a_cell_without_a_controller_gets_no_partial_reply(controllers, message):
     controllers.active_servers[1] = None
     with pytest.raises(UnreachableError):
@@ -115,10 +117,10 @@ def test_request_that_needs_a_cell_without_a_controller_gets_no_partial_reply(co
 
 
 def test_request_follows_a_change_of_controller(controllers):
-    controllers.send_request(GetSlots(4))
+    controllers.send_request(GetLogLayouts(slots=[4]))
     controllers.active_servers[1] = "c0"
-    controllers.send_request(GetSlots(4))
-    assert controllers.requests == [(1, GetSlots(4))] * 2
+    controllers.send_request(GetLogLayouts(slots=[4]))
+    assert controllers.requests == [(1, GetLogLayouts(slots=[4]))] * 2
 
 
 def test_new_directory_adds_a_cell(controllers):
