@@ -210,14 +210,14 @@ Each of P1 to P6 has checks, and each check has a test with a defective record. 
 4 to 219 writes per run; `test_failover.py` asserts it. No step has a damaged disk, a slow link, a queued run, a rollover, a store
 rollback, or the destruction of all copies, and none checks auxiliary writers.
 
-33. **Open, in the product:** health was not `healthy` 120 s after one storage disk was wiped. The logs without a second copy
+33. **[Fixed](repair-throughput.md#a-wiped-disk-while-the-archive-trims), and not repeated on `lab`:** health was not `healthy` 120 s after one storage disk was wiped. The logs without a second copy
     numbered 545 after 12 s, 346 after 65 s and 190 after 105 s. By then, 23 transfers to the wiped node had failed with "could not
     read ... from any source", and each excludes the target for `FAILURE_BACKOFF_S`, 2 s. Several of those slots were repaired
-    later, and no `storage_lost` gap was listed. The cause is unproven; archiving may trim ranges that are already queued.
+    later, and no `storage_lost` gap was listed.
     The guarantees give no repair time, but they tolerate a further fault only while health is `healthy`.
 34. A dump lost 207 slot-seconds on all 600 slots as `alert_late`, which the check would reject. **The step is wrong under this load:**
     it waits until every slot has saved the dump's start, so its second alert was accepted 3.5 s after the first. That look-back then
-    began 10.02 s earlier, outside the 10 s ring.
+    began 10.02 s earlier, outside the 10 s ring. The second alert now [keeps 2 s of headroom](replaced-tests.md#repair-without-a-delay).
 35. **Open:** after a rack loss without a control plane and a kill of every writer, 247 slots lost 266 slot-seconds. In the second
     run, 17 slots lost 22, and slots resumed in 12.3 s; on `small` they took at most 3.6 s and lost nothing. This exceeds the design,
     and the check allows it. But the reason was `no_capacity`, and the guarantees list `ring_overrun` or `storage_full` for it.

@@ -51,3 +51,22 @@ is up to 0.5 s until the first pass, the last batches, and the commit. Those are
 During a dump, one node in eight copies, at least four, each for half of the time. In `test_overload.py`'s slow server after a rack loss, six
 seeds had the same headroom with that repair and with none. A log that is cut is spread over more pairs of disks. A stream that declares no
 rate is never cut, so its repair is parallel only across sources.
+
+## A wiped disk while the archive trims
+
+On `lab`, the repair of a wiped disk was unfinished after 120 s, with 23 transfers that "could not read ... from any source". Two faults combined:
+
+- The archive trimmed ranges that were already queued. Their sources deleted them, but the wiped node learns only the trims of logs that it holds, so it
+  reported them as missing. The scheduler now removes trimmed ticks before a transfer, and before it judges a reply.
+- Each failure excluded the target for 2 s, and a wiped node is the only target of its data. The backoff now applies to one source and one target.
+
+`small` reproduces it with the archive limited to 8 MB/s: two dumps of 15 s, each followed by a new run, and then a wipe of one disk that is limited to
+4 MB/s. Alternating, at load averages of 50 to 105, until `storage_copy_missing` cleared:
+
+| Code | Time | Failed transfers |
+|---|---|---|
+| fa5aa5b | 9.2, 9.7, 14.4 s | 1, 2, 4 |
+| 5dc83c0 | 1.6, 1.6, 1.6 s | None |
+
+The second commit also has cells and [repair without a poll](second-failure.md), so the gain is not these changes' alone. `test_transfers.py` has one test
+for each, which fails on fa5aa5b. The figures of the earlier sections count from the end of a 5 s delay that repair no longer has.
