@@ -88,7 +88,7 @@ No finished trial is left out; one on `lab` was cancelled at a load of 200. The 
   slot, which then waited for the control plane. With two racks failing at a time and a control outage of 6 s, four seeds had a peak unsaved age of 1.5 to
   4.8 s, and 0.7 to 1.2 s without the limit. With a prompt control plane it was at most 1.9 s. That fits the real losses, but does not prove their cause.
   Since 881f720 a full standby saves such a slot before it overruns. At 62b3e09, 244 faults caused no `no_capacity` or `ring_overrun` gap.
-- **The miss at 62b3e09** (seed 901) is open. Within 0.1 s, two API servers lost power, and rack r4 lost its inbound traffic and got slow
+- **The miss at 62b3e09** (seed 901). Within 0.1 s, two API servers lost power, and rack r4 lost its inbound traffic and got slow
   disks for 12 s. The active controller had changed 3 s earlier, and changed again 6 s later. The alert took 0.13 s. Slot 23 alone lost 7.6 s of raw data,
   from the start of the look-back until one ring depth before the partition ended. Its standby was in r4, and no readout process logged
   another lease for it in the first 6 s. Its owner was not recorded. Failures in two racks exceed what standbys cover, but the control plane had
@@ -102,6 +102,7 @@ No finished trial is left out; one on `lab` was cancelled at a load of 200. The 
   against about 2 s on virtual time, and a look-back has 5 s of headroom. The first move of a silent owner was logged after 7.5 s, although
   alarms were logged from 2.7 s on. So the controller changed leases late. Untested explanations: r4 holds an etcd member, and no lease is planned
   while etcd seems unreachable; or the controller lacked most writers' reports, which withholds auxiliary writers. The release was not measured with these faults.
+  The cause was [the order of the controller's work](endangered-slots.md), and the reason is now [checked](frontend-down-evidence.md).
 - **The memory growth at 62b3e09** exceeded the limit of 64 MiB in a controller (102 to 189 MB), a replica of the trigger (169 to 298 MB) and
   two etcd members (81 to 160 and 164 MB). Trials of 3 to 5 minutes cannot tell a leak from a peak that stays resident. It was not investigated.
 - **The stalled etcd** had one member that was wiped and then lost power, and another whose log was corrupt. The first started from an
