@@ -51,6 +51,19 @@ rack loses its inbound traffic and gets disks of 0.55 MB/s for 12 s.
 
 In the dump that still lost data, the controller got 13 to 30% of a core for most of the time, and the new standbys came after 5.5 s.
 
+## Two lossy racks with a saturated controller
+
+Two racks that lose 15% of their packets once cost data [on a starved machine](route-by-progress.md). On virtual time they do so whenever
+the reports saturate the controller, because it then granted no auxiliary writer to a slot that was only behind. It now grants one
+at 3 s instead of 1.5 s. Only a process that keeps up can get it, so an overloaded cluster still gets none. Two seeds each:
+
+| `work_item_cost_s` | Slot-s lost before | Now | Peak unsaved age now, s |
+|---|---|---|---|
+| 0.01 | 18.4, 20.0 | 0, 0 | 5.8, 5.6 |
+| 0.02 | 19.3, 18.3 | 0, 0 | 8.9, 8.1 |
+
+In the real trial the auxiliary writers were placed in the lossy racks, after three changes of controller. That was not reproduced.
+
 ## A paused controller
 
 A second loss appeared in a test of the loss reasons. A controller closes a hole once it has left the ring "when the writers last

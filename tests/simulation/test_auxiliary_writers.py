@@ -47,6 +47,19 @@ def test_two_lossy_racks_lose_nothing_when_the_others_have_room(seed):
     assert record.script_result and record.script_result.isdisjoint(LOSSY_RACKS)
 
 
+async def drop_packets_with_saturated_controller(world):
+    world.work_item_cost_s = 0.01
+    racks = await drop_packets_of_two_racks(world)
+    world.work_item_cost_s = 0.0
+    return racks
+
+
+def test_controller_whose_reports_queue_up_still_grants_auxiliary_writers():
+    record = record_dump(ROOMY, drop_packets_with_saturated_controller)
+    assert record.metrics.lost_s == {}
+    assert record.script_result
+
+
 async def slow_down_three_writers(world):
     """Slow down the busiest slot's owner and standby, and then its first auxiliary writer."""
     await asyncio.sleep(FAULT_TIME_S)

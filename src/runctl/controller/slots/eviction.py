@@ -43,7 +43,7 @@ class ControllerView(Enum):
 
     # It is new or badly connected, so a missing report says little of its writer.
     INCOMPLETE = auto()
-    # Their reports arrive, but wait in its queue. That shows who has stopped saving, but not who is behind now.
+    # Their reports arrive, but wait in its queue. That shows only faults and backlogs that last.
     DELAYED = auto()
     CURRENT = auto()
 
@@ -198,8 +198,11 @@ class SlotHistory:
         if view is ControllerView.INCOMPLETE or not writers or any(status.is_keeping_up for status in statuses):
             return False
         if any(status.is_behind for status in statuses):
+            # The short backlog of a look-back may be gone by the time that a delayed report is applied.
+            if view is ControllerView.DELAYED and all(status.unsaved_age_s < self._timeout_s for status in statuses):
+                return False
             # An isolated slot is behind after each crash, and would crash the auxiliary writer too.
-            return view is ControllerView.CURRENT and not self.is_isolated(self._now)
+            return not self.is_isolated(self._now)
         delay_s = AUXILIARY_DELAY_FRACTION * self._timeout_s
         # A fault that both writers report may be their front-end's, which the controller has yet to notice. If one of
         # them is down, the slot needs another writer in any case, so the delay counts from its oldest unsaved tick.
