@@ -31,7 +31,9 @@ The simulation had missed it because its work items cost no time, and it has few
 | None | 19.4 slot-s lost |
 | Up to 16 stalled or late slots per check interval take turns with the reports, and so do their new writers' assignments. An unreachable node queues a writer's slots only if it leaves a nodeset without a spare. | No loss; peak unsaved age 4.5 s |
 | Reports that wait in the queue withhold auxiliary writers only from slots that are behind, not from stalled ones. | The same. It matters only on a saturated controller. |
-| If one writer is down, the other's fault counts from the slot's oldest unsaved tick. | Under 4 s |
+| If one writer is down, the other's fault counts from the slot's oldest unsaved tick. | Under 4 s. After reports got their own time budget, the same test lost 2 slot-s again. |
+| That fault also counts across gaps between observations, and an endangered slot is placed at once. | 3 of 6 runs over 4 s, one of them with a loss |
+| The 16 slots are one work item, so they share a commit. | Under 4 s. The simulation charges by the item, so it overstates this gain. |
 
 The two parts of the first change were not measured separately.
 

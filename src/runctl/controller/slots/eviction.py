@@ -204,14 +204,9 @@ class SlotHistory:
             # An isolated slot is behind after each crash, and would crash the auxiliary writer too.
             return not self.is_isolated(self._now)
         delay_s = AUXILIARY_DELAY_FRACTION * self._timeout_s
-        # A fault that both writers report may be their front-end's, which the controller has yet to notice. If one of
-        # them is down, the slot needs another writer in any case, so the delay counts from its oldest unsaved tick.
         has_silent_writer = any(status.silence_s for status in statuses)
         return all(
-            status.silence_s
-            or status.lacks_capacity
-            or (has_silent_writer and status.is_at_fault and status.unsaved_age_s > delay_s)
-            or self._at_fault.get_duration(writer) > delay_s
+            status.silence_s or status.lacks_capacity or self._measure_fault(writer, has_silent_writer) > delay_s
             for writer, status in zip(writers, statuses, strict=True)
         )
 
@@ -250,6 +245,17 @@ class SlotHistory:
 
     def needs_own_process(self, now: float) -> bool:
         return self.is_isolated(now) and self._crash_count >= EXCLUSIVE_CRASH_COUNT
+
+    def _measure_fault(self, writer: Writer, is_last_writer: bool) -> float:
+        """Return for how long `writer` has been at fault.
+
+        When a front-end fails or returns, both writers seem to be at fault until the controller notices. That does not
+        matter for the last writer of a slot, which needs another anyway. So any earlier sign of its fault counts too.
+        """
+        status = self._statuses[writer]
+        if is_last_writer and status.is_at_fault:
+            return max(status.unsaved_age_s, self._unready.get_duration(writer))
+        return self._at_fault.get_duration(writer)
 
     def _get_auxiliary_timeout(self) -> float:
         """Every server may share the problem of the slot's writers, and then further attempts should be rare."""

@@ -107,6 +107,7 @@ class LeaseReconciler:
         self._has_term_ended = False
         # They are not steady, so a timer queues them again.
         self._watched_slots: set[SlotId] = set()
+        self._endangered_check_times: defaultdict[SlotId, float] = defaultdict(float)
         # Their lease changes wait for a commit of their logs.
         self._blocked_slots: set[SlotId] = set()
         # They lack an owner or a reserved standby, or could not be planned. They are retried when capacity changes.
@@ -133,9 +134,9 @@ class LeaseReconciler:
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._monitor_commits())
-                group.create_task(self._reconcile_endangered_slots())
                 while True:
                     self.queue_refresh()
+                    self._work.add_item(self._reconcile_endangered_slots, None, WorkPriority.REPORTS)
                     await asyncio.sleep(self._get_check_interval())
         finally:
             self._has_term_ended = True
@@ -190,20 +191,20 @@ class LeaseReconciler:
                     await asyncio.wait(outcomes)
             await asyncio.sleep(self._membership.timing.eviction_timeout_s)
 
-    async def _reconcile_endangered_slots(self) -> None:
-        """These slots take turns with the reports. Stalled ones go first, and then those that have waited longest."""
-        check_times: defaultdict[SlotId, float] = defaultdict(float)
-        while True:
-            await asyncio.sleep(self._get_check_interval())
-            # Without most writers' reports, most slots only seem to be stalled.
-            if self._view is not ControllerView.INCOMPLETE:
-                groups = self._writers.list_endangered_slots()
-                slots = [slot for group in groups for slot in sorted(group, key=check_times.__getitem__)]
-                del slots[MAX_ENDANGERED_COUNT:]
-                check_times.update(dict.fromkeys(slots, self._clock.time))
-                await self._work.run_for_keys(self._reconcile_slot, slots, WorkPriority.REPORTS)
-                if not self._planner.unplaced_loads.keys().isdisjoint(slots):
-                    self._work.add_item(self._place_owners, None, WorkPriority.REPORTS)
+    def _reconcile_endangered_slots(self, _key: None) -> None:
+        """Stalled slots go first, and then those that have waited longest. One item lets them share a commit."""
+        # Without most writers' reports, most slots only seem to be stalled.
+        if self._view is ControllerView.INCOMPLETE:
+            return
+        groups, check_times = self._writers.list_endangered_slots(), self._endangered_check_times
+        slots = [slot for group in groups for slot in sorted(group, key=check_times.__getitem__)][:MAX_ENDANGERED_COUNT]
+        for slot in slots:
+            check_times[slot] = self._clock.time
+            self._reconcile_slot(slot)
+        if unplaced_slots := [slot for slot in slots if slot in self._planner.unplaced_loads]:
+            self._place_owners(None)
+            for slot in unplaced_slots:
+                self._reconcile_slot(slot)
 
     def _get_check_interval(self) -> float:
         return self._membership.timing.progress_interval_s / 2
