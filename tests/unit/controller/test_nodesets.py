@@ -26,6 +26,21 @@ def select_nodes(selector, writer_domain=""):
     return "".join(replica.node for replica in selector.select_nodeset(Counter(), writer_domain))
 
 
+@pytest.mark.parametrize(
+    ("names", "local_fields", "expected_nodes"),
+    [
+        ("abcdef", {}, "abcdf"),
+        ("abcdef", {"rack": "c"}, "abdef"),
+        ("abcdef", {"is_draining": True}, "abcde"),
+        ("abcdef", ON_RESERVE, "abcde"),
+        ("abf", {"rack": "b"}, "ab"),
+    ],
+)
+def test_node_of_the_writers_server_is_a_spare_unless_that_weakens_the_nodeset(names, local_fields, expected_nodes):
+    nodeset = build_selector(names, f={"server": "writer"} | local_fields).select_nodeset(Counter(), "", "writer")
+    assert "".join(replica.node for replica in nodeset) == expected_nodes
+
+
 def test_nodeset_spans_racks_and_rows_and_prefers_none_of_the_writer():
     assert select_nodes(build_selector("abcd", b={"rack": "a"})) == "acd"
     assert select_nodes(build_selector("abcdefg", a={"row": "north"}, b={"row": "north"})) == "acdef"

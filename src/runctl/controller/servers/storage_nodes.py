@@ -36,6 +36,7 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
                 node.address,
                 node.server.rack,
                 node.server.row,
+                server=node.server.name,
                 boot_id=member.incarnation if is_working else None,
                 min_priority=report.min_priority if report else Priority.RUN,
                 is_draining=is_released or node.server.name in directives.draining_servers,

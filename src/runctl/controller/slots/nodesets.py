@@ -34,6 +34,7 @@ class StorageNode(Struct, frozen=True, gc=False):
     is_declared_lost: bool = False
     # Its boot ID while it has been silent for less than the eviction timeout.
     silent_boot_id: Incarnation | None = None
+    server: str | None = None
 
     @property
     def replica(self) -> StorageReplica:
@@ -64,7 +65,7 @@ class NodesetSelector:
     def is_ideal(self, nodeset: Nodeset) -> bool:
         return self.has_spare_node(nodeset) and not self.can_improve(nodeset)
 
-    def select_nodeset(self, loads: Counter[str], writer_domain: str) -> Nodeset:
+    def select_nodeset(self, loads: Counter[str], writer_domain: str, writer_server: str = "") -> Nodeset:
         """Return the best nodeset, or none if too few racks work.
 
         The first copyset avoids `writer_domain`, so that a standby that starts does not meet a dead node too.
@@ -75,7 +76,24 @@ class NodesetSelector:
             added = self.extend_copyset(for_runs, len(chosen), Priority.RUN, loads, writer_domain)
             chosen += [node for node in added if node.min_priority is Priority.RUN and node not in chosen]
         chosen = [node for index, node in enumerate(chosen) if index < self.replica_count or not node.is_draining]
-        return tuple(node.replica for node in chosen) if len(chosen) >= self.replica_count else ()
+        if len(chosen) < self.replica_count:
+            return ()
+        return self._include_local_node(tuple(node.replica for node in chosen), loads, writer_server)
+
+    def _include_local_node(self, nodeset: Nodeset, loads: Counter[str], writer_server: str) -> Nodeset:
+        """Replace a spare node with a node of `writer_server`, unless that lowers the rating of `nodeset`.
+
+        A writer whose link is saturated then keeps one copy on its own server, and sends one fewer.
+        """
+        local_nodes = [node for node in self._working_nodes if node.server == writer_server]
+        if any(node.replica in nodeset for node in local_nodes):
+            return nodeset
+        for node in sorted(local_nodes, key=lambda node: loads[node.name]):
+            for index in reversed(range(self.replica_count, len(nodeset))):
+                changed = (*nodeset[:index], *nodeset[index + 1 :], node.replica)
+                if self._rate_nodeset(changed) >= self._rate_nodeset(nodeset):
+                    return changed
+        return nodeset
 
     def extend_copyset(
         self, nodes: Sequence[StorageNode], count: int, priority: Priority, loads: Counter[str], avoided_domain: str
@@ -164,12 +182,12 @@ class NodesetAllocator:
             if not self._rates[nodeset]:
                 del self._rates[nodeset]
 
-    def select_nodeset(self, writer_node: str, writer_domain: str) -> Nodeset:
+    def select_nodeset(self, writer_node: str, writer_domain: str, writer_server: str = "") -> Nodeset:
         for nodeset in self._nodesets_by_writer[writer_node].values():
             is_complete = len(self.selector.list_working_nodes(nodeset)) == len(nodeset)
             if is_complete and not self.selector.can_improve(nodeset):
                 return nodeset
-        return self.selector.select_nodeset(self._loads, writer_domain)
+        return self.selector.select_nodeset(self._loads, writer_domain, writer_server)
 
     def _add_load(self, nodeset: Nodeset, rate: int) -> None:
         if self.selector.can_improve(nodeset):

@@ -209,7 +209,7 @@ class SlotPlanner:
 
     def _select_nodeset(self, writer_node: str) -> Nodeset:
         process = self._ledger.processes[writer_node]
-        return self.nodesets.select_nodeset(writer_node, process.row or process.rack)
+        return self.nodesets.select_nodeset(writer_node, process.row or process.rack, process.server)
 
 
 def _relax_isolation(load: SlotLoad) -> SlotLoad:
