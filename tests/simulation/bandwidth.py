@@ -5,7 +5,7 @@ import re
 from collections import defaultdict, deque
 from unittest.mock import patch
 
-from runctl.log import completion, replication, window
+from runctl.log import completion, copysets, replication, window
 from runctl.readout import capture, scheduler
 from runctl.sim.frontend import generator
 from runctl.storage import copier, group_commit
@@ -16,7 +16,7 @@ from runctl.transport.codec import encode_value
 from tests.simulation import network
 
 BYTE_SCALE = 512
-SCALED_MODULES = (completion, replication, window, capture, scheduler, generator, copier, group_commit)
+SCALED_MODULES = (completion, copysets, replication, window, capture, scheduler, generator, copier, group_commit)
 SEGMENT_BYTES = 2**19
 
 

@@ -78,3 +78,27 @@ def test_standbys_relieve_a_slow_server_after_a_rack_loss():
     metrics = simulate_dump(load)
     assert (metrics.lost_s, metrics.healthy_move_count) == ({}, 0)
     assert metrics.min_ring_headroom_s > 0
+
+
+def test_rack_loss_among_18_uneven_servers_at_the_rate_of_their_links_keeps_its_headroom_without_a_control_plane():
+    """The load is all that the survivors could relay to two other servers each. Three have half of the median rate."""
+    rates = [130, 130, 130, 65, 117, 138, 131, 65, 156, 122, 108, 65, 137, 132, 123, 111, 149, 104]
+    load = Load(
+        offered_bytes_per_s=1e6 * sum(rates[3:]),
+        link_bytes_per_s=LINK_BYTES_PER_RELAYED_BYTE * 1e6,
+        link_factors={f"r{index // 3}-s{index % 3}": rate for index, rate in enumerate(rates)},
+        rack_count=6,
+        servers_per_rack=3,
+        storage_nodes_per_rack=3,
+        slot_count=72,
+        slot_capacity=8,
+        frontend_count=9,
+        busy_slot_count=6,
+        lost_rack="r0",
+        control_outage_start_s=0.1,
+        duration_s=8,
+    )
+    metrics = simulate_dump(load)
+    assert (metrics.lost_s, metrics.healthy_move_count) == ({}, 0)
+    assert metrics.min_ring_headroom_s > 2.5
+    assert metrics.traffic_ratio < 0.85

@@ -9,16 +9,22 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from runctl.model.identifiers import Incarnation
+from runctl.model.timing import JITTER_S
 from runctl.protocol.storage import Priority
 
 # The time constant with which a node's delays are averaged.
-SMOOTHING_S = 1.0
+SMOOTHING_S = 0.5
 # A node that has had no append for this long is judged as if it had never been tried.
 SAMPLE_LIFETIME_S = 10.0
+# A node on the writer's own server is tried again sooner, because one slow append there does not show a bad link.
+LOCAL_SAMPLE_LIFETIME_S = 2.0
 # With each reply, the longest recent interval between replies and the largest recent append shrink by this factor.
 PEAK_DECAY = 0.8
 # Small appends do not show a node's rate, so the first large one is expected to need its size at this rate.
 ASSUMED_BYTES_PER_S = 60e6
+# A busy node answers probes, so only this much of the wait for its disk counts in the interval between its replies.
+# Otherwise a saturated node that loses power would be awaited for a second.
+MAX_BUSY_INTERVAL_S = 0.1
 
 
 @dataclass(slots=True)
@@ -32,6 +38,10 @@ class NodeStatus:
     is_overdue: bool = False
     # It has made no progress on an append or a probe for the stall timeout.
     is_stalled: bool = False
+    # It is on the writer's own server, so its appends use no link.
+    is_local: bool = False
+    # `AppendReply.is_busy` of its latest reply.
+    is_busy: bool = False
     # The two parts of an append's duration, queues included: on the network, and inside the node.
     transfer_s: float = 0.0
     disk_s: float = 0.0
@@ -46,13 +56,25 @@ class NodeStatus:
     peak_interval_s: float = 0.0
     peak_append_bytes: float = 0.0
 
-    def record_append(self, byte_count: int, send_time: float, disk_s: float, now: float) -> None:
-        """`disk_s` is the time that the append spent inside the node."""
+    @property
+    def has_backlog(self) -> bool:
+        return self.is_busy and self.disk_s > JITTER_S
+
+    def record_append(
+        self, byte_count: int, send_time: float, disk_s: float, now: float, overtaken_s: float = 0.0
+    ) -> None:
+        """`disk_s` and `overtaken_s` are those of `AppendReply`.
+
+        An append that older ticks have overtaken for seconds is written when the queue is nearly empty. If that wait
+        counted, all of the node's writers would leave it then, and the disk would idle while the others fall behind.
+        """
         interval_s = now - max(send_time, self.progress_time)
+        if self.is_busy:
+            interval_s = min(interval_s, now - send_time - disk_s + MAX_BUSY_INTERVAL_S)
         self.peak_interval_s = max(interval_s, PEAK_DECAY * self._get_recent_interval(now))
         self.peak_append_bytes = max(byte_count, PEAK_DECAY * self.peak_append_bytes)
         self.transfer_s = _smooth_delay(self.transfer_s, max(0.0, now - send_time - disk_s), now - self.append_time)
-        self.disk_s = _smooth_delay(self.disk_s, disk_s, now - self.append_time)
+        self.disk_s = _smooth_delay(self.disk_s, disk_s - overtaken_s, now - self.append_time)
         self.append_time = now
         self.record_progress(now)
 
@@ -86,13 +108,19 @@ def estimate_completions(nodes: Mapping[str, NodeStatus], waits_s: Mapping[str, 
 
     Being idle is no evidence of speed. If this writer's own link is slow, the nodes in use answer late, while an idle
     node answers its probes at once. So a node that has not been tried is credited with the best transfer time of
-    those that have.
+    those that have. That does not apply to a node on the writer's own server.
     """
     stale_time = now - SAMPLE_LIFETIME_S
-    best_transfer_s = min([node.transfer_s for node in nodes.values() if node.append_time > stale_time], default=0.0)
+    transfers_s = [node.transfer_s for node in nodes.values() if node.append_time > stale_time and not node.is_local]
+    best_transfer_s = min(transfers_s, default=0.0)
     completions_s = {}
     for name, node in nodes.items():
-        transfer_s = node.transfer_s if node.append_time > stale_time else max(best_transfer_s, node.round_trip_s)
+        if node.is_local and now - node.append_time > LOCAL_SAMPLE_LIFETIME_S:
+            transfer_s = node.round_trip_s
+        elif node.append_time > stale_time:
+            transfer_s = node.transfer_s
+        else:
+            transfer_s = max(best_transfer_s, node.round_trip_s)
         completions_s[name] = transfer_s + node.disk_s
     for name, wait_s in waits_s.items():
         completions_s[name] = max(completions_s[name], wait_s)

@@ -15,7 +15,9 @@ MIN_COPYSET_LIFETIME_S = 1.0
 # behind before it left the node again, so dumps return to the nodeset's order only after this long.
 DUMP_RETURN_DELAY_S = 120.0
 # One duration is clearly longer than another if it exceeds this multiple of it by more than the jitter.
-CLEARLY_SLOWER_FACTOR = 1.5
+CLEARLY_SLOWER_FACTOR = 1.25
+# Appends of less than this size are late for lack of CPU time or by packet loss, and not because a link is saturated.
+MIN_SATURATING_APPEND_BYTES = 2**20
 
 
 class CopysetChoice(NamedTuple):
@@ -118,10 +120,30 @@ def choose_copyset(
             kept = [replica for replica in previous.copyset if replica in responsive]
         elif age_s < (DUMP_RETURN_DELAY_S if priority is Priority.DUMP else SAMPLE_LIFETIME_S) or best_s > jitter_s:
             kept = [replica for replica in previous.copyset if replica in fast]
+    if best_s > jitter_s and (local := _list_relieving_replicas(responsive, nodes, completions_s, best_s, jitter_s)):
+        kept = sorted([*local, *kept], key=lambda replica: completions_s[replica.node])
     copyset = take_copyset([*kept, *fast, *responsive, *candidates], lease.replica_count)
     if previous and previous.candidates == candidates and set(copyset) == set(previous.copyset):
         return previous
     return CopysetChoice(copyset, candidates, now)
+
+
+def _list_relieving_replicas(
+    replicas: list[StorageReplica],
+    nodes: Mapping[str, NodeStatus],
+    completions_s: Mapping[str, float],
+    best_s: float,
+    jitter_s: float,
+) -> list[StorageReplica]:
+    """Return those of `replicas` on the writer's own server that are faster than the best copyset under bulk load.
+
+    A copyset is as slow as its slowest node, so a local node shortens no estimate by itself. But with two replicas it
+    halves what the writer sends, which then speeds up the remote node too.
+    """
+    if all(nodes[replica.node].peak_append_bytes < MIN_SATURATING_APPEND_BYTES for replica in replicas):
+        return []
+    local = [replica for replica in replicas if nodes[replica.node].is_local]
+    return [replica for replica in local if is_clearly_slower(best_s, completions_s[replica.node], jitter_s / 2)]
 
 
 def select_targets(

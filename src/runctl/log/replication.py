@@ -6,7 +6,7 @@ It feeds every reply into the nodes' estimates (`completion`), and sends where `
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
 from functools import partial
 from operator import attrgetter
@@ -44,6 +44,8 @@ OVERDUE_INTERVAL_COUNT = 3
 MIN_RESEND_DELAY_S = 0.5
 # An idle node is probed this often, so that the writer knows what it can reach before it needs it.
 PROBE_INTERVAL_S = 2.0
+# While a copyset has a backlog, the other nodes of its nodeset are probed at most this often.
+BACKLOG_PROBE_INTERVAL_S = 0.2
 # A message ends at this size, or at an eighth of a larger window, because each costs several thread switches.
 MAX_MESSAGE_BYTES = 4 * 2**20
 
@@ -70,7 +72,10 @@ class Replicator:
         on_save: Callable[[Batch, Extent], None],
         on_stale_epoch: Callable[[Batch], None],
         on_node_change: Callable[[], None],
+        local_nodes: Container[str] = (),
     ) -> None:
+        """`local_nodes` has the names of the nodes on this process's server."""
+        self._local_nodes = local_nodes
         self._loop = asyncio.get_running_loop()
         self._connections = StandingConnections(network, self._handle_connection_change)
         self._on_save = on_save
@@ -127,11 +132,11 @@ class Replicator:
     def refresh_nodes(self) -> None:
         """Call this periodically."""
         now = self._loop.time()
-        waits_s = self._measure_waits(now)
+        waits_s, alternatives = self._measure_waits(now), self._find_alternative_nodes(now)
         for name, node in self.nodes.items():
             silent_s = min(waits_s[name], now - node.progress_time) if name in waits_s else 0.0
             node.is_stalled = silent_s > STALL_TIMEOUT_S
-            if self._needs_probe(node, silent_s, now):
+            if name in alternatives or self._needs_probe(node, silent_s, now):
                 self._probe_node(name)
         self.window.latency_s = max([state.latency_s for state in self.assess_nodesets().values()], default=0.0)
 
@@ -200,7 +205,12 @@ class Replicator:
         return waits_s
 
     def _estimate_completions(self, now: float) -> dict[str, float]:
-        return estimate_completions(self.nodes, self._measure_waits(now), now)
+        """A busy node can leave one append waiting while it writes older ticks, so only its silence counts."""
+        waits_s = self._measure_waits(now)
+        for name, wait_s in waits_s.items():
+            if self.nodes[name].is_busy:
+                waits_s[name] = min(wait_s, now - self.nodes[name].progress_time)
+        return estimate_completions(self.nodes, waits_s, now)
 
     def _flush_batches(self) -> None:
         self._is_flush_scheduled = False
@@ -235,9 +245,12 @@ class Replicator:
         """Return whether `append` is queued on a node that the writer has left, and `choice` would clearly be sooner.
 
         A disk at a tenth of its rate makes progress, so it is never overdue, but it holds an append for seconds.
+        A second copy uses only idle disks, because in an overload it would displace data that has none.
         """
         excess_s = now - append.send_time - MIN_RESEND_DELAY_S
         if excess_s < 0 or not choice.copyset or append.replica in choice.copyset:
+            return False
+        if any(self.nodes[replica.node].has_backlog for replica in choice.copyset):
             return False
         completions_s = self._estimate_completions(now)
         return all(excess_s > OVERDUE_INTERVAL_COUNT * completions_s[replica.node] for replica in choice.copyset)
@@ -368,9 +381,10 @@ class Replicator:
             self.schedule_flush()
         else:
             self._record_false_alarm(name, now)
-            self.nodes[name].record_append(pending.byte_count, pending.send_time, call.result().disk_s, now)
-            self._update_admission(name, call.result())
-            self._apply_results(pending, call.result(), now)
+            reply = call.result()
+            self._update_admission(name, reply)
+            self.nodes[name].record_append(pending.byte_count, pending.send_time, reply.disk_s, now, reply.overtaken_s)
+            self._apply_results(pending, reply, now)
             if self._has_unsent_batches:
                 self.schedule_flush()
         self._watch_silence(name)
@@ -408,9 +422,23 @@ class Replicator:
                 self._watch_silence(other.replica.node)
 
     def _handle_connection_change(self, name: str) -> None:
-        self.nodes[name] = NodeStatus(min_priority=self.nodes[name].min_priority)
+        self.nodes[name] = NodeStatus(min_priority=self.nodes[name].min_priority, is_local=name in self._local_nodes)
         self._probe_node(name)
         self.schedule_flush()
+
+    def _find_alternative_nodes(self, now: float) -> set[str]:
+        """Return the nodes without a fresh sample that could replace one with a backlog.
+
+        With samples that are seconds old, many writers would move to a node that is no longer idle.
+        """
+        names = set()
+        for choice in self._choices.values():
+            if any(self.nodes[replica.node].has_backlog for replica in choice.copyset):
+                for replica in choice.candidates:
+                    node = self.nodes[replica.node]
+                    if now - max(node.probe_time, node.append_time) > BACKLOG_PROBE_INTERVAL_S:
+                        names.add(replica.node)
+        return names
 
     def _needs_probe(self, node: NodeStatus, silent_s: float, now: float) -> bool:
         if node.boot_id is None or node.min_priority is not Priority.RUN or node.is_overdue:
@@ -431,7 +459,7 @@ class Replicator:
         if call.exception():
             return
         node, reply, now = self.nodes[name], call.result(), self._loop.time()
-        node.record_probe(send_time, reply.disk_s, reply.sync_latency_s, now)
+        node.record_probe(send_time, reply.disk_s - reply.overtaken_s, reply.sync_latency_s, now)
         if reply.is_busy or not self._pending_by_node[name]:
             self._record_false_alarm(name, now)
             node.record_progress(now)
@@ -440,6 +468,7 @@ class Replicator:
 
     def _update_admission(self, name: str, reply: AppendReply) -> None:
         node = self.nodes[name]
+        node.is_busy = reply.is_busy
         if (node.boot_id, node.min_priority) != (reply.boot_id, reply.min_priority):
             node.boot_id, node.min_priority = reply.boot_id, reply.min_priority
             self._on_node_change()

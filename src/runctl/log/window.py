@@ -9,7 +9,7 @@ import math
 
 CLAIM_S = 0.3
 # While no other writer helps, claiming less gains nothing, so the window is at least this large.
-MIN_UNSHARED_WINDOW_BYTES = 2 * 2**20
+MIN_UNSHARED_WINDOW_BYTES = 2**20
 MIN_WINDOW_BYTES = 2**16
 
 

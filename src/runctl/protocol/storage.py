@@ -61,6 +61,8 @@ class AppendReply(Message, array_like=True):
     disk_s: float = 0.0
     # For a probe, the time that a sync takes whatever its size.
     sync_latency_s: float = 0.0
+    # The part of `disk_s` that the node's present queue does not explain, as when older ticks overtook the append.
+    overtaken_s: float = 0.0
 
 
 class Append(Request[AppendReply]):

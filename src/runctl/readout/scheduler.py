@@ -28,7 +28,7 @@ from runctl.readout.claims import HELP_DELAY_S, BacklogHistory, Demand, Pace, gr
 from runctl.readout.peers import PeerExchange
 
 MAX_REPLY_BYTES = MAX_READ_STEP_BYTES
-# While every request in flight to a front-end is at least this large, a backlog gets one more connection.
+# While a request in flight to a front-end is at least this large, a backlog gets one more connection.
 MIN_STRIPED_REPLY_BYTES = MAX_REPLY_BYTES // 4
 MAX_CONNECTION_COUNT = 6
 # A read allows this multiple of its expected size, so that an uneven rate seldom cuts it short.
@@ -40,7 +40,8 @@ HELP_MEMORY_S = 5.0
 # A writer takes over a claim only if that is this many times as old as its own claims become.
 CLAIM_TAKEOVER_FACTOR = 2
 # A slot is stalled while its oldest claim is older than this multiple of the time in which the window should be saved.
-STALLED_CLAIM_FACTOR = 2
+# Saturated links and disks often reach three times that, and the slot that is furthest behind must not then go last.
+STALLED_CLAIM_FACTOR = 5
 # For this long, the duration of the last saved claim is evidence of the process's speed.
 CLAIM_SAMPLE_LIFETIME_S = 2.0
 # For a slot that no other writer is saving, there is nobody to compare with.
@@ -61,7 +62,7 @@ class FrontendSource:
     lag_s: float = 0.0
 
     def find_free_connection(self) -> int | None:
-        if any(size < MIN_STRIPED_REPLY_BYTES for size in self.reply_sizes.values()):
+        if self.reply_sizes and max(self.reply_sizes.values()) < MIN_STRIPED_REPLY_BYTES:
             return None
         return next((index for index in range(MAX_CONNECTION_COUNT) if index not in self.reply_sizes), None)
 
@@ -279,13 +280,17 @@ class ReadScheduler:
 
         A stalled slot gets only what the others leave of the window, and its claims do not count against theirs. Its
         ticks are the oldest, so one slot with slow storage nodes would otherwise hold back all slots of the process.
+
+        A read that only waits for a connection keeps its part of the window. Otherwise that would go to later ticks of
+        another front-end, whose slot would get seconds ahead while this one overruns.
         """
         grants: defaultdict[Address, list[Demand]] = defaultdict(list)
         if not demands:
             return grants
         window_bytes, stalled_slots = self._measure_window(now), self._find_stalled_slots(now)
         free = {address for address, source in self._sources.items() if source.find_free_connection() is not None}
-        readable = [demand for demand in demands if self._captures[demand.slot].spec.frontend in free]
+        hung = {self._captures[slot].spec.frontend for slot in stalled_slots} - free
+        readable = [demand for demand in demands if self._captures[demand.slot].spec.frontend not in hung]
         claims = {slot: capture.count_claimed_bytes() for slot, capture in self._captures.items() if capture.has_claims}
         busy_slots = [slot for slot in claims if slot not in stalled_slots]
         flowing = self._limit_to_capacity(
@@ -298,7 +303,8 @@ class ReadScheduler:
             claimed_bytes = superseded_bytes + sum(claims.values()) + sum([grant.byte_count for grant in granted])
             granted += grant_demands(stalled, window_bytes, claimed_bytes, self.grid_ticks)
         for grant in granted:
-            grants[self._captures[grant.slot].spec.frontend].append(grant)
+            if (address := self._captures[grant.slot].spec.frontend) in free:
+                grants[address].append(grant)
         return grants
 
     def _limit_to_capacity(self, demands: list[Demand], busy_slots: list[SlotId]) -> list[Demand]:

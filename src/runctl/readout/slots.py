@@ -13,6 +13,7 @@ from runctl.model.extents import Extent
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.leases import Writer, WriterRole
 from runctl.model.schedule import Schedule
+from runctl.model.spec import iterate_server_nodes
 from runctl.model.ticks import MAX_TICK
 from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.node.context import NodeContext
@@ -44,7 +45,10 @@ class CaptureSet:
         self._link = link
         self._loop = asyncio.get_running_loop()
         self._trace = SaveTrace(f"{context.node.name}-{context.incarnation}")
-        self._replicator = Replicator(context.network, self._handle_save, self._handle_stale_epoch, self.refresh_states)
+        local_nodes = {node.name for node in iterate_server_nodes(context.node.server)}
+        self._replicator = Replicator(
+            context.network, self._handle_save, self._handle_stale_epoch, self.refresh_states, local_nodes
+        )
         self._addresses: dict[str, Address] = {}
         self._captures_by_peer: dict[str, list[SlotCapture]] = {}
         self._flush_timer: asyncio.TimerHandle | None = None

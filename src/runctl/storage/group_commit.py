@@ -81,6 +81,8 @@ class GroupCommitter:
         self._retry_lock = asyncio.Lock()
         # The end time and the duration of the latest commits.
         self._latencies: deque[tuple[float, float]] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        # The duration of the latest commit, and the payload of all commits that were running when it ended.
+        self._last_commit_s, self._last_commit_bytes = 0.0, 0
         self.commit_interval_s = 0.0
         self._next_commit_time = 0.0
         self.is_disk_failed = False
@@ -118,6 +120,11 @@ class GroupCommitter:
         """Return how long the oldest write that is not synced has been waiting."""
         now = self._loop.time()
         return now - min([write.submit_time for write in self._list_unfinished_writes()], default=now)
+
+    def estimate_drain_time(self) -> float:
+        """Return how long the disk needs for one commit, or for all writes that are not synced if that is longer."""
+        running_s = self._loop.time() - self._commits[0].start_time if self._commits else 0.0
+        return max(running_s, self._last_commit_s * max(1, self._queued_bytes / max(1, self._last_commit_bytes)))
 
     @property
     def is_busy(self) -> bool:
@@ -176,15 +183,17 @@ class GroupCommitter:
                     group.create_task(self._run_commit(self._start_commit()))
 
     def _can_overlap_commit(self) -> bool:
+        """A second commit keeps the disk busy while the first is indexed and answered, so it may be smaller."""
+        min_bytes = MAX_DEFERRED_BYTES if len(self._commits) == 1 else MIN_WRITE_LIMIT_BYTES
         return (
             len(self._commits) < MAX_CONCURRENT_COMMITS
-            and min(self._queued_bytes, self._write_limit_bytes) - self._writing_bytes >= MIN_WRITE_LIMIT_BYTES
+            and min(self._queued_bytes, self._write_limit_bytes) - self._writing_bytes >= min_bytes
             and not self._log.space.is_exhausted
         )
 
     def _start_commit(self) -> RunningCommit:
         commit = RunningCommit(self._loop.time())
-        max_bytes = min(MAX_COMMIT_BYTES, self._write_limit_bytes - self._writing_bytes)
+        max_bytes = min(MAX_COMMIT_BYTES, self._write_limit_bytes / 2, self._write_limit_bytes - self._writing_bytes)
         if self._queued_bytes - self._writing_bytes > max_bytes:
             self._queue.sort(key=attrgetter("rank"))
         while self._queue and commit.payload_bytes < max_bytes:
@@ -241,6 +250,7 @@ class GroupCommitter:
 
     def _record_latency(self, duration_s: float) -> None:
         self._latencies.append((self._loop.time(), duration_s - self._estimate_transfer_time(duration_s)))
+        self._last_commit_s, self._last_commit_bytes = duration_s, self._writing_bytes
         # A quick commit gives only a lower bound on the disk's rate.
         min_bytes = MIN_WRITE_LIMIT_BYTES if duration_s > JITTER_S else self._write_limit_bytes
         bytes_per_s = self._writing_bytes / max(duration_s, MIN_TIMER_DELAY_S)

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Iterable
 
 from runctl.model.identifiers import Epoch, Incarnation, SlotId
 from runctl.model.ticks import MIN_TICK
+from runctl.model.timing import JITTER_S
 from runctl.protocol.storage import (
     Append,
     AppendEntry,
@@ -23,7 +24,7 @@ from runctl.protocol.windows import CheckEpochs, EpochStatus
 from runctl.storage.batch import CommitBatch, are_chunks_valid, count_payload_bytes
 from runctl.storage.disk import Disk, DiskFailedError, NoSpaceError
 from runctl.storage.fences import FenceTable
-from runctl.storage.group_commit import LAST_RANK, GroupCommitter, Rank
+from runctl.storage.group_commit import LAST_RANK, MAX_DEFERRED_BYTES, GroupCommitter, Rank
 from runctl.storage.log_files import LogFiles
 from runctl.storage.reader import read_chunks
 from runctl.storage.records import TrimRecord
@@ -68,6 +69,10 @@ class StorageService:
 
         payload_bytes = sum([count_payload_bytes(entry.chunks) for entry in admitted])
         ranks = [Rank(not request.is_urgent, entry.chunks[0].start_tick) for entry in admitted if entry.chunks]
+        # A run's ticks are seconds later than a look-back's. They would wait that long, and their writer would treat
+        # its slots as stalled and this node as slow. Small appends cost the dump almost nothing.
+        if payload_bytes < MAX_DEFERRED_BYTES and all(entry.priority is Priority.RUN for entry in admitted):
+            ranks.append(Rank(True, MIN_TICK))
         write = (
             self.committer.submit_write(add_entries, payload_bytes, min(ranks, default=LAST_RANK)) if admitted else None
         )
@@ -116,6 +121,9 @@ class StorageService:
         else:
             reply.sync_latency_s = self.committer.get_sync_latency()
             reply.disk_s = max(reply.sync_latency_s, self.committer.measure_backlog_age())
+        if reply.disk_s > JITTER_S:
+            drain_s = max(reply.sync_latency_s, self.committer.estimate_drain_time())
+            reply.overtaken_s = max(0.0, reply.disk_s - drain_s)
         return reply
 
     def check_epochs(self, request: CheckEpochs) -> EpochStatus:

@@ -1,3 +1,4 @@
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -61,6 +62,29 @@ def test_idle_node_does_not_seem_faster_behind_the_writers_own_slow_link():
     for name in "ab":
         nodes[name].record_append(2**20, send_time=0, disk_s=0, now=1)
     assert estimate_completions(nodes, {}, 1) == dict.fromkeys("abc", 1)
+
+
+@pytest.mark.parametrize(
+    ("append_bytes", "transfer_s", "local_disk_s", "expected_nodes"),
+    [(2**22, 0.15, 0, "bc"), (2**12, 0.15, 0, "ab"), (2**22, 0.01, 0, "ab"), (2**22, 0.15, 0.3, "ab")],
+    ids=["saturated link", "small appends", "fast link", "slow local disk"],
+)
+def test_local_node_replaces_the_slower_remote_one_only_on_a_saturated_link(
+    append_bytes, transfer_s, local_disk_s, expected_nodes
+):
+    nodes = {"a": NodeStatus(1), "b": NodeStatus(1), "c": NodeStatus(1, is_local=True, disk_s=local_disk_s)}
+    choice = choose_copyset(None, LEASE, Priority.DUMP, nodes, estimate_completions(nodes, {}, 0), 0.05, 0)
+    nodes["a"].record_append(append_bytes, send_time=0, disk_s=0, now=1.1 * transfer_s)
+    nodes["b"].record_append(append_bytes, send_time=0, disk_s=0, now=transfer_s)
+    choice = choose_copyset(choice, LEASE, Priority.DUMP, nodes, estimate_completions(nodes, {}, 0.2), 0.05, 0.2)
+    assert {replica.node for replica in choice.copyset} == set(expected_nodes)
+
+
+def test_wait_behind_older_ticks_neither_makes_a_node_slow_nor_delays_its_deadline():
+    node = NodeStatus(1, is_busy=True)
+    node.record_append(2**10, send_time=0, disk_s=3, now=3, overtaken_s=2.75)
+    assert estimate_completions({"a": node}, {}, 3) == {"a": 0.25}
+    assert node.estimate_reply_interval(2**10, 3) == pytest.approx(0.1)
 
 
 def test_copyset_works_unless_two_nodes_are_unusable_or_stalled():

@@ -43,6 +43,19 @@ async def test_urgent_dump_data_goes_first_then_the_oldest_data_then_reads():
 
 
 @run_in_loop
+async def test_small_run_append_overtakes_a_lookback_unless_that_is_urgent(monkeypatch):
+    monkeypatch.setattr(group_commit, "MAX_CONCURRENT_COMMITS", 1)
+    node, finished = await start_storage(MemoryDisk(get_latency=lambda: 0.001)), []
+    run_entry = node.build_entry([build_chunk(100, 101)], priority=Priority.RUN)
+    requests = {tick: submit_append(node, tick, Priority.DUMP, is_urgent=tick < 8) for tick in range(16)}
+    requests["run"] = asyncio.ensure_future(node.service.append_entries(Append([run_entry])))
+    for name, request in requests.items():
+        request.add_done_callback(lambda _, name=name: finished.append(name))
+    await asyncio.gather(*requests.values())
+    assert finished.index("run") == 8
+
+
+@run_in_loop
 async def test_fence_includes_earlier_run_data_without_waiting_for_later_dump_data():
     node = await start_storage(MemoryDisk(get_latency=lambda: 0.001))
     runs = [submit_append(node, tick, Priority.RUN) for tick in range(3)]
