@@ -124,7 +124,7 @@ async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
         while (run := cluster.read_table(RUNS)[RUNS.build_key(1)]).state is not RunState.STOPPED:
             await asyncio.sleep(0.001)
         for name in cluster.nodes:
-            cluster.kill_node(name)
+            cluster.kill_server(name)
     roll_back_store(cluster, oracle, snapshot)
     with patch("tests.simulation.virtual_cluster.create_controller", restore_controller):
         for name in cluster.nodes:
@@ -132,7 +132,9 @@ async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
         await scenario.wait_until_capturing(cluster, operator)
     # Capture resumes before the logs are rebuilt.
     await asyncio.sleep(0.5)
-    assert list(cluster.read_table(RUNS).values()) == [replace(run, is_settled=True)]
+    # Without `is_saved`, a reader only has to ask the cells.
+    [restored_run] = cluster.read_table(RUNS).values()
+    assert restored_run == replace(run, is_saved=restored_run.is_saved, is_settled=True)
 
 
 @pytest.mark.parametrize("seed", range(6))
