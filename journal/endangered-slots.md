@@ -49,9 +49,12 @@ rack loses its inbound traffic and gets disks of 0.55 MB/s for 12 s.
 | Source | Load on 32 cores | Dumps that lost data | Slot-seconds lost |
 |---|---|---|---|
 | Before | 60 to 110 | 3 of 4 | 10.5, 0.4 and 3.8 |
-| Without the last change | 110 to 170 | 1 of 6, as far as alarms showed. The controllers were starved, and the last dump had not ended 40 s later. | 2.2 |
+| With the first two changes | 110 to 170 | 1 of 6, as far as alarms showed. The controllers were starved, and the last dump had not ended 40 s later. | 2.2 |
+| With the first three, and separate cell controllers | 80 to 115 | 0 of 6. The least ring headroom was 0.5 to 2.4 s. | 0 |
 
 In the dump that still lost data, the controller got 13 to 30% of a core for most of the time, and the new standbys came after 5.5 s.
+In the three dumps of the last row with the least headroom, the slot got a new standby instead of an auxiliary writer, and a new standby
+waits 1 s for its owner. One commit now grants both.
 
 ## Two lossy racks with a saturated controller
 

@@ -129,9 +129,10 @@ class SlotPlanner:
         standby = self._select_standby(load, SlotNodes(owner, standby, auxiliary), needs, owner != nodes.owner)
         if auxiliary == standby:
             auxiliary = None
-        is_unchanged = (owner, standby) == (nodes.owner, nodes.standby)
-        if is_unchanged and needs.needs_auxiliary and (auxiliary is None or needs.is_auxiliary_too_slow):
-            auxiliary = self._select_auxiliary(load, nodes, needs.statuses) or auxiliary
+        # A new owner saves at once. A new standby does not, because it first waits for a report from the owner.
+        has_new_owner = owner not in (nodes.owner, nodes.standby)
+        if not has_new_owner and needs.needs_auxiliary and (auxiliary is None or needs.is_auxiliary_too_slow):
+            auxiliary = self._select_auxiliary(load, SlotNodes(owner, standby, auxiliary), needs.statuses) or auxiliary
         return self._assign_nodes(record, SlotNodes(owner, standby, auxiliary))
 
     def _list_servers(self, nodes: Iterable[str | None]) -> tuple[str, ...]:
