@@ -86,5 +86,8 @@ spare in any second that was examined, which was every other one.
 |---|---|---|---|---|
 | 3 | 9.8 | 16 | 5.2 | No |
 | 76 | 13.7 | 67 | 19 | No |
-| 28 | 1.0 | 16 | 23 | Probably. The faster writer gave 10 to 50% of its link to a slot whose standby was fast. |
-| 89 | 0.2 | 32, with a second such slot | 40, and that slot's other writer | Probably, in the same way |
+| 28 | 1.0 | 16 | 23 | Yes. The faster writer gave 10 to 50% of its link to a slot whose standby was fast. |
+| 89 | 0.2 | 32, with a second such slot | 40, and that slot's other writer | Yes, in the same way |
+
+At commit b2e14a3, which has the [changes for saturated links](saturated-links-and-disks.md), seeds 28 and 89 lose nothing. Seeds 3 and 76 lose 9.8 and
+8.7 slot-seconds, which exceeds the design.
