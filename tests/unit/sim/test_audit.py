@@ -31,7 +31,7 @@ from runctl.sim.audit.merge import merge_digests
 from runctl.sim.audit.report import AuditError
 from runctl.sim.audit.state import ClusterState
 from runctl.sim.audit.traces import read_traces
-from runctl.sim.frontend.fault_log import append_fault_ticks
+from runctl.sim.frontend.fault_log import append_fault_states
 from runctl.sim.frontend.ledger import SessionWriter, read_ledgers
 from runctl.sim.frontend.server import Rings
 from runctl.sim.frontend.settings import TrafficSettings, prepare_frontends, read_plan
@@ -287,8 +287,9 @@ def test_rest_of_a_truncated_read_may_expire_only_behind_a_concurrent_read(
         (ADDRESS.host, 5, set()),
         ("127.0.0.3", 5, {"hidden"}),
         (OTHER_CONNECTION.peer_host, -60, {"hidden"}),
+        (OTHER_CONNECTION.peer_host, 15, {"hidden"}),
     ],
-    ids=["reader", "front-end", "another host", "long before the read"],
+    ids=["reader", "front-end", "another host", "long before the read", "after later saves"],
 )
 def test_only_a_fault_excuses_the_loss_of_a_concurrent_read_that_was_served(
     scenario, faulty_host, fault_end_s, expected_kinds, next_epoch
@@ -298,8 +299,18 @@ def test_only_a_fault_excuses_the_loss_of_a_concurrent_read_that_was_served(
     scenario.start_epoch(next_epoch)
     for end_s in (5, 14, 20):
         scenario.capture_until(end_s)
-    append_fault_ticks(scenario.directory / "frontends", {faulty_host: to_tick(fault_end_s)})
+    append_fault_states(scenario.directory / "frontends", to_tick(fault_end_s), {faulty_host: False})
     assert scenario.list_violation_kinds() == expected_kinds
+
+
+def test_fault_that_began_long_before_a_concurrent_read_excuses_it_while_it_lasts(scenario):
+    scenario.rings.read_rings([RingRead(*LOG, to_tick(3), to_tick(4), 2**30)], to_tick(4), OTHER_CONNECTION)
+    scenario.append_gap(4, GapReason.RING_OVERRUN)
+    for end_s in (5, 14, 20):
+        scenario.capture_until(end_s)
+    for time_s, is_faulty in ((-60, True), (15, False)):
+        append_fault_states(scenario.directory / "frontends", to_tick(time_s), {OTHER_CONNECTION.peer_host: is_faulty})
+    assert scenario.list_violation_kinds() == set()
 
 
 def test_live_followers_read_excuses_no_skipped_ticks(scenario):
@@ -308,7 +319,7 @@ def test_live_followers_read_excuses_no_skipped_ticks(scenario):
     scenario.append_gap(4, GapReason.RING_OVERRUN)
     for end_s in (5, 14, 20):
         scenario.capture_until(end_s)
-    append_fault_ticks(scenario.directory / "frontends", {OTHER_CONNECTION.peer_host: to_tick(5)})
+    append_fault_states(scenario.directory / "frontends", to_tick(5), {OTHER_CONNECTION.peer_host: False})
     assert scenario.list_violation_kinds() == {"hidden"}
 
 

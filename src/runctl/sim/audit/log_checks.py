@@ -32,6 +32,16 @@ from runctl.sim.frontend.ledger import ConcurrentRead, Ledger
 STOPPED_LAG_TICKS = to_ticks(1.0)
 
 
+class Delivery(NamedTuple):
+    """The ticks that a concurrent read was served, at a time when neither end of its connection had a fault."""
+
+    tick_range: TickRange
+    # One ring depth after the reply. A writer saves its oldest ticks first, so it saves `tick_range` before this one.
+    later_tick: Tick
+    # The start of the next fault at either end, or MAX_TICK.
+    next_fault_tick: Tick
+
+
 class SourceHistory(NamedTuple):
     produced: list[TickRange]
     # For the first tick of each seek, the oldest tick that was readable when it was last served.
@@ -42,8 +52,7 @@ class SourceHistory(NamedTuple):
     dropped: Sequence[TickRange] = ()
     # The ranges that were asked for while another connection was reading too.
     concurrent_reads: Sequence[TickRange] = ()
-    # The parts of those that were served to a reader that no fault could have deprived of them.
-    delivered: Sequence[TickRange] = ()
+    deliveries: Sequence[Delivery] = ()
     # The ticks that were in the ring, or would have been, during an outage of the front-end.
     outage_ranges: Sequence[TickRange] = ((MIN_TICK, MAX_TICK),)
 
@@ -57,12 +66,12 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
             readable_tick = max(produced[-1][0], Tick(present_tick - ledger.plan.ring_depth_ticks))
         seeks: dict[tuple[int, int], dict[Tick, Tick]] = defaultdict(dict)
         concurrent_reads: dict[tuple[int, int], list[TickRange]] = defaultdict(list)
-        delivered: dict[tuple[int, int], list[TickRange]] = defaultdict(list)
+        deliveries: dict[tuple[int, int], list[Delivery]] = defaultdict(list)
         for session in ledger.sessions:
             for read in session.concurrent_reads:
                 concurrent_reads[read.slot, read.stream_code].append((read.start_tick, read.end_tick))
-                if read.served_start_tick < read.served_end_tick and not _could_lose_reply(ledger, read):
-                    delivered[read.slot, read.stream_code].append((read.served_start_tick, read.served_end_tick))
+                if delivery := _build_delivery(ledger, read):
+                    deliveries[read.slot, read.stream_code].append(delivery)
             for seek in session.seeks:
                 seeks[seek.slot, seek.stream_code][seek.start_tick] = seek.readable_tick
         outage_ranges = _list_outage_ranges(ledger, produced)
@@ -78,7 +87,7 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
                 readable_tick,
                 dropped,
                 concurrent_reads[key],
-                merge_ranges(delivered[key]),
+                deliveries[key],
                 outage_ranges,
             )
     return histories
@@ -88,18 +97,37 @@ def _list_outage_ranges(ledger: Ledger, produced: list[TickRange]) -> list[TickR
     periods = subtract_ranges([(MIN_TICK, MAX_TICK)], produced) + list_unreadable_periods(ledger.fault_periods)
     periods += [silence for session in ledger.sessions for silence in session.silences]
     # Behind a lossy or slow link, a front-end serves some writers and is silent for most.
-    periods.append((MIN_TICK, ledger.last_fault_ticks.get(ledger.plan.address.host, MIN_TICK)))
+    periods += [(MIN_TICK, end_tick) for _, end_tick in ledger.host_fault_ranges.get(ledger.plan.address.host, ())]
     return list_exposed_ranges(periods, ledger.plan.ring_depth_ticks)
 
 
-def _could_lose_reply(ledger: Ledger, read: ConcurrentRead) -> bool:
-    """A fault at either end can lose the reply in transit, and a later one can lose the reader's memory.
+def _build_delivery(ledger: Ledger, read: ConcurrentRead) -> Delivery | None:
+    """Return None if `read` was served nothing, or if a fault at either end can have lost the reply in transit.
 
     TCP's backoff outlasts a network fault, so one that ended within the timeout of a read counts too.
     """
     earliest_tick = read.reply_tick - to_ticks(READ_TIMEOUT_S)
     hosts = read.reader_host.decode(), ledger.plan.address.host
-    return any(ledger.last_fault_ticks.get(host, MIN_TICK) >= earliest_tick for host in hosts)
+    faults = (fault for host in hosts for fault in ledger.host_fault_ranges.get(host, ()))
+    next_fault_tick = min((start for start, end in faults if end >= earliest_tick), default=MAX_TICK)
+    if read.served_start_tick >= read.served_end_tick or next_fault_tick <= read.reply_tick:
+        return None
+    later_tick = Tick(read.reply_tick + ledger.plan.ring_depth_ticks)
+    return Delivery((read.served_start_tick, read.served_end_tick), later_tick, next_fault_tick)
+
+
+def _list_received_ranges(log: AssembledLog, source: SourceHistory) -> list[TickRange]:
+    """Return the delivered ticks that no fault can have taken from their reader's memory before it saved them.
+
+    A reader holds ticks for as long as storage is down, so the time until its next fault does not decide that.
+    """
+    data_ranges = list_data_ranges(log)
+    return merge_ranges(
+        tick_range
+        for tick_range, later_tick, next_fault_tick in source.deliveries
+        if next_fault_tick == MAX_TICK
+        or (later_tick < next_fault_tick and clip_ranges(data_ranges, later_tick, next_fault_tick))
+    )
 
 
 def check_production(log: AssembledLog, source: SourceHistory) -> None:
@@ -117,11 +145,12 @@ def check_loss_records(
     # An operator's `declare-lost` does not wait for the ring.
     forced_reason = GapReason.STORAGE_LOST if state.lost_nodes else None
     losses = [loss for loss in log.list_recorded_losses() if loss.gap_reason is not forced_reason]
+    received = _list_received_ranges(log, source) if losses else []
     for lost_range in list_content_ranges(losses):
         start_tick, end_tick = lost_range
         readable_tick = _find_readable_tick(log, source, lost_range, capture_starts)
         # Other reads and other writers do not excuse the loss of ticks that a reader has received.
-        discarded = clip_ranges(source.delivered, max(start_tick, readable_tick), end_tick)
+        discarded = clip_ranges(received, max(start_tick, readable_tick), end_tick)
         if _has_other_writer(log, end_tick, readable_tick):
             readable_tick = source.current_readable_tick
         skipped = subtract_ranges(clip_ranges(held, max(start_tick, readable_tick), end_tick), overtaken)

@@ -19,7 +19,7 @@ from runctl.model.formats import check_format_version
 from runctl.model.identifiers import SlotId
 from runctl.model.ticks import Tick, TickRange, merge_ranges
 from runctl.node.files import write_file_atomically
-from runctl.sim.frontend.fault_log import read_last_fault_ticks
+from runctl.sim.frontend.fault_log import read_host_fault_ranges
 from runctl.sim.frontend.faults import FaultPeriod, read_fault_periods
 from runctl.sim.frontend.settings import PLAN_FILE, FrontendPlan, read_plan
 
@@ -72,7 +72,7 @@ class Ledger(Struct, frozen=True):
     sessions: list[Session]
     fault_periods: list[FaultPeriod] = []
     # By host, from the simulator's fault log.
-    last_fault_ticks: dict[str, Tick] = {}
+    host_fault_ranges: dict[str, list[TickRange]] = {}
 
 
 class SessionWriter:
@@ -126,13 +126,13 @@ def _unpack_records(layout: struct.Struct, content: bytes) -> Iterator[tuple[int
 
 def read_ledgers(directory: Path) -> list[Ledger]:
     """Return the ledger of every front-end under `directory`."""
-    last_fault_ticks = read_last_fault_ticks(directory)
+    host_fault_ranges = read_host_fault_ranges(directory)
     return [
         Ledger(
             read_plan(path),
             list(map(read_session, list_session_files(path))),
             read_fault_periods(path),
-            last_fault_ticks,
+            host_fault_ranges,
         )
         for path in sorted(plan_path.parent for plan_path in directory.glob(f"*/{PLAN_FILE}"))
     ]

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from runctl.api.errors import BadInputError
 from runctl.model.spec import iterate_server_nodes
-from runctl.model.ticks import MAX_TICK, Tick
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import (
     ALL_SERVERS,
@@ -24,7 +23,7 @@ from runctl.sim.faults import (
     FaultKind,
 )
 from runctl.sim.frontend.clock import open_clock
-from runctl.sim.frontend.fault_log import append_fault_ticks
+from runctl.sim.frontend.fault_log import append_fault_states
 from runctl.sim.frontend.settings import read_plan
 from runctl.sim.host import disk_contents
 from runctl.sim.host.disk import DiskFault
@@ -223,10 +222,8 @@ class Injector:
         directory = self._machines.layout.frontends_directory
         present_tick = open_clock(directory).get_present_tick()
         faulty_machines = {selection.machine for selection in self._select_affected(*FaultKind)}
-        last_fault_ticks: dict[str, Tick] = {}
-        for machine, _ in selections:
-            last_fault_ticks |= dict.fromkeys(machine.hosts, MAX_TICK if machine in faulty_machines else present_tick)
-        append_fault_ticks(directory, last_fault_ticks)
+        is_faulty_by_host = {host: machine in faulty_machines for machine, _ in selections for host in machine.hosts}
+        append_fault_states(directory, present_tick, is_faulty_by_host)
 
     def _resume_processes(self, selections: Collection[Selection]) -> None:
         """Continue and restart `selections`, as far as no active fault prevents it."""
