@@ -35,8 +35,10 @@ def follow_slots(
 
     from runctl.client.replicas import ReplicaMethods
     from runctl.client.settings import load_client_settings
+    from runctl.sdk.allocator import use_one_malloc_arena
     from runctl.sdk.slot_follower import SlotFollower
 
+    use_one_malloc_arena()
     replica_index, settings = get_replica().index, load_client_settings()
     # Each replica prefers another API server, which spreads the data over them.
     first = replica_index % len(settings.endpoints)
